@@ -5,5 +5,6 @@
 - **Cause:** Since N241 a taker keeps to its quota, and a hand-over includes the spare pixels that the archive holds twice.
 - **Fix:** The message and the manual name the quota. The hand-over goes on once it is raised.
 - **Test:** `test_a_hand_over_that_waits_for_a_quota_says_so_and_goes_on_once_that_is_raised`, in `tests/members/test_earlier_experiments.py`, in virtual time only.
-- **Cost:** That `retire` still waits for the operator, where it used to exceed the quota. Leaving out the spare pixels was not tried: it needs a recent word from the archive about an experiment that does not run.
-- **Test of what is left:** `test_spare_pixels_do_not_keep_a_hand_over_waiting_for_a_quota`, an expected failure.
+- **Later:** If a taker has less room than the leaving edge node holds, that node asks the archive nodes for their stock of the experiment. It leaves out the pixels that two racks hold whole, by the same rule as trimming.
+  `test_spare_pixels_do_not_keep_a_hand_over_waiting_for_a_quota` and the next show it, and so does the finder's case on real processes.
+- **Cost:** That edge node dials the archive nodes. If they do not answer, `retire` waits for room as before.

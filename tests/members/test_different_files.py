@@ -2,13 +2,21 @@
 
 import asyncio
 from copy import copy
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from tests.control.test_lost_hutch import EDGES, Site
-from tests.control.test_one_history import CENTRE
+from beamloop.archive import node as archive
+from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control import agent_node
+from beamloop.edge import node as edge
+from beamloop.net.members import EarlierList
+from tests.control.test_lost_hutch import Site, run_stamped, run_store
+from tests.control.test_one_history import CENTRE, HUTCH
 from tests.members.test_changes import ChangingSite, node_of
+from tests.storage.site import EveryThirdHits
 
 
 class SiteWithOldFiles(ChangingSite):
@@ -48,16 +56,56 @@ def test_a_node_that_is_gone_does_not_come_back_through_an_old_file():
     assert not site.world.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing tells a node that was retired before from one that is down.")
-def test_an_experiment_begins_though_the_agents_file_lists_a_node_that_was_retired_before():
-    site = Site()
+class SiteAfterARetirement(Site):
+    """Only the files of the nodes that are `behind` list the `surplus` ones, which do not run."""
 
-    async def story():
-        site.up("store0", *EDGES, *CENTRE)
-        site.arm()
-        site.cluster = replace(site.cluster, node=(*site.cluster.node, node_of("edge9")))
-        site.up("agent0", "agent1")
-        await asyncio.sleep(30)
+    def __init__(self, behind, surplus, retired):
+        super().__init__()
+        self.behind, self.old = (
+            behind,
+            replace(self.cluster, node=(*self.cluster.node, *map(node_of, surplus))),
+        )
+        members = MemberList(tuple(Member(node_of(name), Stage.RETIRED) for name in retired))
+        self.folders = SimpleNamespace(
+            lists=lambda: [EarlierList("first", "first-1", members)], names=list, deleted=list
+        )
 
-    site.world.run(story())
-    assert site.run_given
+    def up(self, *names):
+        programs = {"store": run_store, "agent": agent_node.run, "archive": archive.run}
+        programs["edge"] = partial(edge.run, reducer=EveryThirdHits())
+
+        async def program(host, cluster, node):
+            host.membership.members.listed = (*cluster.nodes("edge"), *cluster.nodes("archive"))
+            host.membership.members.earlier_folders = self.folders if node.role == "edge" else None
+            await programs[node.role](host, cluster, node)
+
+        for name in names:
+            cluster = self.old if name in self.behind else self.cluster
+            self.world.start(
+                name, partial(run_stamped, self.world, program, cluster=cluster, node=cluster.named(name))
+            )
+
+    def known_after_a_start(self):
+        async def story():
+            self.up(*HUTCH, *CENTRE)
+            self.arm()
+            await asyncio.sleep(30)
+            return self.world.host("archive0").membership.members.known
+
+        return self.world.run(story())
+
+
+@pytest.mark.parametrize("behind", [["agent0", "agent1"], CENTRE], ids=["agents", "archive"])
+@pytest.mark.parametrize("surplus", [["edge9"], ["edge8", "edge9"]])
+def test_an_experiment_begins_though_the_agents_file_lists_a_node_that_was_retired_before(behind, surplus):
+    site = SiteAfterARetirement(behind, surplus, retired=surplus)
+    known = site.known_after_a_start()
+    assert site.run_given == 1
+    assert {it.node.name: it.stage for it in known.entries} == dict.fromkeys(surplus, Stage.RETIRED)
+
+
+@pytest.mark.parametrize(("behind", "retired"), [(["agent0", "agent1"], []), (HUTCH, ["edge9"])])
+def test_a_silent_node_that_was_never_retired_or_that_the_edge_lists_again_is_waited_for(behind, retired):
+    site = SiteAfterARetirement(behind, ["edge9"], retired)
+    assert not site.known_after_a_start().entries
+    assert not site.run_given

@@ -185,22 +185,49 @@ def test_a_hand_over_that_waits_for_a_quota_says_so_and_goes_on_once_that_is_rai
     assert site.copies_of_the_first("edge1", "edge2") == 2
 
 
-@pytest.mark.xfail(strict=True, reason="The pixels go along, though the archive holds them twice.")
-def test_spare_pixels_do_not_keep_a_hand_over_waiting_for_a_quota(tmp_path, monkeypatch):
+def short_of_room(tmp_path, monkeypatch):
+    """For the pixels of edge0, but not for its rows."""
     monkeypatch.setattr("tests.members.test_changes.EveryThirdHits", partial(EveryThirdHits, 16_000))
     site = SecondBeamTime(tmp_path, monkeypatch)
     held_bytes = sum(it.stat().st_size for it in site.folder("edge1").glob("*.segment"))
     quota_gib = 1.2 * held_bytes / 2**30
     nodes = (replace(it, disk_gib=quota_gib) if it.name == "edge1" else it for it in site.cluster.node)
     site.cluster = replace(site.cluster, node=tuple(nodes))
+    return site
 
+
+def stage_after_retiring(site, killed=()):
     async def story():
         await site.start()
+        for name in killed:
+            site.world.kill(name)
         await begin(site.world.host("operator"), site.cluster, RetireNode("edge0"))
         await asyncio.sleep(20)
         return site.world.host("agent0").membership.members.known.entry("edge0").stage
 
-    assert site.world.run(story()) == Stage.RETIRED
+    return site.world.run(story())
+
+
+def test_spare_pixels_do_not_keep_a_hand_over_waiting_for_a_quota(tmp_path, monkeypatch):
+    site = short_of_room(tmp_path, monkeypatch)
+    assert stage_after_retiring(site) == Stage.RETIRED
+    for name in "edge1", "edge2":
+        assert site.frames <= {
+            it for one in read_folder(site.folder(name)) for it in one.records.rows["frame"]
+        }
+
+
+@pytest.mark.parametrize("trouble", ["silent", "one rack", "other experiment"])
+def test_pixels_are_not_spare_unless_two_racks_of_the_archive_say_so(tmp_path, monkeypatch, trouble):
+    site = short_of_room(tmp_path, monkeypatch)
+    if trouble == "one rack":
+        nodes = (replace(it, rack="A") if it.role == "archive" else it for it in site.cluster.node)
+        site.cluster = replace(site.cluster, node=tuple(nodes))
+    elif trouble == "other experiment":
+        shutil.move(
+            site.folder("archive1") / "first-1.experiment", site.folder("archive1") / "first-2.experiment"
+        )
+    assert stage_after_retiring(site, ["archive1"] * (trouble == "silent")) == Stage.DRAINING
 
 
 def test_the_copies_go_to_two_racks(tmp_path, monkeypatch):

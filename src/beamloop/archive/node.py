@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
-from beamloop.config.cluster import Cluster, Node, machine_of
+from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
 from beamloop.control.members.earlier import HandOver, OpenEarlier
 from beamloop.control.members.protocol import TellEarlierArchive, hear_members
@@ -29,7 +29,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.census import Census
 from beamloop.storage.copies import ask_holdings, by_rack
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, poll_period_s
-from beamloop.storage.placement import racks_of
+from beamloop.storage.placement import archive_racks
 from beamloop.storage.protocol import (
     AskHoldings,
     AskSizes,
@@ -162,16 +162,10 @@ class Archive:
         return self._apart.take(by_rack(self._held(), self._racks())).twice
 
     def _racks(self) -> dict[str, str]:
-        """On one machine, disks stand for racks. But not if the edge is there too, since it would be no safer."""
-        peers, tier = self.storage.peers, self.storage.peers.tier
-        racks, machines = racks_of(tier), {*map(machine_of, tier)}
-        if len(machines) > 1 or any(node.rack for node in tier):
-            return {name: f"the rack {rack}" for name, rack in racks.items()}
-        if machines == {machine_of(source.node) for source in self._sources}:
-            return racks
+        peers = self.storage.peers
         devices = {name: peer.holdings.device for name, peer in peers.by_name.items() if peer.holdings}
         devices[self._name] = self.storage.log.space.device
-        return {name: f"the file system {devices.get(name) or name} of {min(machines)}" for name in racks}
+        return archive_racks(peers.tier, [source.node for source in self._sources], devices)
 
     def _wanted_from(self, source: _Source) -> BatchSet:
         storage = self.storage

@@ -16,6 +16,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList
 from beamloop.control.keeping import Keeper
 from beamloop.control.members.earlier import HandOver
+from beamloop.control.members.earlier_spares import archived_twice
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.blocks import Reduces
@@ -276,7 +277,7 @@ async def run(
     storage.router.call(AskSetupFile, setups.answer_file)
     digest = partial(reduce_packet, live, threading.Semaphore(node.threads))
     Keeper(host, storage.router)
-    hand_over = HandOver(host, node, storage)
+    hand_over = HandOver(host, node, storage, spare=partial(archived_twice, host, cluster))
     hear_members(storage.router, host, storage.log, lambda: edge.listening, hand_over.progress)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.

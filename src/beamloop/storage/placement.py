@@ -26,6 +26,19 @@ def racks_of(nodes: Sequence[Node], devices: Mapping[str, str] | None = None) ->
     return {node.name: node.rack or declared.get(machine_of(node), machine_of(node)) for node in nodes}
 
 
+def archive_racks(tier: Sequence[Node], edges: Sequence[Node], devices: Mapping[str, str]) -> dict[str, str]:
+    """Where the archive's two copies must differ before the edge gives up its pixels.
+
+    On one machine, disks stand for racks. But not if the edge is there too, since it would be no safer.
+    """
+    racks, machines = racks_of(tier), {*map(machine_of, tier)}
+    if len(machines) > 1 or any(node.rack for node in tier):
+        return {name: f"the rack {rack}" for name, rack in racks.items()}
+    if machines == {*map(machine_of, edges)}:
+        return racks
+    return {name: f"the file system {devices.get(name) or name} of {min(machines)}" for name in racks}
+
+
 def in_order_of_preference(node: Node, nodes: Sequence[Node]) -> list[Node]:
     """The other nodes: those of other racks first, then those of other machines.
 

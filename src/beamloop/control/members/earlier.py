@@ -2,11 +2,12 @@
 
 No process runs for such an experiment. So each node opens its own folder of it as a second log, and the experiment's
 list of members changes as the running one's does: those that stay join it, and the node that leaves is retired from it
-once two of them, in two racks, hold each of its batches. Nothing is deleted.
+once two of them, in two racks, hold each of its batches. Nothing is deleted. If room is short, an edge node leaves out
+the pixels that the archive holds twice.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -63,11 +64,20 @@ class _Taker:
 
 
 class HandOver:
-    """Both ends. `opening` is the message that may open a session, which says what secret that takes."""
+    """Both ends. `opening` is the message that may open a session, which says what secret that takes.
+
+    `spare` is given an experiment's identity, and says which batches need no pixels in this tier.
+    """
 
     def __init__(
-        self, host: Host, node: Node, storage: Storage, opening: type[OpenEarlier] = OpenEarlier
+        self,
+        host: Host,
+        node: Node,
+        storage: Storage,
+        opening: type[OpenEarlier] = OpenEarlier,
+        spare: Callable[[str], Awaitable[BatchSet]] | None = None,
     ) -> None:
+        self._spare = spare
         self._host, self._node, self._peers, self._opening = host, node, storage.peers, opening
         self._members = host.membership.members
         self._turn = asyncio.Lock()  # Its own hand-over must include what it is just taking.
@@ -115,12 +125,14 @@ class HandOver:
         """Returns the experiment's new list of members."""
         opened = await self._host.offload(folders.open, name)
         await (log := Log(opened.host)).open()
-        places = places_among(staying := self._peers.staying())
+        places, whole = places_among(staying := self._peers.staying()), log.whole
         async with AsyncExitStack() as sessions:
             takers, known, reasons = await self._takers(opened, staying, sessions)
+            if self._spare and any(it.room_bytes < log.space.used_bytes for it in takers):
+                whole = whole - await self._spare(opened.host.membership.experiment)
             for pixels in True, False:
                 held = {it.peer.node.name: it.held.whole if pixels else it.held.batches for it in takers}
-                wanted = (log.whole if pixels else log.batches - log.whole) - held_apart(held, places)
+                wanted = (whole if pixels else log.batches - whole) - held_apart(held, places)
                 in_place = by_rack(held, places)
                 while batches := await log.read(wanted, pixels=pixels, max_bytes=CHUNK_BYTES):
                     if self._due() != entry:

@@ -6,7 +6,7 @@ tell each what it lacks. They remember nothing, so it does not matter who made a
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 from typing import NoReturn
 
@@ -66,6 +66,13 @@ async def level(
 
     saved = await asyncio.gather(*map(has_saved, held))
     return {node.name for node, has in zip(held, saved, strict=True) if has}
+
+
+async def retired_before(host: Host, edges: Sequence[Node]) -> list[Node]:
+    """The nodes that these know to have been retired from an earlier experiment."""
+    answers = await asyncio.gather(*(_ask(host, node) for node in edges))
+    entries = (entry for answer in answers if answer for it in answer.lists for entry in it.members.entries)
+    return [entry.node for entry in entries if entry.stage == Stage.RETIRED]
 
 
 async def _ask(host: Host, node: Node) -> EarlierLists | None:

@@ -21,7 +21,7 @@ from beamloop.control.agent.testimony import MEMBERS_KEY
 from beamloop.control.agent.witness import Witness
 from beamloop.control.keeping import Keepers
 from beamloop.control.members import rules
-from beamloop.control.members.earlier_lists import keep_level, level
+from beamloop.control.members.earlier_lists import keep_level, level, retired_before
 from beamloop.control.members.protocol import (
     TOLD_ROLES,
     AddNode,
@@ -87,16 +87,26 @@ class Steward:
                     await self._members.changed_from(known)
 
     async def _keep_comparing_files(self) -> NoReturn:
-        """A machine that missed a change of nodes before this experiment began has a cluster file without them."""
+        """A machine that missed a change of nodes before this experiment began has an old cluster file."""
         while True:
             with suppress(BeamloopError):
                 answers, known = await self._tell_all(), self._members.known
                 files = {name: it.listed for name, it in answers.items()} | {"": self._members.listed}
-                lacking = rules.unknown_to_some(known, files, known.read(self._cluster.nodes("edge")))
+                edges = known.read(self._cluster.nodes("edge"))
+                lacking = rules.unknown_to_some(known, files, edges)
                 running = await self._tell(lacking)  # An old file may also list nodes that are gone.
                 for node in (it for it in lacking if it.name in running):
                     await self._decide(partial(self._entry_of_listed, node))
+                if surplus := rules.only_in_old_files(known, files, edges):
+                    await self._retire_again(surplus, [it for it in edges if it.name in answers])
             await asyncio.sleep(IDLE_EVERY_S)
+
+    async def _retire_again(self, surplus: Sequence[Node], edges: Sequence[Node]) -> None:
+        """Silence alone could be that of a node which somebody has just written into some of the files."""
+        retired = {(it.name, it.address) for it in await retired_before(self._host, edges)}
+        running = await self._tell(surplus)
+        for node in (it for it in surplus if (it.name, it.address) in retired and it.name not in running):
+            await self._decide(partial(_entry_of_retired, node))
 
     def _entry_of_listed(self, node: Node, known: MemberList) -> Member:
         return known.entry(node.name) or replace(
@@ -275,3 +285,8 @@ class Steward:
         if node.address not in self._callers:
             self._callers[node.address] = self._stack.enter_context(closing(Caller(self._host, node.address)))
         return self._callers[node.address]
+
+
+def _entry_of_retired(node: Node, known: MemberList) -> Member:
+    """Its disk is not called safe, since nothing was drained from it in this experiment."""
+    return known.entry(node.name) or Member(node, Stage.RETIRED, undrained=True)
