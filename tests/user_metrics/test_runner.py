@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 import textwrap
 
 import numpy as np
@@ -82,6 +84,45 @@ def test_each_failure_is_named_and_costs_only_its_own_frame(tmp_path):
         assert [await runner.call(frame(number), (2, 2)) for number in (12, 14, 15)] == [7, 2.5, 1]
 
     with_runner(tmp_path, WAYWARD, story, timeout_s=3)
+
+
+STARVED = """
+import os, threading, time
+os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+
+def work():
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    until = time.monotonic() + 3
+    while time.monotonic() < until: pass
+
+def metric(row, peaks):
+    if row["frame"]:
+        (thread := threading.Thread(target=work)).start()
+        thread.join()
+    else:
+        work()
+    return 7
+"""
+
+
+@pytest.mark.parametrize("in_a_thread", [0, 1])
+def test_a_function_that_waits_for_a_core_is_not_hung(tmp_path, in_a_thread):
+    async def story(runner):
+        with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as rival:
+            try:
+                os.sched_setaffinity(rival.pid, [max(os.sched_getaffinity(0))])
+                assert await runner.call(frame(in_a_thread), (2, 2)) == 7
+            finally:
+                rival.kill()
+
+    with_runner(tmp_path, STARVED, story, timeout_s=2)
+
+
+def test_a_function_that_computes_for_ever_is_hung(tmp_path):
+    async def story(runner):
+        assert (await runner.call(frame(0), (2, 2))).cause == "hung"
+
+    with_runner(tmp_path, "def metric(row, peaks):\n while True: pass", story, timeout_s=0.5)
 
 
 def test_a_leak_is_stopped_at_the_limit(tmp_path):

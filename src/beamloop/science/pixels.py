@@ -105,6 +105,11 @@ def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[
     return counts.reshape(shape)
 
 
+def load_kernels() -> None:
+    """Those of `decompress`, so that its first frame does not wait."""
+    decompress(_HEADER.pack(_VERSION, 4, 1, 0) + zstandard.compress(bytes(_symbol_bytes(1, 4))), (1, 1))
+
+
 def pixels_in(blob: bytes | memoryview) -> int:
     return int(_HEADER.unpack_from(blob)[2])
 

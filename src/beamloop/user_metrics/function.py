@@ -73,6 +73,8 @@ class _Function:
         self.loaded = Loaded(digest, _takes_photons(signature))
         # Imported only if it is needed, since it brings in numba, and before the limit on memory is set.
         self._pixels = import_module("beamloop.science.pixels") if self.loaded.takes_photons else None
+        if self._pixels:  # On idle time alone, that could take minutes.
+            self._pixels.load_kernels()
 
     def hash(self) -> str:
         try:

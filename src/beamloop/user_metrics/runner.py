@@ -1,6 +1,5 @@
 """Calls one function in a child process. Whatever a frame does to the child, another is started."""
 
-import asyncio
 import os
 import signal
 from pathlib import Path
@@ -12,6 +11,7 @@ from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import Records
 from beamloop.refine.child import Child
 from beamloop.user_metrics.function import SHAPE, Ask, Failure, Loaded
+from beamloop.user_metrics.own_time import own_timeout
 
 LOAD_S = 120.0
 
@@ -29,6 +29,10 @@ class _Ended(BeamloopError):
 class _Child(Child):
     noun, crashed = "function's process", _Ended
 
+    async def ask_within(self, limit_s: float, kind: Ask, content: bytes = b"") -> bytes:
+        async with own_timeout(self._process.pid, limit_s):
+            return await self.ask(kind, content)
+
 
 class Runner:
     """One function, for one caller at a time. Once it is imported, it runs under the scheduling `policy`."""
@@ -41,14 +45,17 @@ class Runner:
     async def load(self) -> Loaded:
         """The function as its file is now. Raises `InputError` if it cannot be imported."""
         try:
-            async with asyncio.timeout(LOAD_S):
-                child = self._child
-                if child and child.alive and (await child.ask(Ask.HASH, b"")).decode() == self._loaded.hash:
-                    return self._loaded
-                await self.close()
-                arguments = self._config.function, str(self._config.memory_mib), str(self._policy)
-                self._child = await _Child.start("beamloop.user_metrics.function", arguments, self._folder)
-                self._loaded = msgspec.msgpack.decode(await self._child.ask(Ask.LOAD, b""), type=Loaded)
+            child = self._child
+            if (
+                child
+                and child.alive
+                and (await child.ask_within(LOAD_S, Ask.HASH)).decode() == self._loaded.hash
+            ):
+                return self._loaded
+            await self.close()
+            arguments = self._config.function, str(self._config.memory_mib), str(self._policy)
+            self._child = await _Child.start("beamloop.user_metrics.function", arguments, self._folder)
+            self._loaded = msgspec.msgpack.decode(await self._child.ask_within(LOAD_S, Ask.LOAD), type=Loaded)
         except (_Ended, OSError) as error:
             reason = f"It took over {LOAD_S:g} s." if isinstance(error, TimeoutError) else error
             raise InputError(f"{self._config.function} cannot be loaded. {reason}") from None
@@ -60,15 +67,13 @@ class Runner:
             raise ValueError("the function is not loaded")
         content = b"".join([SHAPE.pack(*shape), frame.rows.tobytes(), frame.details.tobytes(), frame.bulk])
         try:
-            async with asyncio.timeout(self._config.timeout_s):
-                value = _VALUE.decode(await child.ask(Ask.CALL, content))
+            value = _VALUE.decode(await child.ask_within(self._config.timeout_s, Ask.CALL, content))
             if not isinstance(value, Failure) or value.cause != "out of memory":
                 return value
             limit = f"It needs more than memory_mib = {self._config.memory_mib}, or it leaks."
             failure = Failure(value.cause, f"{limit} {value.message}")
         except TimeoutError:
-            limit = f"It gave no answer within timeout_s = {self._config.timeout_s:g}"
-            failure = Failure("hung", f"{limit}. It hangs, or its machine has no idle core.")
+            failure = Failure("hung", f"It gave no answer within timeout_s = {self._config.timeout_s:g}.")
         except _Ended as error:
             name = signal.strsignal(-child.status) if child.status and child.status < 0 else None
             failure = Failure("crashed", f"{error} {name}." if name else str(error))
