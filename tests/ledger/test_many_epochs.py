@@ -43,7 +43,6 @@ def test_ledgers_that_are_silent_while_they_take_over_do_not_depose_each_other_f
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="An open epoch that leads is compared with every rival each second.")
 def test_the_comparisons_of_a_second_do_not_grow_with_the_epochs(monkeypatch):
     hutch, verdict, pairs = Hutch(ledgers=1), History.verdict, set()
 

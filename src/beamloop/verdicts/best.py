@@ -12,11 +12,13 @@ from typing import NamedTuple, Protocol
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.results import Verdict
 from beamloop.verdicts.comparison import least_drift
-from beamloop.verdicts.estimate import least_deviations
+from beamloop.verdicts.estimate import CHANGE_ODDS, least_deviations
 from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR
 from beamloop.verdicts.study import Levels
 from beamloop.verdicts.wander import JET
+
+_LOWEST_YIELD = 0.5  # That the limits of a sharper setting may allow, relative to the one that it beats.
 
 
 class _End(NamedTuple):
@@ -24,6 +26,8 @@ class _End(NamedTuple):
 
     log_yield: float
     slack: float  # A comparison corrects the yield for frames that went missing, by less than this.
+    variance_below: float  # Of counting, for the yield.
+    variance_above: float
     log_resolution: float
     resolution_variance: float  # At least.
 
@@ -33,6 +37,8 @@ class _End(NamedTuple):
         return cls(
             yield_.log_value if yield_ else math.nan,
             -3 * math.log1p(-levels.delivery.blocked - levels.delivery.scattered),
+            yield_.below.variance if yield_ else math.nan,
+            yield_.above.variance if yield_ else math.nan,
             resolution.log_value if resolution else math.nan,
             min(resolution.below.variance, resolution.above.variance) if resolution else math.nan,
         )
@@ -71,6 +77,7 @@ class Ranking:
     def __init__(self, config: VerdictConfig) -> None:
         self._least_yield = 1 - config.rate_margin  # Of a sharper setting, relative to the one that it beats.
         self._yield_deviations = least_deviations(YIELD_AFTER_A_FACTOR.odds)
+        self._limit_deviations = least_deviations(CHANGE_ODDS)
         self._resolution_deviations = least_deviations(STANDARDS["resolution"].odds)
         self._outcomes: dict[tuple[int, int], tuple[Hashable, bool]] = {}
         self._victors: dict[int, int] = {}  # Over each epoch, when it was last looked at.
@@ -98,7 +105,7 @@ class Ranking:
             verdict = shift.verdict(rival, number)
             yields = verdict.change.get("yield")
             is_sharper = verdict.resolution == "better" and "resolution" in verdict.change
-            as_many = bool(yields and yields.value >= self._least_yield and yields.low >= 0.5)
+            as_many = bool(yields and yields.value >= self._least_yield and yields.low >= _LOWEST_YIELD)
             wins = verdict.yield_ == "better" or (is_sharper and as_many and verdict.yield_ != "worse")
             known = self._outcomes[rival, number] = basis, wins
         return known[1]
@@ -110,11 +117,14 @@ class Ranking:
         lead = sign * (after.log_yield - before.log_yield) + before.slack + after.slack
         if not math.exp(lead) >= self._least_yield:
             return False
+        theirs, own = (after, before) if rival == later else (before, after)
+        counting = theirs.variance_below + own.variance_above
         error = math.sqrt(before.resolution_variance + after.resolution_variance)
-        if sign * (before.log_resolution - after.log_resolution) > self._resolution_deviations * error:
+        is_sharper = own.log_resolution - theirs.log_resolution > self._resolution_deviations * error
+        if is_sharper and lead - self._limit_deviations * math.sqrt(counting) >= math.log(_LOWEST_YIELD):
             return True
         drift = least_drift(merits[later].walk, shift.seconds_between(earlier, later))
-        return lead > self._yield_deviations * math.sqrt(drift)
+        return lead > self._yield_deviations * math.sqrt(drift + counting)
 
 
 def _outwards(number: int, near: range) -> Iterator[int]:
