@@ -49,7 +49,6 @@ def test_a_fault_without_an_offer_asks_nobody_to_apply_one():
     assert APPLY not in warning and "not on offer" in warning
 
 
-@pytest.mark.xfail(strict=True, reason="An offer lists its epochs one by one, and every result repeats it.")
 def test_an_offer_does_not_grow_with_the_epochs_that_it_reaches():
     earlier = [Earlier(number, "here", None, 0, 0) for number in range(100_000)][::-1]
     offered = msgspec.structs.replace(advice(cell=CELL), epoch=100_000)

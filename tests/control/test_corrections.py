@@ -3,9 +3,11 @@
 import asyncio
 import dataclasses
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from beamloop.advice.reach import Earlier, with_reach
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.corrections import plan
@@ -16,6 +18,7 @@ from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Indexer, Reindex
 from beamloop.model.records import MAX_VERSION
+from beamloop.model.results import Advice
 from beamloop.model.setups import Setup, content_name
 from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.sim.seeded.standins import CELL, GEOMETRY
@@ -146,6 +149,32 @@ def test_an_offer_reaches_only_the_epochs_that_it_names_and_those_since(offered,
         shift.open(GEOMETRY.supplied(distance_mm))
     assert shift.reindex(**offered, epochs=known, basis=basis_of(shift.catalogue.epochs[2])) == reached
     assert [distance_mm for _, distance_mm in shift.places()] == [100, 100, 130, 130]
+
+
+def test_an_offer_with_stretches_reaches_all_that_have_the_fault_and_no_other():
+    shift, sound = Shift(), {0, 7, 8, 40, 1150}
+    for _ in range(1200):
+        shift.open()
+    basis = basis_of(shift.catalogue.epochs[-1])
+    faulty = Advice(1199, basis, 200, 200, 20, 180, offer=Reindex(cell=OTHER_CELL, basis=basis))
+    own = {True: replace(faulty, offer=None), False: faulty}
+    offer = with_reach(faulty, [Earlier(n, basis, own[n in sound], 0, 0) for n in range(1198, -1, -1)]).offer
+    assert len(offer.epochs) == 1000 and offer.stretches == ((1, 6), (9, 39), (41, 198))
+    sent = msgspec.json.decode(msgspec.json.encode(offer), type=Reindex)
+    assert shift.reindex(**msgspec.structs.asdict(sent)) == sorted(set(range(1200)) - sound)
+
+
+@pytest.mark.parametrize(
+    ("is_offer", "stretches"), [(False, ((0, 0),)), (True, ((0, 1), (1, 1))), (True, ((1, 0),))]
+)
+def test_stretches_that_no_offer_has_are_refused(is_offer, stretches):
+    shift = Shift()
+    shift.open()
+    shift.open()
+    with pytest.raises(InputError, match="stretches"):
+        shift.reindex(
+            cell=OTHER_CELL, basis=basis_of(shift.catalogue.epochs[1]) * is_offer, stretches=stretches
+        )
 
 
 def test_an_offered_cell_also_reaches_the_samples_epochs_that_have_none():

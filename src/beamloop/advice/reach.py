@@ -6,17 +6,22 @@ long as nothing that the advice depends on has changed, and it does not index we
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import groupby, islice
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from beamloop.model.indexing import MOST_STRETCHES
 from beamloop.model.results import Advice
 from beamloop.science.cell import parse_cell
 
 FEWEST_HITS = 10  # That say anything.
 SAME_CELL = 0.02
 NO_SHIFT = 0.0, 0.0, 0.0
+MOST_LISTED = 1000  # Every result repeats the offer, so older epochs are given as stretches.
+MOST_REACHED = 20_000  # With their transitions, the agent can correct so many in one commit.
 
 
 class Earlier(NamedTuple):
@@ -33,7 +38,17 @@ def with_reach(advice: Advice, earlier: Iterable[Earlier]) -> Advice:
     """Its offer names the epochs. `earlier` are those before its own, newest first."""
     if advice.offer is None:
         return advice
-    numbers, unbroken = [advice.epoch], True
+    reached = list(islice(_with_the_fault(advice, earlier), MOST_REACHED - 1))
+    listed = [advice.epoch, *(number for _, number in reached[: MOST_LISTED - 1])]
+    runs = ([number for _, number in run] for _, run in groupby(reached[MOST_LISTED - 1 :], itemgetter(0)))
+    stretches = [(run[-1], run[0]) for run in islice(runs, MOST_STRETCHES)]
+    offer = replace(advice.offer, epochs=tuple(listed[::-1]), stretches=tuple(stretches[::-1]))
+    return replace(advice, offer=offer)
+
+
+def _with_the_fault(advice: Advice, earlier: Iterable[Earlier]) -> Iterator[tuple[int, int]]:
+    """For each, how many without it have been passed, and its number."""
+    passed, unbroken = 0, True
     halfway = (advice.indexed + advice.indexed_after) / 2 / max(advice.hits, 1)
     for epoch in earlier:
         unbroken &= epoch.basis == advice.basis
@@ -41,9 +56,10 @@ def with_reach(advice: Advice, earlier: Iterable[Earlier]) -> Advice:
             has_fault = _same_fault(epoch.advice, advice)
         else:
             has_fault = unbroken and (epoch.refined < FEWEST_HITS or epoch.indexed <= halfway * epoch.refined)
-        numbers += [epoch.number] * has_fault
+        if has_fault:
+            yield passed, epoch.number
+        passed += not has_fault
         unbroken &= has_fault
-    return replace(advice, offer=replace(advice.offer, epochs=tuple(reversed(numbers))))
 
 
 def _same_fault(own: Advice, other: Advice) -> bool:

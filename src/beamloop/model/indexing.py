@@ -9,6 +9,9 @@ from typing import Annotated
 import msgspec
 
 NO_CELL = "none"  # In place of the text of a cell file: the cell is not known yet.
+MOST_STRETCHES = 200
+
+_Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 
 class Indexer(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -44,6 +47,8 @@ class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     basis: str = (
         ""  # That of the advice which offered this. It is rejected unless the current epoch has the same.
     )
+    # Of an offer that reaches more than it lists in `epochs`: the first and last of each run of older steady epochs.
+    stretches: Annotated[tuple[tuple[_Number, _Number], ...], msgspec.Meta(max_length=MOST_STRETCHES)] = ()
 
 
 class Revision(msgspec.Struct, frozen=True):

@@ -100,8 +100,14 @@ def plan(
     current, in_force = epochs[-1], request == Reindex()
     if request.basis not in ("", basis_of(current)):
         raise InputError(OUTDATED_OFFER)
+    if request.stretches and not request.basis:
+        raise InputError("Only an offer has `stretches`. Send it whole, or name the epochs in `epochs`.")
     if request.basis:
-        named = _reached(named or [current], catalogue, shifts=bool(request.shift_mm))
+        named = _reached(
+            (named or [current]) + _steady_in(request.stretches, epochs),
+            catalogue,
+            shifts=bool(request.shift_mm),
+        )
     if request.shift_mm:
         if request.geometry is not None or (named and not request.basis):
             raise InputError(
@@ -179,6 +185,14 @@ def _named(numbers: Sequence[int], epochs: Sequence[Epoch]) -> list[Epoch]:
     if unknown := [number for number in numbers if not 0 <= number < len(epochs)]:
         raise InputError(f"There is no epoch {unknown[0]}. The newest is {len(epochs) - 1}.")
     return [epochs[number] for number in sorted(set(numbers))]
+
+
+def _steady_in(stretches: Sequence[tuple[int, int]], epochs: Sequence[Epoch]) -> list[Epoch]:
+    if any(last >= first for (_, last), (first, _) in pairwise(stretches)) or any(
+        a > b for a, b in stretches
+    ):
+        raise InputError("The `stretches` of an offer must rise and not overlap. Send it as it was given.")
+    return [it for first, last in stretches for it in epochs[first : last + 1] if it.kind == "steady"]
 
 
 def _reached(known: Sequence[Epoch], catalogue: Catalogue, *, shifts: bool) -> list[Epoch]:
