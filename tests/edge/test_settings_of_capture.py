@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from beamloop.config.instrument import KnobConfig
 from beamloop.edge import trial_read
 from beamloop.edge.either import Either
+from beamloop.edge.lane import Lane
 from beamloop.model.records import RowFlag
 from beamloop.science import reducer
-from tests.control.test_reduction import LATER, Hutch
+from tests.control.test_reduction import LATER, Hutch, slow_down_loading
 from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
 from tests.science.frames import numbered
 
@@ -408,5 +409,46 @@ def test_an_agent_that_returns_places_an_edit_beyond_the_frames_of_its_absence(i
         it.lane.offer(run, info, spotted())
         await it.lane.flush()
         assert it.rows()[frame - LATER]["n_peaks"] == 16
+
+    it.hutch.run(story)
+
+
+@pytest.mark.parametrize(
+    "absence",
+    [
+        "paused",
+        "paused, and nobody tells it",
+        "restarted, and nobody tells it",
+        pytest.param(
+            "cut off from control",
+            marks=pytest.mark.xfail(strict=True, reason="It asks only after a start or a pause."),
+        ),
+    ],
+)
+def test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank(it, monkeypatch, absence):
+    world, control = it.hutch.world, ["store0", "agent0", "agent1"]
+    it.hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        await asyncio.sleep(1)
+        it.lane = Lane(host := world.host("lane"), [it.hutch.cluster.named("edge2")], threads=0)
+        host.spawn(it.lane.run())
+        assert await it.reduced() == (True, 0)
+        if "cut off" in absence:
+            world.partition(control, ["edge2"])
+        else:
+            (world.pause if "paused" in absence else world.kill)("edge2")
+        await it.hutch.change(set={"min_peaks": 6})
+        for name in control * ("nobody" in absence):
+            world.kill(name)
+        slow_down_loading(monkeypatch, 3.0)
+        it.offer(spotted())
+        if "cut off" not in absence:
+            (world.resume if "paused" in absence else world.start)("edge2")
+        for _ in range(20):
+            it.offer(spotted())
+            await asyncio.sleep(0.2)
+        await it.lane.flush()
+        assert [it.rows()[frame]["n_peaks"] for frame in range(1, 22)] == [16] * 21
 
     it.hutch.run(story)

@@ -33,7 +33,9 @@ class ReducedBlock(Message, frozen=True):
     records: Any  # `Records`, or None for a block that is wrong in itself, or that waits.
     reason: str = ""
     overloaded: bool = False
-    waits_for: list[Position] = []  # Frames whose reducer must be built before the block is sent again.
+    waits_for: list[Position] | None = (
+        None  # If set, the block is sent again once these frames have a reducer.
+    )
     changed: bool = False  # It failed its checksum.
 
 

@@ -115,8 +115,8 @@ class Edge:
                 if block.overloaded:
                     self._overloaded_until = self._host.now() + OVERLOAD_LASTS_S
                     self._storage.log.precedence.note_shortage()
-                if block.waits_for or block.changed:
-                    self._recall.want(block.waits_for)
+                if block.waits_for is not None or block.changed:
+                    self._recall.want(block.waits_for or ())
                     sender.answered_bytes += block.raw_bytes
                     self._answer(sender, refused=(block.ticket,), changed=(block.ticket,) * block.changed)
                 elif block.records is None:

@@ -12,15 +12,14 @@ from bisect import bisect_right
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from beamloop.config.cluster import Cluster
-from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import PREFIX, EpochMap
-from beamloop.control.store import open_store
+from beamloop.control.reduction import Reduction
+from beamloop.edge.in_force import read_entries
 from beamloop.edge.setup_transfer import Described, build
 from beamloop.edge.succession import Position
-from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.epochs import Epoch
 from beamloop.model.setups import Setup
 from beamloop.net.host import Host
@@ -29,18 +28,21 @@ from beamloop.storage.files import fetch_file
 
 log = logging.getLogger(__name__)
 
-MAP_WITHIN_S = 3.0
-WITNESS_AFTER_S = 0.5
 KEPT_FOR_S = 10.0  # After its last use. A reducer can take hundreds of megabytes.
 AGAIN_AFTER_S = 10.0
-LATEST = (-1, 0)  # No frame is there. It stands for the latest epoch.
+IN_FORCE = (-1, 0)  # No frame is there. It stands for the settings that are in force.
 
 
 class NotRecalled(Exception):
-    """The reducers of these frames must be built first."""
+    """The reducers of these frames must be built first. With no frames: it is not yet known which."""
 
     def __init__(self, positions: list[Position]) -> None:
         self.positions = positions
+
+
+class _Settings(NamedTuple):
+    reduction: int
+    setup: Setup
 
 
 @dataclass
@@ -57,6 +59,7 @@ class Recall:
         self._steady: list[Epoch] = []  # Those that have a setup.
         self._charted_to: Position = (-1, 0)  # They cover all frames before this one.
         self._built: dict[int, _Built] = {}  # By the version that their epochs have.
+        self._in_force: _Settings | None = None
         self._wanted: set[Position] = set()
         self._asked = asyncio.Event()
         self._failed_at = -math.inf
@@ -76,9 +79,12 @@ class Recall:
             raise NotRecalled(lacking)
         return found
 
-    def latest(self) -> list[Any]:
-        """As `at`, for the latest epoch that has a setup. Empty if there is none."""
-        return self.at([LATEST]) if self._steady or self._charted_to <= LATEST else []
+    def of(self, reduction: Reduction) -> Any:
+        """As `at`, for the settings that are in force."""
+        if reduction.setup is None:
+            return None
+        self._in_force = _Settings(reduction.version_of(reduction.digest), reduction.setup)
+        return self.at([IN_FORCE])[0]
 
     def want(self, positions: Iterable[Position]) -> None:
         self._wanted.update(positions)
@@ -101,9 +107,11 @@ class Recall:
                 self._failed_at = self._host.now()
                 log.warning("Frames from before the latest change of settings get the later ones: %r", error)
 
-    def _epoch_at(self, position: Position) -> Epoch | None:
+    def _epoch_at(self, position: Position) -> Epoch | _Settings | None:
         """A change applies from the end of a steady epoch, so either reducer is right for the transition."""
-        steady = self._steady[-1:] if position == LATEST else self._steady
+        if position == IN_FORCE:
+            return self._in_force
+        steady = self._steady
         index = bisect_right(steady, position, key=lambda epoch: (epoch.run, epoch.first_frame))
         return steady[max(index - 1, 0)] if steady else None
 
@@ -112,7 +120,7 @@ class Recall:
             self.at(wanted)
             return
         known = EpochMap()
-        await self._host.offload(known.apply, await self._map_entries(), None)
+        await self._host.offload(known.apply, await read_entries(self._host, self._cluster, PREFIX), None)
         self._steady = [it for it in known.epochs if it.kind == "steady" and it.setup]
         marked = (known.watermark.run, known.watermark.frame) if known.watermark else self._charted_to
         self._charted_to = max(marked, (wanted[-1][0], wanted[-1][1] + 1))
@@ -120,29 +128,6 @@ class Recall:
             if epoch and epoch.setup and epoch.reduction not in self._built:
                 reducer = await self._host.offload(build, await self._described(epoch.setup, known))
                 self._built = self._built | {epoch.reduction: _Built(reducer, self._host.now())}
-
-    async def _map_entries(self) -> dict[str, bytes]:
-        """From whichever of the two gives them first."""
-        sources = [asyncio.create_task(self._stored()), asyncio.create_task(self._witnessed())]
-        try:
-            for answer in asyncio.as_completed(sources, timeout=MAP_WITHIN_S):
-                with suppress(BeamloopError):
-                    return await answer
-        finally:
-            for source in sources:
-                source.cancel()
-        raise Unreachable("Neither the control store nor the witness gives the epoch map.")
-
-    async def _stored(self) -> dict[str, bytes]:
-        with closing(open_store(self._host, self._cluster)) as store:
-            return dict(await store.scan(PREFIX))
-
-    async def _witnessed(self) -> dict[str, bytes]:
-        await asyncio.sleep(WITNESS_AFTER_S)
-        with closing(Witness(self._host, self._cluster.nodes("edge"))) as witness:
-            testimony, _ = await witness.gather()
-        writes = (it for entry in testimony.after(0) for it in entry.writes.items())
-        return {key: value for key, value in writes if key.startswith(PREFIX)}
 
     async def _described(self, setup: Setup, known: EpochMap) -> Described:
         nodes = self._cluster.nodes("edge") + self._cluster.nodes("archive")

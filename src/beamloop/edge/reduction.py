@@ -11,7 +11,7 @@ import logging
 from collections.abc import Callable
 from contextlib import closing, suppress
 from itertools import groupby
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import msgspec
 import numpy as np
@@ -33,9 +33,10 @@ from beamloop.control.reduction import (
 from beamloop.control.store import open_store
 from beamloop.edge.blocks import Reduces
 from beamloop.edge.either import Either
+from beamloop.edge.in_force import InForce
 from beamloop.edge.lane_following import Followers
 from beamloop.edge.protocol import SetupNews
-from beamloop.edge.recall import Recall
+from beamloop.edge.recall import NotRecalled, Recall
 from beamloop.edge.succession import Position, Succession
 from beamloop.edge.trial_read import unreadable
 from beamloop.errors import BeamloopError, InputError
@@ -81,6 +82,7 @@ class LiveReducer:
         self.started = asyncio.Event()
         self.followers = Followers(host)
         self.recall = Recall(host, cluster)
+        self.in_force = InForce(host, cluster)
         self._trouble = ""
         self._energies: tuple[Position, Table] = (0, 0), np.empty(0, np.float32)  # Of the latest block.
         self._host = host
@@ -143,6 +145,12 @@ class LiveReducer:
             self._edited_from, self._unplaced = marked, using
         self._adopt(told, using)
         self.started.set()
+        async with asyncio.TaskGroup() as tasks:
+            if using.digest:
+                tasks.create_task(self.in_force.run())
+            await self._keep_forever(kept)
+
+    async def _keep_forever(self, kept: Reduction) -> NoReturn:
         while True:
             if self._told != kept:
                 with suppress(OSError):  # The log says what is wrong with the disk.
@@ -185,31 +193,31 @@ class LiveReducer:
 
     def _reducers_at(self, positions: list[Position]) -> list[tuple[Reduces, bool]]:
         """With each, whether it may not be that of the frame's capture, so that a hit could pass for a blank."""
-        unplaced = self._unplaced  # First, since the event loop may place the edit meanwhile.
-        if (oldest := next(iter(self._succession), None)) is None:
+        if not (using := self._using) or not (oldest := next(iter(self._succession), None)):
             raise RuntimeError("Frames were taken before the reducer had started.")
+        if using.digest and self.in_force.may_be_outdated:
+            raise NotRecalled([])
+        in_force = self.in_force.reduction
         told = self._told  # It may have started before the agent had placed that change.
         known_from = max(
             oldest.since, self._edited_from, told.since if told.order == oldest.order else (0, 0)
         )
         earlier = [it for it in positions if it < known_from] if oldest.digest else []
         recalled = dict(zip(earlier, self.recall.at(earlier), strict=True))
-        either = self._beside_the_epochs(unplaced) if unplaced and len(earlier) < len(positions) else None
+        differs = using.digest and in_force.digest not in (0, using.digest)
+        doubted = {it for it in positions if it >= max(known_from, in_force.since)} if differs else ()
+        either = dict.fromkeys(doubted, self._beside(in_force, using.reducer)) if doubted else {}
         return [
             (recalled[it] or (self._succession.at(it) or oldest).reducer, not recalled[it])
             if it in recalled
-            else either or ((self._succession.at(it) or oldest).reducer, False)
+            else either.get(it) or ((self._succession.at(it) or oldest).reducer, False)
             for it in positions
         ]
 
-    def _beside_the_epochs(self, edited: _Loaded) -> tuple[Reduces, bool]:
-        """Any frame may be from before an edit that no agent has placed, so the latest epoch judges it too."""
-        match self.recall.latest():
-            case [None]:
-                return edited.reducer, True
-            case [earlier] if earlier.digest != edited.digest:
-                return Either(earlier, edited.reducer), False
-        return edited.reducer, False
+    def _beside(self, in_force: Reduction, own: Reduces) -> tuple[Reduces, bool]:
+        """It has missed a change, or has an edit that no agent has placed. So what is in force judges frames too."""
+        other = self.with_digest(in_force.digest) or self.recall.of(in_force)
+        return (Either(other, own), False) if other else (own, True)
 
     async def _stored(self) -> tuple[Reduction | None, Position]:
         """What is in force, or None if the store does not say, and where the watermark stands."""
@@ -266,6 +274,7 @@ class LiveReducer:
         if using and using is not self._using:
             self._succession.begin(using.since, using)
         if told != self._told:
+            self.in_force.hear(told)
             self._told_changed.set()
         self._told, self._using = told, using
         if (edited := self._unplaced) and (using is not edited or told.digest in (0, edited.digest)):
