@@ -29,6 +29,7 @@ from beamloop.control.epoch_map import (
     map_writes,
 )
 from beamloop.control.store.sqlite import SqliteFile
+from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.waking import keepers_of, moved, reading_address
 from beamloop.ledger.published import decode_result, result_key
 from beamloop.model.epochs import Epoch, Watermark
@@ -152,6 +153,50 @@ def test_it_fails_while_two_edge_nodes_may_hide_a_batch(folder, expected):
     with served(folder), pytest.raises(AssertionError, match="only edge0 and edge1 hold"):
         run(folder, "export")
     assert exported_hits(folder / "export") == expected["hits"]
+
+
+def add_an_empty_edge_node(folder):
+    cluster = read_cluster(folder / "cluster.toml")
+    third = replace(cluster.nodes("edge")[0], name="edge2", address=next(free_addresses()))
+    write_cluster(replace(cluster, node=(*cluster.node, third)), folder / "cluster.toml")
+    shutil.copytree(folder / "data/edge0", folder / "data/edge2", ignore=shutil.ignore_patterns("0*"))
+
+
+@pytest.mark.parametrize("edges", [2, 3])
+def test_it_fails_while_one_edge_node_may_hide_what_the_results_do_not_know_of(folder, expected, edges):
+    with served(folder):
+        save(folder, hits(1, [5000]))
+    if edges == 3:
+        add_an_empty_edge_node(folder)
+        with_store(folder, {result_key(it["epoch"]): None for it in expected["results"]})
+        for path in folder.glob("data/archive*/*.segment"):
+            path.unlink()
+    for path in sorted(folder.glob("data/edge0/*.segment"))[edges == 2 :]:
+        path.unlink()
+    (folder / "data/edge1").rename(folder / "away")
+    with served(folder), pytest.raises(AssertionError, match="only edge1 holds"):
+        run(folder, "export")
+    (folder / "away").rename(folder / "data/edge1")
+    run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]
+    assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
+
+
+def test_one_silent_edge_node_of_three_hides_nothing_that_the_results_account_for(folder, expected):
+    add_an_empty_edge_node(folder)
+    shutil.rmtree(folder / "data/edge1")
+    with served(folder):
+        run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]
+
+
+def test_the_tables_are_kept_when_the_store_has_lost_their_figures(folder):
+    run(folder, "export")
+    before = {name: (folder / "export" / name).read_bytes() for name in ("epochs.csv", "report.html")}
+    for path in folder.glob("data/store0/control.sqlite*"):
+        path.unlink()
+    assert "Kept epochs.csv" in run(folder, "export")
+    assert {name: (folder / "export" / name).read_bytes() for name in before} == before
 
 
 def test_a_file_is_kept_whatever_its_receipt_says_and_the_other_epochs_are_written(folder, expected):

@@ -38,6 +38,8 @@ class Snapshot(NamedTuple):
     results: dict[int, Result]
     # Of a running cluster: the watermark when the tool began, which the results have had time to reach.
     due: Watermark | None = None
+    # The store is old, or could be: fewer than two edge nodes bear it out, and one disk may have gone back with it.
+    unconfirmed: bool = False
 
     @property
     def holders(self) -> list[Node]:
@@ -144,7 +146,9 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
             lacking, mark = testimony.noted_after(sequence) if silent else (lacking, testimony.watermark)
             for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
                 snapshot.map.apply(_of_the_map(writes), None)
-    return snapshot
+        elif len(cluster.nodes("edge")) - bool(silent) > 1:
+            return snapshot
+    return snapshot._replace(unconfirmed=True)
 
 
 async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S) -> dict[str, bytes]:

@@ -32,12 +32,17 @@ def export(
 
     keep_freed_memory()
     with Console(stderr=True).status("") as status:
-        hits, transitions, unplaced, without_geometry, unpublished, by_others = run_to_end(
+        hits, transitions, unplaced, without_geometry, unpublished, by_others, tables_kept = run_to_end(
             "export",
             lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update, experiment),
         )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
-    print(f"Wrote {sum(hits.values()):,} hits of {epochs}, epochs.csv and report.html into {out}")
+    tables = "" if tables_kept else ", epochs.csv and report.html"
+    print(f"Wrote {sum(hits.values()):,} hits of {epochs}{tables} into {out}")
+    if tables_kept:
+        print(
+            "Kept epochs.csv and report.html as they were, since they count frames that the results now lack."
+        )
     if transitions:
         print(f"Wrote {sum(transitions.values()):,} hits from transitions into {out / TRANSITIONS}")
     if unplaced:
@@ -46,7 +51,7 @@ def export(
         )
     if by_others:
         print(f"Of these, {by_others:,} were there already, or came from another export into this folder.")
-    if unpublished:
+    if unpublished and not tables_kept:
         print(f"{len(unpublished)} epochs from epoch {unpublished[0]} on have no result, and so no figures.")
     if pixels:
         if steady := [str(number) for number in without_geometry if number in hits]:

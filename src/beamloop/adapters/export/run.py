@@ -27,7 +27,7 @@ from beamloop.adapters.export.ownership import (
 from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
-from beamloop.adapters.export.tables import write_csv, write_report, write_tags_csv
+from beamloop.adapters.export.tables import counts_more, write_csv, write_report, write_tags_csv
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.snapshot import open_cluster
 from beamloop.errors import BeamloopError, InputError, require
@@ -48,6 +48,7 @@ class Exported(NamedTuple):
     without_geometry: list[int]
     unpublished: list[int]  # Epochs without a result.
     by_others: int  # So many hits were written by an earlier export, or by one that ran beside this.
+    tables_kept: bool  # The folder's tables count more frames than the results do now.
 
 
 async def export(
@@ -78,7 +79,7 @@ async def export(
                 require_same_past(folder, epochs)
                 await require_same_runs(folder, epochs, source)
                 exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
-                _write_tables(source, listed, folder)
+                tables_kept = not _write_tables(source, listed, folder)
                 done, failures = await _export_parts(exporter, parts, pixels, progress)
                 exporter.drop_placed()
             except OSError as error:
@@ -104,6 +105,7 @@ async def export(
         [it for it in sorted(unknown) if written.get(it, it in with_hits or it not in source.results)],
         [it.number for it in listed if it.number not in source.results],
         max(sum(written.values()) - exporter.written_here, 0),
+        tables_kept,
     )
 
 
@@ -147,8 +149,9 @@ def _require_whole(
         if number not in failures
         for lack in _lacks(number, its, source.results.get(number))
     ]
-    if source.unheard:
-        short.append(f"any hits that only {' and '.join(sorted(source.unheard))} hold, which did not answer")
+    if unheard := source.unheard({number: sum(it.frames for it in its) for number, its in done.items()}):
+        hold = "hold" if len(unheard) > 1 else "holds"
+        short.append(f"any hits that only {' and '.join(sorted(unheard))} {hold}, which did not answer")
     if source.unread:
         short.append(f"{len(source.unread):,} batches could not be read")
     problems = [f"Nothing new was written of {_name(number)}: {why}" for number, why in failures.items()]
@@ -183,8 +186,8 @@ def _lacks(number: int, its: list[Receipt], result: Result | None) -> Iterator[s
         yield f"epoch {number} has the lattices of {indexed:,} of {result.remote.indexed:,}"
 
 
-def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
-    """They cover these epochs, and all that were ever exported into the folder."""
+def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> bool:
+    """They cover these epochs, and all that were ever exported into the folder. False if they would be poorer."""
     listing = folder / receipts.FOLDER / "epochs.json"
     with locked(listing.with_suffix(".lock"), wait=True):
         numbers = {epoch.number for epoch in epochs}
@@ -197,12 +200,15 @@ def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
         unpublished = [
             it for it in source.map.epochs if it.number in numbers and it.number not in source.results
         ]
+        if counts_more(folder / "epochs.csv", source.map.epochs, source.results):
+            return False
         for name, write in (("epochs.csv", write_csv), ("report.html", write_report)):
             with whole_file(folder / name) as path:
                 write(results, source.cluster.detector.rate_hz, path, unpublished)
         if any(result.tags for result in results):
             with whole_file(folder / "tags.csv") as path:
                 write_tags_csv(results, path)
+        return True
 
 
 def _chosen(epochs: list[Epoch], numbers: Sequence[int], run: int | None, others: bool) -> list[Epoch]:

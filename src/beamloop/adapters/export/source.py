@@ -5,7 +5,7 @@ import heapq
 import math
 import tempfile
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Iterator, Mapping
 from contextlib import aclosing, closing, suppress
 from itertools import pairwise
 from typing import NamedTuple
@@ -14,7 +14,7 @@ import numpy as np
 import xxhash
 
 from beamloop.adapters.parts import Part, ended_epochs
-from beamloop.adapters.snapshot import Snapshot, caught_up
+from beamloop.adapters.snapshot import Snapshot, caught_up, unreached
 from beamloop.adapters.unplaced import Stretch, find_unplaced
 from beamloop.adapters.winners import Winners
 from beamloop.config.cluster import machine_of
@@ -89,7 +89,7 @@ class Source:
     """Pixels come from the archive if it has them, unless this is a machine of the edge."""
 
     def __init__(self, snapshot: Snapshot) -> None:
-        self._host, self.cluster, self.map, self.results, _ = self._snapshot = snapshot
+        self._host, self.cluster, self.map, self.results, *_ = self._snapshot = snapshot
         self.reader = reader_for(self.cluster)
         edges, archives = (
             self._host.random.sample(nodes, len(nodes))
@@ -98,14 +98,26 @@ class Source:
         self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
         self._ranges = RangeReader(self._host, self._nodes)
         self._asked_all_at = -math.inf
-        self.unheard: set[str] = (
-            set()
-        )  # Edge nodes that were silent together, and so may hide both copies of a batch.
+        self._silences = set[frozenset[str]]()  # Each has the edge nodes that were silent together.
         self.unread = BatchSet()  # Those that a node listed, and none gave.
 
     @property
     def silent(self) -> frozenset[str]:
         return frozenset(self._ranges.silent)
+
+    def unheard(self, found_frames: Mapping[int, int]) -> set[str]:
+        """The silent edge nodes that may hide a batch, given how many frames were found of each epoch.
+
+        Two may hide both copies. One may hide the only copy, if the other's disk is old or empty. Results would
+        show that lack, but only as far as they have come.
+        """
+        unaccounted = self._snapshot.unconfirmed or any(
+            found_frames[it.number] < (it.end_frame or 0) - it.first_frame
+            and unreached(it, self.map, self.results.get(it.number), self._snapshot.due) is not None
+            for it in ended_epochs(self.map, self.results)
+            if it.number in found_frames
+        )
+        return {name for names in self._silences if unaccounted or len(names) > 1 for name in names}
 
     async def ask_all_nodes(self) -> None:
         await self._ranges.probe()
@@ -128,7 +140,7 @@ class Source:
         if not (stretches := await look()) or not self._snapshot.due:
             return stretches
         newest = stretches[-1].run, stretches[-1].end_frame
-        _, _, self.map, self.results, _ = self._snapshot = await caught_up(self._snapshot, passed)
+        _, _, self.map, self.results, *_ = self._snapshot = await caught_up(self._snapshot, passed)
         return [it for it in await look() if (it.run, it.first_frame) < newest]
 
     async def streams(self) -> set[int]:
@@ -214,8 +226,7 @@ class Source:
         self._ranges.close()
 
     def _note_silence(self) -> None:
-        if len(edges := self.silent & {node.name for node in self.cluster.nodes("edge")}) > 1:
-            self.unheard |= edges
+        self._silences.add(self.silent & {node.name for node in self.cluster.nodes("edge")})
 
     async def _in_order(self, found: Found, sizes: Array) -> AsyncGenerator[tuple[int, memoryview], None]:
         """Each hit's place and pixels. Batches interleave, so a hit waits until no earlier one can follow."""

@@ -34,6 +34,19 @@ def write_csv(
     _write_rows([rows[number] for number in sorted(rows)], path)
 
 
+def counts_more(path: Path, epochs: Sequence[Epoch], results: Mapping[int, Result]) -> bool:
+    """Whether the table includes more frames of one of these epochs than its result does, as after a lost store."""
+    if not path.exists():
+        return False
+    with path.open(encoding="utf-8-sig", errors="replace", newline="") as file:
+        written = {(row.get("epoch"), row.get("run")): row.get("included") for row in csv.DictReader(file)}
+    for epoch in epochs:
+        included, result = written.get((str(epoch.number), str(epoch.run))) or "", results.get(epoch.number)
+        if included.isdecimal() and int(included) > (result.edge.coverage.included if result else 0):
+            return True
+    return False
+
+
 def _unpublished_cells(epoch: Epoch, knobs: list[str]) -> Cells:
     """As many of the first columns as the epoch map alone can fill."""
     cells: Cells = [
