@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from beamloop.config.file import read_cluster
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.members import earlier
+from beamloop.control.members.protocol import RetireNode
 from beamloop.deploy.experiments import delete
 from beamloop.errors import NotListening
 from beamloop.net.disk import FolderDisk
@@ -198,3 +199,46 @@ def test_the_hutch_takes_no_other_change_to_an_earlier_experiment_from_the_centr
     site.world.run(story())
     assert site.nodes_of_the_first("edge1", "edge") == ["edge0", "edge1", "edge2"]
     assert site.nodes_of_the_first("edge1", "archive") == ["archive0", "archive1"]
+
+
+@pytest.mark.parametrize("room", [True, False])
+def test_copies_that_were_made_in_one_rack_get_another_once_the_experiment_has_ended(
+    tmp_path, monkeypatch, room
+):
+    site, names = SecondBeamTime(tmp_path, monkeypatch, edges=2), ["edge0", "edge1", "edge2"]
+    nodes = [replace(it, rack="A") if it.role == "edge" else it for it in site.cluster.node]
+    site.cluster = replace(site.cluster, node=(*nodes, replace(node_of("edge2"), rack="B")))
+
+    async def story():
+        if not room:
+            monkeypatch.setattr(FolderDisk, "free_bytes", lambda _: 1000)
+        await site.start()
+        if room:
+            await repaired(site, names)
+            assert site.copies_of_the_first("edge2") == 1
+        else:
+            assert 0 not in await gauges(site, names)
+            assert "lie in one rack" in str((await health_of(site, node_of("edge0"))).alarms)
+
+    site.world.run(story())
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_dead_nodes_leave_an_earlier_experiment_unless_they_may_have_shared_batches(
+    tmp_path, monkeypatch, together
+):
+    site, names = SecondBeamTime(tmp_path, monkeypatch, edges=4), ["edge0", "edge1", "edge2", "edge3"]
+
+    async def story():
+        await site.start()
+        for dying in [names[:2]] if together else [names[:1], names[1:2]]:
+            for name in dying:
+                site.world.kill(name)
+            await asyncio.gather(*(site.change(RetireNode(name, powered_off=True)) for name in dying))
+            await repaired(site, names[names.index(dying[-1]) + 1 :])
+        await asyncio.sleep(6)
+
+    site.world.run(story())
+    for machine in "edge2", "agent0", "archive0":
+        assert site.nodes_of_the_first(machine, "edge") == (names if together else names[2:])
+    assert together or site.copies_of_the_first("edge2", "edge3") == 2

@@ -1,25 +1,28 @@
 """Restores the second copies of earlier experiments, such as after a disk was replaced.
 
 Each node takes stock of its folders of them. Its `Holdings` carry a digest of that stock, so its peers ask for it only
-when it has changed, and know at once when what they have compared is out of date. A node copies what no other holds.
-Then each node of the experiment that has no folder of it gets an empty one, since readers wait for its answer.
+when it has changed, and know at once when what they have compared is out of date. A node copies what no other holds,
+and then what no other rack does. Each node of the experiment that has no folder of it gets an empty one, since readers
+wait for its answer. For the same reason, an edge node that was retired as dead is at last retired from the experiment.
 """
 
 import asyncio
 import hashlib
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import NamedTuple, NoReturn
 
+from msgspec.structs import replace
+
 from beamloop.config.cluster import Node
-from beamloop.config.members import MemberList
+from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.members.earlier_scrub import EarlierScrub
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import EarlierFolders
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.copies import held_twice
+from beamloop.storage.copies import held_apart, places_of
 from beamloop.storage.log import Log
 from beamloop.storage.peers import Peer
 from beamloop.storage.protocol import AskEarlier, EarlierPart, EarlierStock
@@ -42,34 +45,25 @@ class Single(NamedTuple):
     deleted_on: tuple[str, ...]
     addresses: dict[str, str]  # Of the experiment's nodes.
     lacking: tuple[str, ...] = ()  # Those without a folder of it. Empty until all batches have two copies.
+    one_rack: bool = False  # Another node holds them too, but none of another rack.
 
     @property
     def n_batches(self) -> int:
         return len(self.whole) + len(self.rows)
 
 
-def singles_among(stocks: Mapping[str, EarlierStock], role: str, staying: Mapping[str, str]) -> list[Single]:
-    """`stocks` are those of one tier, and `staying` the addresses of its active nodes, both by name."""
-    found = []
+def singles_among(
+    stocks: Mapping[str, EarlierStock], role: str, staying: Mapping[str, str], places: Mapping[str, str]
+) -> list[Single]:
+    """By name: the `stocks` of one tier, the addresses of its `staying` nodes, and the racks of all."""
+    found, nodes = [], {name: name for name in stocks}
+    has_racks = len({places[name] for name in stocks if name in staying}) > 1
     for key in sorted({(it.experiment, it.identity) for stock in stocks.values() for it in stock.parts}):
-        parts = {
-            name: it
-            for name, stock in stocks.items()
-            for it in stock.parts
-            if (it.experiment, it.identity) == key
-        }
-        members = MemberList().merged(entry for it in parts.values() for entry in it.members.entries)
-        parts = {name: it for name, it in parts.items() if members.stage(name).is_read}
-        twice = held_twice(it.batches for it in parts.values())
-        safe = held_twice(it.whole for it in parts.values())
-        if role == "edge":  # It trims only what the archive holds twice.
-            safe = BatchSet.union([safe, *(it.batches - it.whole for it in parts.values())])
+        members, parts = parts_among(stocks, *key)
         deleted_on = tuple(name for name, it in stocks.items() if key[1] in it.deleted)
-        singles = [
-            Single(name, key[0], whole, it.batches - twice - whole, members, deleted_on, it.addresses)
-            for name, it in parts.items()
-            for whole in [it.whole - safe]
-        ]
+        singles = _not_apart(parts, role, nodes, members, deleted_on)
+        if has_racks and not deleted_on and not any(it.n_batches for it in singles):
+            singles = [it._replace(one_rack=True) for it in _not_apart(parts, role, places, members, ())]
         if singles and not deleted_on and not any(it.n_batches for it in singles):
             bare = (
                 name for name, it in stocks.items() if all(part.experiment != key[0] for part in it.parts)
@@ -82,9 +76,59 @@ def singles_among(stocks: Mapping[str, EarlierStock], role: str, staying: Mappin
                 and first.addresses.get(name) == staying[name]
                 and members.stage(name).is_read
             )
-            singles = [first._replace(lacking=tuple(lacking))]
+            singles = [first._replace(lacking=tuple(lacking), one_rack=False)]
         found += singles
     return [it for it in found if it.n_batches or it.lacking]
+
+
+def parts_among(
+    stocks: Mapping[str, EarlierStock], experiment: str, identity: str
+) -> tuple[MemberList, dict[str, EarlierPart]]:
+    """The experiment's members, and the folders of those that are read, by name."""
+    parts = {
+        name: it
+        for name, stock in stocks.items()
+        for it in stock.parts
+        if (it.experiment, it.identity) == (experiment, identity)
+    }
+    members = MemberList().merged(entry for it in parts.values() for entry in it.members.entries)
+    return members, {name: it for name, it in parts.items() if members.stage(name).is_read}
+
+
+def _not_apart(
+    parts: Mapping[str, EarlierPart],
+    role: str,
+    places: Mapping[str, str],
+    members: MemberList,
+    deleted_on: tuple[str, ...],
+) -> list[Single]:
+    twice = held_apart({name: it.batches for name, it in parts.items()}, places)
+    safe = held_apart({name: it.whole for name, it in parts.items()}, places)
+    if role == "edge":  # It trims only what the archive holds twice.
+        safe = BatchSet.union([safe, *(it.batches - it.whole for it in parts.values())])
+    return [
+        Single(name, it.experiment, whole, it.batches - twice - whole, members, deleted_on, it.addresses)
+        for name, it in parts.items()
+        for whole in [it.whole - safe]
+    ]
+
+
+def without_the_dead(
+    stocks: Mapping[str, EarlierStock], own: EarlierPart, running: MemberList
+) -> MemberList | None:
+    """The experiment's new members, if the only one of them that gave no stock was retired as dead from the `running`.
+
+    Each of its batches then had a copy on one of the others. Of two such nodes, that could not be said.
+    """
+    members, parts = parts_among(stocks, own.experiment, own.identity)
+    absent = [name for name in own.addresses if name not in parts and members.stage(name).is_read]
+    dead = running.entry(absent[0]) if len(absent) == 1 else None
+    if not dead or dead.stage != Stage.RETIRED or not dead.undrained:
+        return None
+    if dead.node.address != own.addresses[dead.node.name]:
+        return None
+    entry = members.entry(dead.node.name) or Member(dead.node, Stage.ACTIVE)
+    return members.merged([replace(entry, stage=Stage.RETIRED, undrained=True)])
 
 
 class EarlierRepair:
@@ -131,6 +175,8 @@ class EarlierRepair:
         alarms = [f"copies: The earlier experiments cannot be checked. {self._trouble}"] * bool(self._trouble)
         for it in self._own():
             text = f"copies: {it.n_batches} batches of the earlier experiment {it.experiment} have one copy"
+            if it.one_rack:
+                text = f"copies: {it.n_batches} batches of the earlier experiment {it.experiment} lie in one rack"
             if it.lacking:
                 text = f"copies: The earlier experiment {it.experiment} has no folder on {', '.join(it.lacking)} yet."
                 alarms.append(f"{text} {self._failures.get(it.experiment, '')}".strip())
@@ -231,9 +277,29 @@ class EarlierRepair:
                 stocks[node.name] = await self._stock_of(node, digests[node.name])
         except BeamloopError:
             return
+        if not stocks.keys() <= self._places().keys():  # One of them was retired meanwhile.
+            return
         staying = {it.name: it.address for it in self._members.known.active(self._peers.tier)}
-        self._singles = singles_among(stocks, self._node.role, staying)
+        self._singles = singles_among(stocks, self._node.role, staying, self._places())
+        if self._node.role == "edge" and await self._drop_the_dead(stocks):
+            return
         self._compared = {name: it.digest for name, it in stocks.items()}
+
+    def _places(self) -> dict[str, str]:
+        devices = {name: it.holdings.device for name, it in self._peers.by_name.items() if it.holdings}
+        return places_of(self._peers.tier, devices | {self._node.name: self._storage.log.space.device})
+
+    async def _drop_the_dead(self, stocks: Mapping[str, EarlierStock]) -> bool:
+        """From the experiments whose repair has ended. Returns whether a list has changed."""
+        changed = False
+        for own in stocks[self._node.name].parts:
+            repaired = all(it.experiment != own.experiment or it.one_rack for it in self._singles)
+            if repaired and (members := without_the_dead(stocks, own, self._members.known)):
+                with suppress(BeamloopError, OSError):
+                    await self._host.offload(self._folders.learn, own.experiment, members)
+                    self.changed(own.experiment)
+                    changed = True
+        return changed
 
     async def _stock_of(self, node: Node, digest: str) -> EarlierStock:
         if digest == _NOTHING:
@@ -263,6 +329,9 @@ class EarlierRepair:
             return self._peers.separation(peer), peer.node.name in single.addresses
 
         peers = [it for it in self._peers.staying() if not single.lacking or it.node.name in single.lacking]
+        if single.one_rack:
+            places = self._places()
+            peers = [it for it in peers if places[it.node.name] != places[self._node.name]]
         for peer in sorted(peers, key=merit, reverse=True):
             try:
                 await self._copy(single, peer, copied)
