@@ -263,3 +263,33 @@ def test_a_node_is_not_retired_while_that_cannot_be_done_unless_its_disk_is_kept
     begun = site.world.run(story())
     assert (begun.entry.stage, begun.earlier_experiments) == (Stage.RETIRED, ("first",))
     assert site.nodes_of_the_first("edge2", "edge") == ["edge0", "edge1", "edge2"]
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_a_node_that_was_retired_here_is_not_called_safe_while_it_holds_another_experiment(
+    tmp_path, monkeypatch, running
+):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    retired = MemberList((Member(site.cluster.named("edge0"), Stage.RETIRED),))
+
+    async def story():
+        await site.start()
+        if not running:
+            site.world.kill("edge0")
+        site.world.host("edge1").membership.members.learn(retired)  # As after going back to this experiment.
+        await asyncio.sleep(15)
+        assert site.world.host("agent1").membership.members.known.entry("edge0").keep_disk
+        assert (
+            await begin(site.world.host("operator"), site.cluster, RetireNode("edge0"))
+        ).earlier_experiments == ("first",)
+        if running:
+            await site.change(AddNode(site.cluster.named("edge0")))
+            await site.change(RetireNode("edge0"))
+            await asyncio.sleep(15)
+            assert not site.world.host("agent1").membership.members.known.entry("edge0").keep_disk
+            site.world.kill("edge0")
+            await asyncio.sleep(15)
+            assert not site.world.host("agent1").membership.members.known.entry("edge0").keep_disk
+            assert site.copies_of_the_first("edge1", "edge2") == 2
+
+    site.world.run(story())

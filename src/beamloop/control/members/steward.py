@@ -21,6 +21,7 @@ from beamloop.control.agent.testimony import MEMBERS_KEY
 from beamloop.control.agent.witness import Witness
 from beamloop.control.keeping import Keepers
 from beamloop.control.members import rules
+from beamloop.control.members.earlier_holders import experiments_left_on
 from beamloop.control.members.earlier_lists import keep_level, level, retired_before
 from beamloop.control.members.protocol import (
     TOLD_ROLES,
@@ -73,6 +74,7 @@ class Steward:
                 tasks.create_task(self._keep_comparing_files())
             if self._members.earlier_folders:
                 tasks.create_task(keep_level(self._host, self._cluster))
+                tasks.create_task(self._keep_checking_the_retired())
             tasks.create_task(keep_witnessed(self._members, self._witness))
             await self._keep_stepping()
 
@@ -108,6 +110,28 @@ class Steward:
         for node in (it for it in surplus if (it.name, it.address) in retired and it.name not in running):
             await self._decide(partial(_entry_of_retired, node))
 
+    async def _keep_checking_the_retired(self) -> NoReturn:
+        while True:
+            for entry in self._members.known.entries:
+                with suppress(BeamloopError):
+                    await self._check_retired(entry)
+            await asyncio.sleep(IDLE_EVERY_S)
+
+    async def _check_retired(self, entry: Member | None) -> None:
+        """Its disk ceases to be called safe if another experiment still has records on it."""
+        if not entry or entry.stage != Stage.RETIRED or entry.keep_disk:
+            return
+        tier = self._members.known.with_all(self._cluster).nodes(entry.node.role)
+        if left := await experiments_left_on(self._host, tier, entry.node):
+            kept = replace(entry, earlier_experiments=left, turn=entry.turn + 1)
+
+            def choose(known: MemberList) -> Member:
+                if known.entry(entry.node.name) != entry:
+                    raise Refused("The list has changed since the nodes were asked.")
+                return kept
+
+            await self._decide(choose)
+
     def _entry_of_listed(self, node: Node, known: MemberList) -> Member:
         return known.entry(node.name) or replace(
             rules.added(self._cluster, known, node), stage=Stage.ACTIVE, turn=1
@@ -119,6 +143,7 @@ class Steward:
 
     async def _retire(self, request: RetireNode, _: memoryview) -> ChangeBegun:
         answers = await self._tell_all()
+        await self._check_retired(self._members.known.entry(request.name))
         entry = await self._decide(lambda it: rules.retired(self._cluster, it, request, answers))
         return ChangeBegun(entry)
 
