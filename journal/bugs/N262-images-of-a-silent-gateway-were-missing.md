@@ -8,4 +8,3 @@
 - **Cost:** If a gateway's machine is gone, or one without a counter address is killed and not started again, no later frame turns `missing` for ten minutes. Epochs that lack no frame become
   `final` as before. Reports and the copy of the book each have a new field.
 - **Left:** A silence of over ten minutes, which is an expected failure. A machine that is gone gives the same silence, and must not hold results up for ever.
-  A model that reviewed this fix showed another (N310): if the other gateway restarts during the silence, it forgets that word, which is not on its disk. That is an expected failure too, and no fix was tried.

@@ -73,19 +73,42 @@ def test_the_images_of_a_gateway_whose_port_is_closed_are_soon_missing(holder):
     beamline.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Only the silent gateway could tell a restarted one what it holds.")
-def test_held_images_are_not_missing_though_the_other_gateway_restarts():
+@pytest.mark.parametrize("restarts", [1, 2])
+@pytest.mark.parametrize(("holder", "other"), [("standby", "gateway"), ("gateway", "standby")])
+def test_held_images_are_not_missing_though_the_other_gateway_restarts(holder, other, restarts):
+    beamline = Dealt()
+
+    async def story():
+        cuts = await hold_images(beamline, holder)
+        beamline.world.pause(holder)
+        for _ in range(restarts):
+            beamline.world.kill(other)
+            beamline.world.start(other)
+            await asyncio.sleep(3)
+        beamline.sockets[other] += [start(2, number_of_images=5), *frames(*range(5), series=2), end(2)]
+        await asyncio.sleep(20)
+        assert not any(it.edge.missing for it in beamline.results)
+        beamline.world.resume(holder)
+        beamline.world.heal(cuts)
+        await asyncio.sleep(20)
+        assert not any(it.edge.missing for it in beamline.results)
+        assert sum(it.edge.coverage.included for it in beamline.results) == 155
+
+    beamline.run(story)
+
+
+def test_the_images_of_a_dead_gateway_are_soon_missing_though_the_other_restarts():
     beamline = Dealt()
 
     async def story():
         await hold_images(beamline, "standby")
-        beamline.world.pause("standby")
+        beamline.world.kill("standby")
         beamline.world.kill("gateway")
         beamline.world.start("gateway")
         await asyncio.sleep(3)
         beamline.sockets["gateway"] += [start(2, number_of_images=5), *frames(*range(5), series=2), end(2)]
-        await asyncio.sleep(20)
-        assert not any(it.edge.missing for it in beamline.results)
+        await asyncio.sleep(15)
+        assert sum(it.edge.missing for it in beamline.results) == 75
 
     beamline.run(story)
 

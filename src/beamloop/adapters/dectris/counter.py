@@ -1,6 +1,7 @@
 """A gateway's part in the frame counter: it keeps the book of series, or passes its sightings to the one that does.
 
-A series is on the disk of the gateway that leads before any of its frames is sent.
+A series is on the disk of the gateway that leads before any of its frames is sent. So are the other gateways'
+receivers, since one that is silent cannot tell a restarted gateway that it holds images.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from beamloop.adapters.dectris.protocol import (
     Arming,
     AskLead,
     BookCopy,
+    Holders,
     LeadState,
     Noted,
     ReportSightings,
@@ -31,15 +33,18 @@ from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
 
-_FILE = "series-1.msgpack"  # The number is the format's version.
+_SERIES_FILE, _HOLDERS_FILE = "series-1.msgpack", "holders-1.msgpack"  # The number is the format's version.
 _LOOK_EVERY_S = 0.02
 _REPORT_TIMEOUT_S = 0.5
 
 
-def series_on_disk(host: Host) -> Arming | None:
+def copy_on_disk(host: Host) -> BookCopy | None:
+    copy = None
     with suppress(OSError, msgspec.DecodeError):
-        return msgspec.msgpack.decode(host.disk.read(_FILE), type=Arming)
-    return None
+        resumed = msgspec.msgpack.decode(host.disk.read(_SERIES_FILE), type=Arming)
+        copy = BookCopy([Noted(resumed, resumed.first_frame)], 1, [])
+        copy = replace(copy, holders=msgspec.msgpack.decode(host.disk.read(_HOLDERS_FILE), type=Holders))
+    return copy
 
 
 class Counter:
@@ -49,15 +54,14 @@ class Counter:
         config: InstrumentConfig,
         place: int | None,
         groups: Sequence[Group],
-        resumed: Arming | None,
+        copy: BookCopy | None,
     ) -> None:
         self._host, self._place, self._groups = host, place, groups
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
-        copy = BookCopy([Noted(resumed, resumed.first_frame)], 1, []) if resumed else None
         self._lead = Lead(place, config.counter_lag_s, host.random, copy, host.now())
         if not self._others:
             self._lead.lead_alone(host.now())
-        self._written = msgspec.msgpack.encode(resumed)
+        self._written = self._files(copy.entries[-1].arming, copy.holders) if copy else self._files(None, {})
         self._writing = asyncio.Lock()
         self.router = Router()
         self.router.call(ReportSightings, lambda report, _: self._note(report))
@@ -74,7 +78,7 @@ class Counter:
                 if led != bool(self._lead.book):
                     log.info("standing by" if led else "serving the frame counter")
                 if not led and (copy := self._lead.state(asked_at).copy) and copy.entries:
-                    await self._write(copy.entries[-1].arming)
+                    await self._write(copy.entries[-1].arming, copy.holders)
                 await asyncio.sleep(_LOOK_EVERY_S)
             await asyncio.Future()
         finally:
@@ -93,19 +97,25 @@ class Counter:
         if (book := self._lead.book) is None:
             raise Refused("This gateway is standing by.")
         known = book.note(report, self._host.now())
-        await self._write(book.newest)
+        await self._write(book.newest, book.holders)
         return known
 
-    async def _write(self, newest: Arming | None) -> None:
+    def _files(self, newest: Arming | None, holders: Holders) -> dict[str, bytes]:
+        """What this gateway's own receivers hold is lost with it."""
+        others = {lane: place for lane, place in holders.items() if place != self._place}
+        return {_HOLDERS_FILE: msgspec.msgpack.encode(others), _SERIES_FILE: msgspec.msgpack.encode(newest)}
+
+    async def _write(self, newest: Arming | None, holders: Holders) -> None:
+        if self._place is None:
+            return
         async with self._writing:
-            if self._place is not None and (encoded := msgspec.msgpack.encode(newest)) != self._written:
-                self._written = encoded
-                try:
-                    await self._host.offload(self._host.disk.replace, _FILE, encoded)
-                except OSError as error:
-                    log.warning(
-                        "cannot note the series on disk, so a restart would begin a new run: %s", error
-                    )
+            for name, encoded in self._files(newest, holders).items():
+                if encoded != self._written[name]:
+                    self._written[name] = encoded
+                    try:
+                        await self._host.offload(self._host.disk.replace, name, encoded)
+                    except OSError as error:
+                        log.warning("cannot write %s, so a restart may begin a new run: %s", name, error)
 
     async def _ask(self, place: int) -> LeadState | None:
         try:

@@ -9,7 +9,7 @@ import logging
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, nullcontext
 
-from beamloop.adapters.dectris.counter import Counter, series_on_disk
+from beamloop.adapters.dectris.counter import Counter, copy_on_disk
 from beamloop.adapters.dectris.group import Group, LocalGroup
 from beamloop.adapters.dectris.protocol import Stage
 from beamloop.adapters.dectris.receiver import Fetch, Shares
@@ -78,7 +78,7 @@ async def _serving(
             "The gateway counts frames as they arrive, which is some time after their exposure began. Under "
             f"[instrument], set counter_lag_s to one exposure plus at least {LEAST_LAG_S:g} s, and restart the agent."
         )
-    counter = Counter(host, cluster.instrument, place, groups, await host.offload(series_on_disk, host))
+    counter = Counter(host, cluster.instrument, place, groups, await host.offload(copy_on_disk, host))
     async with (
         nullcontext() if place is None else host.listen(cluster.instrument.counters[place], counter.router)
     ):

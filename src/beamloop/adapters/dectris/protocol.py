@@ -82,6 +82,10 @@ class Unsaved(msgspec.Struct, frozen=True):
     number: int
 
 
+Holders = dict[int, int | None]
+"""The lanes of the receivers that may hold unsaved images, with the places of their gateways."""
+
+
 class BookCopy(msgspec.Struct, frozen=True):
     """What another gateway needs in order to carry on."""
 
@@ -89,6 +93,7 @@ class BookCopy(msgspec.Struct, frozen=True):
     listed: int
     lanes: list[int]
     unsaved: dict[int, Unsaved] = {}  # By lane.
+    holders: Holders = {}  # Those that are not in `unsaved` may hold any image.
 
 
 class AskLead(Message, frozen=True):

@@ -21,6 +21,7 @@ from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S, Lateness
 from beamloop.adapters.dectris.protocol import (
     Arming,
     BookCopy,
+    Holders,
     Noted,
     ReportSightings,
     SeriesKnown,
@@ -111,6 +112,9 @@ class SeriesBook:
             entry.run, entry.ended, entry.reboots, entry.overdue = it.run, it.ended, it.reboots, it.overdue
             entry.count.note_undated(it.captured, sure=True)
             entry.remembered = it is copy.entries[0]
+        for lane, place in copy.holders.items() if self._entries else ():
+            heard_at = now if lane in copy.lanes else now - _RECEIVER_SILENCE_S  # So no series waits for it.
+            self._receivers[lane] = _Progress(heard_at, unsaved_from=(self._entries[0], -1), place=place)
         for lane, (place, name, number) in ((lane, astuple(it)) for lane, it in copy.unsaved.items()):
             oldest = (self._by_id[name], number) if name in self._by_id else (self._entries[0], -1)
             self._receivers[lane] = _Progress(now, unsaved_from=oldest, place=place)
@@ -128,7 +132,15 @@ class SeriesBook:
             for lane, it in self._receivers.items()
             if it.unsaved_from and it.unsaved_from[0].run is not None and it.drained_at < math.inf
         }
-        return BookCopy(entries, self._listed, list(self._receivers), unsaved)
+        return BookCopy(entries, self._listed, list(self._receivers), unsaved, self.holders)
+
+    @property
+    def holders(self) -> Holders:
+        return {
+            lane: it.place
+            for lane, it in self._receivers.items()
+            if it.unsaved_from and it.drained_at < math.inf
+        }
 
     @property
     def newest(self) -> Arming | None:
@@ -261,7 +273,7 @@ class SeriesBook:
         for it in self._receivers.values():
             it.unsaved_from = it.unsaved_from if it.may_hold_images(now) else None
         for entry, number in filter(None, (it.unsaved_from for it in self._receivers.values())):
-            if entry.run is not None and entry not in self._entries:
+            if (entry.run is not None or number < 0) and entry not in self._entries:
                 entry, number = self._entries[0], -1
             oldest[entry] = min(oldest.get(entry, number), number)
         return oldest

@@ -522,6 +522,8 @@ class Sequencer:
 
 def _oldest_unsaved(listed: tuple[Series, ...], runs: dict[str, int]) -> tuple[int, int] | None:
     for series in listed:
+        if series.unsaved_from is not None and series.unsaved_from < 0:
+            return 0, 0
         if series.unsaved_from is not None and series.id in runs:
-            return (runs[series.id], series.unsaved_from) if series.unsaved_from >= 0 else (0, 0)
+            return runs[series.id], series.unsaved_from
     return None
