@@ -103,17 +103,90 @@ def test_a_successor_sends_a_stop_however_long_it_has_waited():
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="The record cannot show that a target is old, and not a person's.")
-def test_a_target_that_a_channel_access_gateway_has_held_is_not_carried_out_after_a_stop(bench):
+async def lose_target_in_a_gateway(bench, target=1.0):
+    """The gateway has taken it, and the IOC has not. Returns it as it was written."""
+    bench.held = []
+    await bench.send(set={"x_mm": target})
+    await bench.until(lambda: bench.held)
+    [(_, written)], bench.held = bench.held, None
+    return written
+
+
+async def writes_after(bench, target):
+    bench.written.clear()
+    bench.fields |= {"m.VAL": target, "m.DMOV": 0}
+    await asyncio.sleep(2)
+    return bench.written
+
+
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("stop", [False, True])
+def test_a_target_that_a_channel_access_gateway_has_held_is_not_carried_out_after_a_stop(
+    bench, stop, failover
+):
+    """Without a stop, its command has failed."""
+
     async def story():
-        await bench.send(set={"x_mm": 1.0})
-        await bench.until(lambda: bench.written)
-        bench.fields |= {"m.VAL": 0.0, "m.RBV": 0.0}  # The gateway has taken it, and the IOC has not.
-        await bench.send(stop=True)
+        held = await lose_target_in_a_gateway(bench)
+        if stop:
+            assert (await bench.send(stop=True)).status == "accepted"
+        if failover:
+            bench.world.kill(await bench.active_agent())
         await asyncio.sleep(10)
-        bench.written.clear()
-        bench.fields |= {"m.VAL": 1.0, "m.DMOV": 0}
+        assert await writes_after(bench, held) == [("m.STOP", 1)]
+        assert "only after its command had ended" in str([it.warnings for it in bench.map.epochs])
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("target", [-5.0, 0.0, 1.0, 5.0])
+def test_a_person_who_makes_the_failed_move_by_hand_is_not_stopped(bench, target):
+    async def story():
+        bench.fields |= {"m.VAL": 3.0, "m.RBV": 3.0}
+        await bench.settled(0)
+        held = await lose_target_in_a_gateway(bench, target)
+        assert -5.0 <= held <= 5.0
+        await asyncio.sleep(5)
+        assert await writes_after(bench, target) == []
+        assert await writes_after(bench, held) == []  # It changes nothing about that motion.
+
+    bench.run(story)
+
+
+def test_a_script_that_goes_back_to_a_target_which_it_has_read_is_not_stopped(bench):
+    async def story():
+        await bench.change(set={"x_mm": 1.0})
+        copied = bench.fields["m.VAL"]
+        bench.fields |= {"m.VAL": 3.0, "m.RBV": 3.0}
         await asyncio.sleep(2)
-        assert bench.written == [("m.STOP", 1)]
+        await lose_target_in_a_gateway(bench)
+        await asyncio.sleep(5)
+        assert await writes_after(bench, copied) == []
+
+    bench.run(story)
+
+
+def test_a_target_that_a_gateway_passes_on_within_the_stall_time_is_carried_out(bench):
+    async def story():
+        before = bench.map.current.number
+        held = await lose_target_in_a_gateway(bench)
+        await asyncio.sleep(0.6)
+        assert await writes_after(bench, held) == []
+        bench.fields |= {"m.RBV": held, "m.DMOV": 1}
+        after = await bench.settled(before)
+        assert (after.setting["x_mm"], after.warnings) == (1.0, ())
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Channel Access cannot take a write back, so it can only be halted.")
+def test_a_short_move_that_a_channel_access_gateway_has_held_is_not_made_after_a_stop(bench):
+    async def story():
+        before = bench.map.current.number
+        held = await lose_target_in_a_gateway(bench)
+        await bench.send(stop=True)
+        stopped = await bench.settled(before)
+        bench.fields |= {"m.VAL": held, "m.RBV": held}
+        assert (await bench.settled(stopped.number)).setting["x_mm"] == 0.0
 
     bench.run(story)

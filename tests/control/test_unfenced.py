@@ -31,6 +31,7 @@ def bench_with_records(monkeypatch, **pvs):
     bench.fields = fields
     bench.written, bench.checking, bench.away = [], asyncio.Event(), set()
     bench.forbidden = set()
+    bench.held = None  # While it is a list, targets go there and not to their records.
 
     class Record:
         async def open(self, names): ...
@@ -54,8 +55,11 @@ def bench_with_records(monkeypatch, **pvs):
             return [fields[name] for name in names]
 
         async def write(self, name, value):
+            if name.endswith(".VAL") and bench.held is not None:
+                bench.held.append((name, value))
+                return
             if not name.endswith(".PROC"):  # That only asks for the status.
-                bench.written.append((name, value))
+                bench.written.append((name, round(value, 11)))  # Without the mark of a target.
             if name.endswith(".VAL"):
                 fields[name] = fields[name.replace(".VAL", ".RBV")] = value
 

@@ -81,6 +81,9 @@ class Head(msgspec.Struct):
     told_records: tuple[int, bool] = (0, False)
     unstopped: tuple[str, ...] = ()  # The knobs whose records that stop has found away.
     stop_refusals: tuple[str, ...] = ()  # Why others have ignored it.
+    unseen_targets: dict[
+        str, tuple[float, ...]
+    ] = {}  # By knob: written to its record, and not shown there yet.
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
 

@@ -36,6 +36,8 @@ class Stopping(NamedTuple):
 
 
 NoteStopping = Callable[[Stopping], None]
+NoteTarget = Callable[[str, float], None]
+"""Told a knob and its marked target, before the permit for that write is asked for."""
 
 
 class Motor:
@@ -46,9 +48,19 @@ class Motor:
         self.motions = 0
         self._moved_at = float("-inf")
         self._anchors: dict[tuple[str, bool], float] = {}
+        self._target = self._marked = math.nan  # The last that was written.
+        self._written_at = -math.inf  # Until the record shows it.
 
     def disturb(self, now: float) -> None:
         self.motions, self._moved_at = self.motions + 1, now
+
+    def await_target(self, target: float, marked: float, now: float) -> None:
+        """A Channel Access gateway may show the former one for a while."""
+        self._target, self._marked, self._written_at = target, marked, now
+        self.disturb(now)
+
+    def unmarked(self, readback: float) -> float:
+        return self._target if readback == self._marked else readback
 
     def see(self, field: str, value: float, now: float, *, monitored: bool) -> None:
         """Monitors and reads overtake each other, so each is compared only with its own kind."""
@@ -58,7 +70,11 @@ class Motor:
             self.disturb(now)
 
     def tentative(self, readback: float, target: float, now: float) -> bool:
-        on_target = abs(readback - target) <= self.knob.tolerance
+        if abs(target - self._target) <= self.knob.tolerance:
+            self._written_at = -math.inf
+        on_target = (
+            abs(readback - target) <= self.knob.tolerance and now >= self._written_at + self.knob.stall_s
+        )
         return now < self._moved_at + (ON_TARGET_QUIET_S if on_target else self.knob.stall_s)
 
     @property
@@ -94,6 +110,9 @@ class EpicsMotors:
         """When the beam has seen every motion so far."""
         return max(motor.lag_ends for motor in self._motors.values())
 
+    def record(self, name: str) -> Record:
+        return self._records[name]
+
     async def open(self) -> None:
         for name, motor in self._motors.items():
             await self._records[name].open(partial(self._hear, motor), partial(self._disturb, motor))
@@ -110,7 +129,7 @@ class EpicsMotors:
             readback, target, done = fields_of[name]
             for field, value in zip(MOTION_FIELDS, fields_of[name], strict=True):
                 motor.see(field, value, self._host.now(), monitored=False)
-            values[name] = readback
+            values[name] = motor.unmarked(readback)
             moving |= not done
             tentative |= motor.tentative(readback, target, self._host.now())
         stamp = f"{self._boot}-{sum(motor.motions for motor in self._motors.values())}"
@@ -123,17 +142,22 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
-    async def move(self, targets: Setting, permit: Permit) -> None:
+    async def move(
+        self, targets: Setting, permit: Permit, order: int = 0, note: NoteTarget = lambda *_: None
+    ) -> None:
         """`Unreachable` means that nothing was written."""
         former = {name: await self._records[name].target() for name in targets}
-        for index, (name, target) in enumerate(targets.items()):
+        marked = {name: await self._marked(name, float(target), order) for name, target in targets.items()}
+        for index, (name, target) in enumerate(marked.items()):
             try:
+                if target != targets[name]:
+                    note(name, target)
                 await permit()
-                self._disturb(self._motors[name])
-                await self._records[name].write_target(float(target))
+                self._motors[name].await_target(float(targets[name]), target, self._host.now())
+                await self._records[name].write_target(target)
             except Unreachable as error:
                 raise (Refused if index else Unreachable)(str(error)) from None
-            await self._records[name].confirm_target(float(target), former[name])
+            await self._records[name].confirm_target(target, former[name])
 
     async def stop(
         self,
@@ -162,6 +186,10 @@ class EpicsMotors:
             raise Unreachable(f"{', '.join(left)} cannot be told to stop.")
         if refusals:
             raise Refused(" ".join(refusals))
+
+    async def _marked(self, name: str, target: float, order: int) -> float:
+        limits = self._motors[name].knob.limits
+        return await self._records[name].marked(target, order, limits[1] if limits else math.inf)
 
     async def _stop_one(self, name: str, refusals: list[str], *, again: bool) -> bool:
         """Whether the record was reached. One that has just woken may yet begin a target from another connection."""
