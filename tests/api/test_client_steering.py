@@ -645,3 +645,13 @@ def test_ones_own_stop_does_not_hold_against_the_next_move_if_decisions_cannot_b
     next(ana.follow())
     monkeypatch.setattr(Transport, "request", uncounted)
     assert ana.steer(jet_um=5).status == "accepted"
+
+
+def test_a_move_with_a_short_timeout_does_not_wait_out_an_api_that_hangs(hutch, ana, monkeypatch):
+    ana.wait_for_move(ana.steer(jet_um=1))
+    monkeypatch.setattr("beamloop.api.transport.ANSWER_WITHIN_S", 600.0)
+    with socket.create_server(("127.0.0.1", 0)) as hung, monkeypatch.context() as patch:
+        patch.setattr(ana._transport, "_urls", [f"http://127.0.0.1:{hung.getsockname()[1]}"])
+        began_s = time.monotonic()
+        assert ana.steer(jet_um=2, timeout_s=0.5).status == "unknown"
+        assert time.monotonic() - began_s < 60

@@ -204,3 +204,12 @@ def test_clocks_that_drift_for_a_whole_shift_do_not_make_a_stream_look_old(drift
     for second in range(12 * 3600):
         sent_s = clock.sent_s(server_s=second * (1 + drift), received_s=second + 0.002)
     assert sent_s == pytest.approx(second, abs=0.003)
+
+
+def test_a_viewer_that_stays_behind_its_stream_never_takes_that_for_the_drift_of_clocks():
+    clock, opened = StreamClock(requested_s=0.0), 0
+    for second in range(3600):
+        received_s = second + (0.002 if second == opened else 0.9)
+        assert clock.sent_s(server_s=second, received_s=received_s) <= second + 0.035
+        if received_s > clock.reopen_at_s:
+            clock.reopen(opened := second + 1)

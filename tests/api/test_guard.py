@@ -4,12 +4,15 @@ import asyncio
 import logging
 import socket
 import ssl
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 
 import httpx
 import pytest
 
 import beamloop
 from beamloop.api import node as api_node
+from beamloop.api.feed import Feed
 from beamloop.api.guard import MAX_BODY_BYTES
 from beamloop.api.server import MAX_HEAD_BYTES
 from beamloop.config.cluster import Node
@@ -141,3 +144,21 @@ def test_a_viewer_beyond_the_limit_is_told_to_use_another_process(beamline, monk
         lines = first.iter_lines()
         next(lines)
         assert "Use another" in httpx.get(url).json()["detail"]
+
+
+def test_a_burst_of_viewers_does_not_pass_the_limit(beamline, monkeypatch):
+    current = Feed.current
+
+    async def slowly(feed):
+        await asyncio.sleep(0.3)
+        return await current(feed)
+
+    monkeypatch.setattr("beamloop.api.stream.MAX_VIEWERS", 2)
+    monkeypatch.setattr(Feed, "current", slowly)
+    with ExitStack() as stack:
+        address = beamline.urls[0].removeprefix("http://")
+        links = [stack.enter_context(closing(HTTPConnection(address, timeout=30))) for _ in range(6)]
+        for link in links:
+            link.request("GET", "/api/v1/stream")
+        answers = [stack.enter_context(link.getresponse()) for link in links]
+        assert sorted(it.status for it in answers) == [200] * 2 + [503] * 4

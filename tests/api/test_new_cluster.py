@@ -87,3 +87,42 @@ def test_the_page_follows_a_new_cluster_and_stops_its_motors_even_before_that(tm
         expect(page.locator("#where")).to_contain_text("epoch 2 ")
         expect(page.locator("#epochs tbody tr")).to_have_count(2)
         expect(page.locator("[name=jet_um]")).to_have_value("")
+
+
+def test_a_client_moves_again_after_a_look_at_a_cluster_that_went_back_to_a_backup(tmp_path):
+    address = free_address()
+    with beamloop.connect(address) as client:
+        with ShiftBeamline(tmp_path / "old", [1, 1], address) as old:
+            old.ready()
+            assert client.steer(jet_um=5).status == "accepted"
+        with ShiftBeamline(tmp_path / "new", api=address) as new:
+            new.version = 10**6
+            new.ready()
+            assert any(result.version > 10**6 for result in client.watch(60))
+            client.steer(jet_um=5)
+            assert [(it.command.epoch, it.command.after) for it in new.received] == [(0, None)]
+
+
+def test_a_move_is_not_issued_against_an_unseen_epoch_that_has_the_number_of_a_seen_one(tmp_path):
+    address = free_address()
+    with beamloop.connect(address) as client:
+        with ShiftBeamline(tmp_path / "old", [1, 1], address) as old:
+            old.ready()
+            seen = client.current().epoch
+        with ShiftBeamline(tmp_path / "new", [1, 1], address, run=9) as new:
+            new.ready()
+            client.steer(step={"jet_um": 5})
+            assert [it.command.epoch == seen for it in new.received] == [False]
+
+
+@pytest.mark.system
+def test_the_page_drops_the_epochs_that_a_backup_has_undone(tmp_path, page):
+    address = free_address()
+    with ShiftBeamline(tmp_path / "old", [1, 1], address) as old:
+        page.goto(old.ready().urls[0])
+        expect(page.locator("#epochs tbody tr")).to_have_count(3)
+    with ShiftBeamline(tmp_path / "new", api=address) as new:
+        new.version = 10**6
+        new.ready()
+        expect(page.locator("#reply")).to_contain_text("gone back to a backup", timeout=20_000)
+        expect(page.locator("#epochs tbody tr")).to_have_count(1)

@@ -72,3 +72,33 @@ def test_an_epoch_that_begins_on_an_old_count_has_the_clock_time_of_its_first_fr
             assert abs(epoch.frame_times[0][1] - bench.times(epoch)[0]) <= MAX_ERROR_S, epoch
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("knobs_too", [False, True])
+@pytest.mark.parametrize("armings", [0, 1, 3])
+def test_a_series_that_ends_during_an_outage_keeps_its_clock_times(armings, knobs_too):
+    bench = Bench(agents=1, readback_lag_s=0.05)
+
+    async def story():
+        bench.instrument.move_s = 3.0
+        await bench.send(set={"jet_um": 5.0})
+        await asyncio.sleep(0.1)
+        bench.world.partition(["agent0"], ["instrument"]) if knobs_too else bench.world.pause("agent0")
+        for _ in range(armings):
+            await asyncio.sleep(2.5)
+            bench.instrument.restart()
+        await asyncio.sleep(2.5 if armings else 0.5)
+        if not armings:
+            bench.instrument.end()
+            await asyncio.sleep(4)
+        await asyncio.sleep(2)
+        bench.world.heal() if knobs_too else bench.world.resume("agent0")
+        await asyncio.sleep(5)
+        for epoch in bench.map.epochs:
+            first_s, last_s = bench.times(epoch)
+            if last_s >= first_s:
+                last = bench.map.final_end(epoch) - 1
+                assert abs(epoch.frame_times[0][1] - first_s) <= MAX_ERROR_S, epoch
+                assert abs(unix_time_of(epoch.frame_times, last, RATE_HZ) - last_s) <= MAX_ERROR_S, epoch
+
+    bench.run(story)

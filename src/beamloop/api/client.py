@@ -67,7 +67,7 @@ class Client:
         self._name = name
         self._held = Held()
         self._news = threading.Condition()
-        self._sender = CommandSender(transport, self._newest)
+        self._sender = CommandSender(transport, self._newest, lambda: self._held.anew_from)
 
     @property
     def last_command(self) -> Command | None:
@@ -254,7 +254,7 @@ class Client:
         fields = {
             "id": secrets.token_hex(6),
             "decisions": self._sender.count_decisions(),
-            "epoch": self._sender.known_epoch() if epoch is None else epoch,
+            "epoch": max(self._sender.known_epoch(), 0) if epoch is None else epoch,
             "set": {**(set or {}), **knobs},
             "step": dict(step or {}),
             "max_seconds": max_seconds,

@@ -53,14 +53,20 @@ class _Errand(NamedTuple):
 class CommandSender:
     """Safe to share between threads, and a signal handler may send a stop.
 
-    `newest` fetches the current result, which the caller is not shown.
+    `newest` fetches the current result, which the caller is not shown. `anew_from` gives the version from which
+    the numbers of epochs were last used again.
     """
 
-    def __init__(self, transport: Transport, newest: Callable[[], Result]) -> None:
-        self._transport, self._newest = transport, newest
+    def __init__(
+        self, transport: Transport, newest: Callable[[], Result], anew_from: Callable[[], int]
+    ) -> None:
+        self._transport, self._newest, self._anew_from = transport, newest, anew_from
         self._in_turn = threading.RLock()
         self._showing = threading.RLock()
         self._shown: dict[str, int] = {}  # By kind: the newest epoch that the caller was shown, or has named.
+        self._landmark: Result | None = None  # Of the newest steady epoch that the caller was shown.
+        self._known_anew_from = -1
+        self._forgotten = ""  # The id of a decided command that the cluster may no longer know.
         self._own: deque[str] = deque(maxlen=MAX_OWN_COMMANDS)  # The ids of accepted commands.
         self._undecided: dict[str, _Undecided] = {}
         self._errand: _Errand | None = None  # The last command, if it is a stop or has not been sent.
@@ -74,9 +80,18 @@ class CommandSender:
 
     def note_shown(self, result: Result) -> None:
         with self._showing:
-            if self.experiment not in ("", result.experiment):
-                self._shown, self.moved_from, self._decisions = {}, None, 0
+            anew_from = self._anew_from()
+            if (
+                self.experiment not in ("", result.experiment)
+                or self._known_anew_from != anew_from <= result.version
+            ):
+                self._shown, self._landmark, self.moved_from, self._decisions = {}, None, None, 0
+                self._known_anew_from = anew_from
+                if (last := self.last_command) and last.id not in self._undecided:
+                    self._forgotten = last.id
             self.experiment = result.experiment
+            if result.kind == "steady" and not (self._landmark and self._landmark.epoch > result.epoch):
+                self._landmark = result
         self._note(result.kind, result.epoch)
 
     def note_trial_ended(self, epoch: int) -> None:
@@ -87,6 +102,8 @@ class CommandSender:
         """A sender that was never shown a setting takes the present one."""
         if "steady" not in self._shown and not (confirming and self._shown):
             self.note_shown(self._newest())
+        elif self._is_of_another_past(self._landmark):
+            return NO_EPOCH
         shown = self._shown
         epoch = shown["steady"] if "steady" in shown and not confirming else max(shown.values())
         if self._own:
@@ -116,10 +133,10 @@ class CommandSender:
         stops = self.stops
 
         def send(timeout_s: float) -> Reply:
-            decisions = self.count_decisions() if command.set or command.step else None
-            return self._issue(
-                replace(command, decisions=decisions), epoch, id, stops, time.monotonic() + timeout_s
-            )
+            deadline_s, moves = time.monotonic() + timeout_s, bool(command.set or command.step)
+            with self._transport.until(deadline_s if moves else math.inf):
+                decisions = self.count_decisions() if moves else None
+                return self._issue(replace(command, decisions=decisions), epoch, id, stops, deadline_s)
 
         return send
 
@@ -195,6 +212,19 @@ class CommandSender:
                 self.decision(last.id)
         return not last or last.id not in self._undecided
 
+    def _is_of_another_past(self, shown: Result | None) -> bool:
+        """After a backup is put back, its number may be that of an epoch which the caller has never seen."""
+        with suppress(Unreachable):
+            if shown and (answer := self._transport.request(f"/api/v1/epochs/{shown.epoch}")).status == 200:
+                now = decoded(answer, Result)
+                is_same = (now.run, now.first_frame, now.setting) == (
+                    shown.run,
+                    shown.first_frame,
+                    shown.setting,
+                )
+                return now.experiment == shown.experiment and not is_same
+        return False
+
     def _newest_id(self, command_id: str) -> str:
         while command_id in self._sent_anew:
             command_id = self._sent_anew[command_id]
@@ -248,7 +278,9 @@ class CommandSender:
             experiment = self.experiment
         previous = self.last_command
         after = previous.id if previous and previous.experiment in ("", experiment) else None
-        return replace(command, epoch=epoch, experiment=experiment, after=after)
+        return replace(
+            command, epoch=epoch, experiment=experiment, after=None if after == self._forgotten else after
+        )
 
     def _stop(self, stop: _Stop, deadline_s: float) -> Reply:
         self._stop_unheard = False

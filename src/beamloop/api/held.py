@@ -14,6 +14,7 @@ from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResu
 Tier = TypeVar("Tier", EdgeResult, RemoteResult)
 
 MAX_CLOCK_DRIFT = 0.001  # Seconds a second between two machines: twice what NTP may slew.
+MAX_DRIFTED_S = 0.02  # What has been put down to drift may be a delay that lasts. A new stream tells.
 SLOW_OPENING_S = 0.25
 FIRST_REOPENING_S, LONGEST_REOPENING_S = 0.25, 30.0  # The wait doubles while openings stay slow.
 
@@ -35,12 +36,19 @@ class Held:
     def __init__(self) -> None:
         self.result: Result | None = None
         self._as_of_s = 0.0
+        self.anew_from = (
+            -1
+        )  # The version from which epochs were last numbered again, as after a backup is put back.
 
     def accept(self, result: Result, as_of_s: float) -> bool:
         """Take a result whose age was true at `as_of_s` or later. Returns whether it was news."""
         held = self.result
         if held is not None and result.experiment == held.experiment and result.version <= held.version:
             return False
+        if held is not None and (
+            result.epoch < held.epoch or (result.epoch == held.epoch and result.run != held.run)
+        ):
+            self.anew_from = result.version
         self.result, self._as_of_s = result, as_of_s
         return True
 
@@ -58,7 +66,8 @@ class StreamClock:
     """Turns the server's clock on a stream into the viewer's, so that time in buffers counts as age.
 
     A stream's first event may have been sent at any time since the request, so the wait for it counts in every later
-    age. A stream that was slow to open must therefore be opened again, at `reopen_at_s`.
+    age. A stream that was slow to open must therefore be opened again, at `reopen_at_s`. So must one
+    whose events stay late.
     """
 
     def __init__(self, requested_s: float) -> None:
@@ -68,12 +77,16 @@ class StreamClock:
     def reopen(self, requested_s: float) -> None:
         """Another stream has been requested, of any server."""
         self.reopen_at_s = math.inf
-        self._requested_s = requested_s
+        self._requested_s, self._drifted_s = requested_s, 0.0
         self._last: tuple[float, float] | None = None  # The last event's sending time: server's, viewer's.
 
     def sent_s(self, server_s: float, received_s: float) -> float:
         if self._last is not None:
-            sent_s = min(received_s, self._last[1] + (server_s - self._last[0]) * (1 + MAX_CLOCK_DRIFT))
+            passed_s = server_s - self._last[0]
+            sent_s = min(received_s, self._last[1] + passed_s * (1 + MAX_CLOCK_DRIFT))
+            self._drifted_s = max(self._drifted_s + sent_s - self._last[1] - passed_s, 0.0)
+            if self._drifted_s > MAX_DRIFTED_S:
+                self.reopen_at_s = -math.inf
         elif received_s - (sent_s := self._requested_s) > SLOW_OPENING_S:
             self.reopen_at_s = received_s + self._patience_s
             self._patience_s = min(2 * self._patience_s, LONGEST_REOPENING_S)

@@ -5,6 +5,8 @@ and delays nobody.
 """
 
 import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -43,6 +45,7 @@ class Broadcast:
         self._host = host
         self._feed = feed
         self._viewers: set[_Viewer] = set()
+        self._seats_taken = 0
 
     @property
     def viewers(self) -> int:
@@ -51,9 +54,10 @@ class Broadcast:
     async def run(self) -> NoReturn:
         while True:
             await self._feed.news(KEEP_ALIVE_S)
+            clock_s = self._host.now()  # Before the age is worked out, so that a pause in between adds to it.
             if not self._viewers or (result := self._feed.held()) is None:
                 continue
-            place, event, cut_off = _place(result), self._event(result), self._feed.cut_off
+            place, event, cut_off = _place(result), self._event(result, clock_s), self._feed.cut_off
             for viewer in self._viewers:
                 if viewer.outlet.offer(event if place > viewer.sent else _KEEP_ALIVE):
                     viewer.sent = max(viewer.sent, place)
@@ -62,17 +66,27 @@ class Broadcast:
                     viewer.let_go.set()
 
     async def open(self) -> Response:
-        if self.viewers >= MAX_VIEWERS:
-            raise Unreachable(f"This API process has its limit of {MAX_VIEWERS} viewers. Use another.")
         await self._feed.current()
         return _Events(self)
+
+    @contextmanager
+    def seat(self) -> Iterator[None]:
+        if self._seats_taken >= MAX_VIEWERS:
+            raise Unreachable(f"This API process has its limit of {MAX_VIEWERS} viewers. Use another.")
+        self._seats_taken += 1
+        try:
+            yield
+        finally:
+            self._seats_taken -= 1
 
     async def serve(self, outlet: Outlet, send: Send) -> None:
         await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
         first = self._feed.held()
         if first is None:
             raise AssertionError("a stream opens only once there is a result")
-        viewer = _Viewer(outlet, _place(first) if outlet.offer(self._event(first)) else (-1, False))
+        viewer = _Viewer(
+            outlet, _place(first) if outlet.offer(self._event(first, self._host.now())) else (-1, False)
+        )
         self._viewers.add(viewer)
         try:
             await viewer.let_go.wait()
@@ -80,10 +94,10 @@ class Broadcast:
             self._viewers.remove(viewer)
         await send({"type": "http.response.body"})
 
-    def _event(self, result: Result) -> bytes:
+    def _event(self, result: Result, clock_s: float) -> bytes:
         body = b"id: %d\nclock: %.4f\nheadline: %b\ndata: %b\n\n" % (
             result.version,
-            self._host.now(),
+            clock_s,
             msgspec.json.encode(headline_in(self._trials.newest, result)),
             msgspec.json.encode(result),
         )
@@ -96,11 +110,12 @@ class _Events(Response):
         self._broadcast = broadcast
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            serving = tasks.create_task(self._broadcast.serve(scope[OUTLET], send))
-            while (await receive())["type"] != "http.disconnect":
-                pass
-            serving.cancel()
+        with self._broadcast.seat():
+            async with asyncio.TaskGroup() as tasks:
+                serving = tasks.create_task(self._broadcast.serve(scope[OUTLET], send))
+                while (await receive())["type"] != "http.disconnect":
+                    pass
+                serving.cancel()
 
 
 def _place(result: Result) -> tuple[int, bool]:

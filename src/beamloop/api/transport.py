@@ -10,7 +10,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -26,6 +26,7 @@ from beamloop.model.commands import Reply
 T = TypeVar("T")
 
 ANSWER_WITHIN_S = 5.0
+LEAST_WAIT_S = 1.0  # For an answer, however near the caller's deadline is.
 STREAM_SILENCE_S = 0.75  # Three of the server's keep-alives. After it, another address is tried.
 HOLD_UP_S = (
     1.0  # A question that takes longer was held up. Those with a shorter gap between them count as one.
@@ -62,6 +63,20 @@ class Transport:
         self._lock = threading.RLock()
         self._idle: dict[str, tuple[HTTPConnection, float]] = {}
         self._hold_up = (-math.inf, -math.inf)  # When the last began and ended.
+        self._caller = threading.local()
+
+    @contextmanager
+    def until(self, deadline_s: float) -> Iterator[None]:
+        """This thread's requests wait for an answer only until then, or for `LEAST_WAIT_S`."""
+        outer_s, self._caller.deadline_s = self._deadline_s, deadline_s
+        try:
+            yield
+        finally:
+            self._caller.deadline_s = outer_s
+
+    @property
+    def _deadline_s(self) -> float:
+        return getattr(self._caller, "deadline_s", math.inf)
 
     def request(self, path: str, body: bytes | None = None, *, everywhere: bool = False) -> Answer:
         """The first answer that is not "unavailable". A request may be sent more than once.
@@ -140,14 +155,16 @@ class Transport:
         return (ended.get() for _ in urls)
 
     def _exchange(self, url: str, path: str, body: bytes | None) -> Answer:
+        wait_s = min(ANSWER_WITHIN_S, max(LEAST_WAIT_S, self._deadline_s - time.monotonic()))
         with self._lock:
             kept, since_s = self._idle.pop(url, (None, 0.0))
         if kept is not None:
-            if time.monotonic() - since_s < MAX_IDLE_S:
+            if time.monotonic() - since_s < MAX_IDLE_S and kept.sock:
+                kept.sock.settimeout(wait_s)
                 with suppress(ConnectionError):  # The server has restarted since.
                     return self._exchange_on(kept, url, path, body)
             kept.close()
-        return self._exchange_on(self._dial(url, ANSWER_WITHIN_S), url, path, body)
+        return self._exchange_on(self._dial(url, wait_s), url, path, body)
 
     def _exchange_on(self, connection: HTTPConnection, url: str, path: str, body: bytes | None) -> Answer:
         requested_s = time.monotonic()

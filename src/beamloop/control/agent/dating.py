@@ -1,14 +1,34 @@
 """Gives frames their clock times, from the detector's counter and its rate."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
+from beamloop.control.instrument import Series
 from beamloop.model.clock_time import FrameTimes, unix_time_of
 from beamloop.model.epochs import Epoch
 
 MAX_ERROR_S = 2.0  # Longer than the gap between two pulse trains.
 SINCE_LEAP_S = 60.0
 MAX_TIMES = 512  # In one epoch, since every result carries them. Until it is ended, the newest is replaced.
+
+
+class Ended(NamedTuple):
+    """How long ago a series took its newest frame."""
+
+    least_s: float
+    most_s: float
+
+
+RUNNING = Ended(0.0, 0.0)
+
+
+def when_ended(series: Series, listed: Sequence[Series], unread_s: float, rate_hz: float) -> Ended:
+    """One that is over has ended since the counter was last read, and before the frames of all later ones."""
+    later = listed[listed.index(series) + 1 :]
+    if not (later or series.ended):
+        return RUNNING
+    return Ended(min(sum(it.captured - it.first_frame for it in later) / rate_hz, unread_s), unread_s)
 
 
 class Dating:
@@ -18,8 +38,8 @@ class Dating:
         self.unix_time = unix_time
         self._rate_hz = rate_hz
 
-    def starting_at(self, frame: int, captured: int) -> FrameTimes:
-        return ((frame, round(self.unix_time() - (captured - frame) / self._rate_hz, 3)),)
+    def starting_at(self, frame: int, captured: int, ago_s: float = 0.0) -> FrameTimes:
+        return ((frame, round(self.unix_time() - ago_s - (captured - frame) / self._rate_hz, 3)),)
 
     def taking_over(self, before: Epoch | None, frame: int, captured: int) -> FrameTimes:
         """`before` is the open epoch. It has dated the frames that are counted, and that count may be old."""
@@ -37,16 +57,18 @@ class Dating:
         frame = max(epoch.first_frame + 1, captured - round(SINCE_LEAP_S * self._rate_hz))
         return epoch.frame_times[:1] + self.starting_at(frame, captured)
 
-    def corrected(self, epoch: Epoch, captured_before: int, captured: int) -> FrameTimes:
-        """The epoch's times, with one more if the newest frames did not come when the others foretold."""
+    def corrected(
+        self, epoch: Epoch, captured_before: int, captured: int, ended: Ended = RUNNING
+    ) -> FrameTimes:
+        """The epoch's times, with one more if the newest frames cannot have come when the others foretold."""
         expected_s = unix_time_of(epoch.frame_times, captured, self._rate_hz)
         if expected_s is None:
             return self.starting_at(epoch.first_frame, captured)
-        if abs(self.unix_time() - expected_s) <= MAX_ERROR_S:
+        if ended.least_s - MAX_ERROR_S <= self.unix_time() - expected_s <= ended.most_s + MAX_ERROR_S:
             return epoch.frame_times
         frame = max(captured_before, epoch.first_frame)
         earlier = tuple(pair for pair in epoch.frame_times if pair[0] < frame)
-        return earlier[: MAX_TIMES - 1] + self.starting_at(frame, captured)
+        return earlier[: MAX_TIMES - 1] + self.starting_at(frame, captured, ended.least_s)
 
     def overflow(self, epoch: Epoch, frame: int) -> FrameTimes:
         """If the epoch's times are full, those of an epoch that takes over at `frame`, provided that they are fewer."""

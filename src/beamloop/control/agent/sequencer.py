@@ -23,6 +23,7 @@ from beamloop.control import reduction
 from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
+from beamloop.control.agent.dating import Ended, when_ended
 from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
 from beamloop.control.agent.leaps import AHEAD, BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
@@ -135,7 +136,7 @@ class Sequencer:
             if self.head.runs.get(series.id) == timeline.run:
                 # The frames of a series that follows are known only to be newer than the last reading.
                 sent = span.sent if series is listed[-1] else self._counted_at
-                if not self._count_unless_doubted(series, Span(sent, span.received)):
+                if not self._count_unless_doubted(series, listed, Span(sent, span.received)):
                     return
                 still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
         self._counted_at, self._counted = span.sent, True
@@ -353,11 +354,12 @@ class Sequencer:
             if (moved or epoch.cause == "late") and self.timeline.doubt_distance():
                 self._write(now)
 
-    def _count_unless_doubted(self, series: Series, span: Span) -> bool:
+    def _count_unless_doubted(self, series: Series, listed: tuple[Series, ...], span: Span) -> bool:
         timeline = self.timeline
+        unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
+        ended = when_ended(series, listed, unread_s, self._cluster.detector.rate_hz)
         if series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
-        unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
         unread_s += series.late_s * (series.late_below > timeline.counts.captured)
         step = self._leaps.judge(series.captured - timeline.counts.captured, unread_s, span.received)
         if step == "doubted":
@@ -374,10 +376,10 @@ class Sequencer:
         self._leaps.compare(series.captured, timeline.frame, span.received)
         if self._leaps.has_fallen(span.received):
             series = replace(series, warnings=(*series.warnings, FALLEN))
-        self._count(series, span)
+        self._count(series, span, ended)
         return True
 
-    def _count(self, series: Series, span: Span) -> None:
+    def _count(self, series: Series, span: Span, ended: Ended) -> None:
         counts = self.timeline.counts
         captured_before, lately = (
             counts.captured,
@@ -395,7 +397,7 @@ class Sequencer:
         elif late_s:
             counts.retract()
         counts.add(Span(span.sent - late_s, span.received), series.captured)
-        redated = self.timeline.date(captured_before)
+        redated = self.timeline.date(captured_before, ended)
         if redated and not (self.steady and self.head.move):
             self.timeline.make_room_for_dates()
         checked = self.timeline.note_header(series.header)

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 import msgspec
 
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.agent.dating import Dating
+from beamloop.control.agent.dating import Dating, Ended
 from beamloop.control.agent.evidence import Counts, Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.instrument import Setting
@@ -118,11 +118,11 @@ class Timeline:
         self.epoch = self._unwritten[epoch.number] = self._headers.checked(epoch)
         return True
 
-    def date(self, captured_before: int) -> bool:
+    def date(self, captured_before: int, ended: Ended) -> bool:
         """After a reading of the counter. True if the open epoch's clock times had to be corrected."""
         if (epoch := self.epoch) is None or not self.open or self.counts.captured <= captured_before:
             return False
-        times = self._dating.corrected(epoch, captured_before, self.counts.captured)
+        times = self._dating.corrected(epoch, captured_before, self.counts.captured, ended)
         if times == epoch.frame_times:
             return False
         self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, frame_times=times)

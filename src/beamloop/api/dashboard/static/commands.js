@@ -168,7 +168,7 @@ async function follow({ id, epoch, stop }, line) {
 
 // What was under way when the page was loaded again.
 for (const [command, sentMs] of [...untold.values()]) {
-  if (command.stop || sessionStorage.newExperiment) {
+  if (command.stop || sessionStorage.begunAnew) {
     forget(command);
     if (command.stop && Date.now() - sentMs < STOP_OUTLASTS_RELOAD_MS) queueMicrotask(stop);
   } else {

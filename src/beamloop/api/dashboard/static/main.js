@@ -57,13 +57,17 @@ function redraw() {
 
 function take(event) {
   if (leaving) return;
-  if (held && event.result.experiment !== held.result.experiment) beginAnew();
-  else if (!held || event.result.version > held.result.version) held = event;
+  const [{ experiment, version, epoch, run }, before] = [event.result, held?.result];
+  if (!before) held = event;
+  else if (experiment !== before.experiment) beginAnew("Another experiment has begun at this address. The page now shows that one.");
+  else if (version <= before.version) return;
+  else if (epoch < before.epoch || (epoch === before.epoch && run !== before.run)) beginAnew("The cluster has gone back to a backup, so the numbers of later epochs are used again.");
+  else held = event;
 }
 
-// Versions, epochs and knobs all start again with a new cluster, and what was typed was meant for the old one.
-function beginAnew() {
-  leaving = sessionStorage.newExperiment = "yes";
+// The numbers of epochs mean others from now on, and what was typed was meant for the old ones.
+function beginAnew(why) {
+  leaving = sessionStorage.begunAnew = why;
   location.reload();
 }
 
@@ -122,8 +126,8 @@ function whileInView(id, refresh) {
   setInterval(() => held && instrument && inView(byId(id)) && look().catch(console.warn), 1000);
 }
 
-if (sessionStorage.newExperiment) say("mixed", "Another experiment has begun at this address. The page now shows that one.");
-sessionStorage.removeItem("newExperiment");
+if (sessionStorage.begunAnew) say("mixed", sessionStorage.begunAnew);
+sessionStorage.removeItem("begunAnew");
 
 const refreshDiffraction = setUpDiffraction(newestEpoch);
 const refreshTimeline = setUpTimeline(cards, newestFrameS);

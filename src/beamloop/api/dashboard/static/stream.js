@@ -5,6 +5,7 @@ import { ANSWER_WITHIN_MS, every, now, send } from "./server.js";
 const SILENCE_S = 1.5;
 const TAKE_OVER_AFTER_MS = ANSWER_WITHIN_MS + 1000; // From a tab that holds the stream and passes nothing on.
 const MAX_CLOCK_DRIFT = 0.001;
+const MAX_DRIFTED_S = 0.02; // What has been put down to drift may be a delay that lasts. A new stream tells.
 const SLOW_OPENING_S = 0.25;
 const REOPEN_AFTER_S = [0.25, 30]; // The first and the longest wait. It doubles while openings stay slow.
 
@@ -58,6 +59,7 @@ async function* oneStream(ousted) {
   let sentAt = now();
   let serverClock = null;
   let endAt = Infinity;
+  let driftedS = 0;
   let newest = null;
   try {
     const response = await send("stream", { signal: breaker.signal });
@@ -76,12 +78,14 @@ async function* oneStream(ousted) {
           reopenAfterS = slow ? Math.min(2 * reopenAfterS, REOPEN_AFTER_S[1]) : REOPEN_AFTER_S[0];
         }
         const passed = +fields.clock - (serverClock ?? +fields.clock);
-        sentAt = Math.min(now(), sentAt + passed * (1 + MAX_CLOCK_DRIFT));
+        const undrifted = sentAt + passed;
+        sentAt = Math.min(now(), undrifted + passed * MAX_CLOCK_DRIFT);
+        driftedS = Math.max(driftedS + sentAt - undrifted, 0);
         serverClock = +fields.clock;
         newest = { result: JSON.parse(fields.data), headline: JSON.parse(fields.headline), sentAt };
       }
       if (newest) yield newest;
-      if (now() > endAt) return;
+      if (now() > endAt || driftedS > MAX_DRIFTED_S) return;
     }
     throw new Error("the API has ended the stream");
   } finally {

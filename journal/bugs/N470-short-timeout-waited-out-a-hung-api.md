@@ -1,0 +1,8 @@
+# N470: a move with a short timeout waited 15 s for a hung API
+
+- **Found by** a model that tested on real processes, as a lead. The model that fixed it showed it with a paused API process.
+- **How it showed:** `steer(jet_um=2, timeout_s=0.5)` gave `unknown` after 15 s.
+- **Cause:** Each of a move's requests waited 5 s, and the timeout began only after the first.
+- **Fix:** The timeout runs from the call, and bounds each request. A request always gets 1 s, so that a timeout of 0 is still one real try.
+- **Test:** `test_a_move_with_a_short_timeout_does_not_wait_out_an_api_that_hangs` in `tests/api/test_client_steering.py`. On real processes it now takes 4 s.
+- **Cost:** A move whose API is slow is `unknown` sooner. Other commands wait as before.
