@@ -647,11 +647,15 @@ def test_ones_own_stop_does_not_hold_against_the_next_move_if_decisions_cannot_b
     assert ana.steer(jet_um=5).status == "accepted"
 
 
-def test_a_move_with_a_short_timeout_does_not_wait_out_an_api_that_hangs(hutch, ana, monkeypatch):
+def test_a_move_with_a_short_timeout_does_not_wait_out_each_question(hutch, ana, monkeypatch):
     ana.wait_for_move(ana.steer(jet_um=1))
-    monkeypatch.setattr("beamloop.api.transport.ANSWER_WITHIN_S", 600.0)
-    with socket.create_server(("127.0.0.1", 0)) as hung, monkeypatch.context() as patch:
-        patch.setattr(ana._transport, "_urls", [f"http://127.0.0.1:{hung.getsockname()[1]}"])
-        began_s = time.monotonic()
-        assert ana.steer(jet_um=2, timeout_s=0.5).status == "unknown"
-        assert time.monotonic() - began_s < 60
+    waits_s = []
+
+    def hangs(self, url, timeout_s):
+        waits_s.append(timeout_s)
+        raise TimeoutError
+
+    ana._transport.close()
+    monkeypatch.setattr(Transport, "_dial", hangs)
+    assert ana.steer(jet_um=2, timeout_s=0).status == "unknown"
+    assert waits_s == [1, 1, 1, 5]

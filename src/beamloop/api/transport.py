@@ -67,7 +67,7 @@ class Transport:
 
     @contextmanager
     def until(self, deadline_s: float) -> Iterator[None]:
-        """This thread's requests wait for an answer only until then, or for `LEAST_WAIT_S`."""
+        """This thread's questions wait only until then, or for `LEAST_WAIT_S`. A command needs its whole time."""
         outer_s, self._caller.deadline_s = self._deadline_s, deadline_s
         try:
             yield
@@ -155,7 +155,8 @@ class Transport:
         return (ended.get() for _ in urls)
 
     def _exchange(self, url: str, path: str, body: bytes | None) -> Answer:
-        wait_s = min(ANSWER_WITHIN_S, max(LEAST_WAIT_S, self._deadline_s - time.monotonic()))
+        left_s = self._deadline_s - time.monotonic() if body is None else math.inf
+        wait_s = min(ANSWER_WITHIN_S, max(LEAST_WAIT_S, left_s))
         with self._lock:
             kept, since_s = self._idle.pop(url, (None, 0.0))
         if kept is not None:
