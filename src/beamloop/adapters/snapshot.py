@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.config.file import read_cluster
 from beamloop.control import epoch_map
 from beamloop.control.agent.testimony import OPENED_KEY, SEQUENCE_KEY
 from beamloop.control.agent.witness import Witness
@@ -16,7 +17,7 @@ from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.members import present_members
-from beamloop.deploy.waking import can_wake, keepers_of, moved, reading_address, survey, woken
+from beamloop.deploy.waking import can_wake, keepers_of, moved, reading_address, stores_gone, survey, woken
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.model.epochs import Epoch, Watermark
@@ -63,10 +64,12 @@ async def open_cluster(
     while (changed := (await present_members(as_served)).applied_to(cluster)) != cluster:
         cluster, stopped = changed, [node for node in keepers_of(changed) if node not in running]
         as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
-    served, _ = await survey(as_served, as_served.nodes("store"))
-    if not served and all(can_wake(cluster, node) for node in stopped):
+    gone = stores_gone(cluster, read_cluster(cluster_file))
+    stores = [node for node in as_served.nodes("store") if node.name not in gone]
+    served, _ = await survey(as_served, stores or as_served.nodes("edge"))
+    if not served and all(can_wake(cluster, node) or node.name in gone for node in stopped):
         cluster = moved(cluster, dict(zip((node.name for node in stopped), free_addresses(), strict=False)))
-        async with woken(cluster, [node.name for node in stopped]):
+        async with woken(cluster, [node.name for node in stopped if node.name not in gone]):
             yield await _stored_snapshot(host_in(cluster, name), cluster)
         return
     if not served:
@@ -114,25 +117,19 @@ async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:
 
 
 async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
-    """Each store node answers from its own disk. Any majority has one that holds the last commit."""
+    """Each store node answers from its own disk. The witness has the epochs that all of them lack."""
 
-    async def scan(node: Node) -> dict[str, bytes] | Unreachable:
+    async def scan(node: Node) -> dict[str, bytes]:
         # No agent runs, so none will open a sealed store.
-        with closing(Store(host, [node.address], restoring=True)) as store:
-            try:
-                return await _scan(host, store, _STORED_PATIENCE_S)
-            except Unreachable as error:
-                return error
+        with closing(Store(host, [node.address], restoring=True)) as store, suppress(Unreachable):
+            return await _scan(host, store, _STORED_PATIENCE_S)
+        return {}
 
     def progress(entries: dict[str, bytes]) -> tuple[int, int]:
         results = _decoded(host, cluster, entries).results.values()
         return int(entries.get(SEQUENCE_KEY, 0)), max((result.version for result in results), default=0)
 
-    answers = await asyncio.gather(*map(scan, cluster.nodes("store")))
-    scans = [answer for answer in answers if isinstance(answer, dict)]
-    if 2 * len(scans) <= len(answers):
-        raise next(answer for answer in answers if isinstance(answer, Unreachable))
-    entries = max(scans, key=progress)
+    entries = max(await asyncio.gather(*map(scan, cluster.nodes("store"))), key=progress, default={})
     snapshot = _decoded(host, cluster, entries)
     # The store's disk may be an old one. Without the witness, frames beyond its watermark lie in no epoch.
     with closing(Witness(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):

@@ -35,8 +35,18 @@ def lies_here(cluster: Cluster, node: Node) -> bool:
 
 
 def can_wake(cluster: Cluster, node: Node) -> bool:
-    """The only store node is woken even if its disk was replaced. It is empty then, and the witness has the epochs."""
-    return lies_here(cluster, node) or (cluster.nodes("store") == [node] and _runs_here(node))
+    """A store node is woken even if its disk was replaced. It is empty then, and the witness has the epochs."""
+    return lies_here(cluster, node) or (node.role == "store" and _runs_here(node))
+
+
+def stores_gone(cluster: Cluster, today: Cluster) -> set[str]:
+    """The store nodes of an earlier experiment whose machines have left the cluster, so that nobody can serve them."""
+    hosts = {split_address(node.address)[0] for node in today.node if node.address}
+    return {
+        node.name
+        for node in cluster.nodes("store")
+        if not _runs_here(node) and split_address(node.address)[0] not in hosts
+    }
 
 
 def _runs_here(node: Node) -> bool:
