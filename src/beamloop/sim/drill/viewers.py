@@ -80,7 +80,8 @@ class Recorder:
     def _expire(self) -> None:
         """A client works out the age whenever it is asked. So the turn has its own time, however late this runs."""
         if self.held:
-            self._hold(aged(self.held, STALE_AFTER_S - self.held.edge.age_s + 0.001), self._stale_at_s)
+            turned_s = min(self._stale_at_s, self._now_s())  # A timer can also run a millisecond early.
+            self._hold(aged(self.held, STALE_AFTER_S - self.held.edge.age_s + 0.001), turned_s)
 
 
 class Historian:
