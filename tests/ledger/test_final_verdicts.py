@@ -5,13 +5,14 @@ import asyncio
 import numpy as np
 import pytest
 
+from beamloop.control.epoch_map import revision_writes
+from beamloop.ledger.final_results import FinalResults
+from beamloop.model.indexing import Indexing, Revision
 from tests.ledger.hutch import Hutch
 from tests.ledger.test_lost_store import lose_store_and_ledger
 
-UNSAVED = pytest.mark.xfail(strict=True, reason="A call that only holds is not saved in a short history.")
 
-
-@pytest.mark.parametrize("lost_s", [0, pytest.param(3, marks=UNSAVED)])
+@pytest.mark.parametrize("lost_s", [0, 3])
 def test_a_final_verdict_outlives_the_disks_of_store_and_ledger(monkeypatch, lost_s):
     hutch = Hutch(ledgers=1)
 
@@ -41,5 +42,30 @@ def test_a_final_verdict_outlives_the_disks_of_store_and_ledger(monkeypatch, los
             before.edge.hits,
         )
         assert after.verdict.hit_rate == "better"
+
+    hutch.run(story)
+
+
+def test_no_result_is_final_or_changes_over_before_it_is_saved(monkeypatch):
+    hutch, save, slow = Hutch(ledgers=1), FinalResults._save, asyncio.Event()
+
+    async def save_later(*arguments):
+        await slow.wait()
+        await save(*arguments)
+
+    monkeypatch.setattr(FinalResults, "_save", save_later)
+
+    async def story():
+        await asyncio.sleep(2)
+        hutch.change()
+        await asyncio.sleep(4)
+        assert hutch.seen.results[0].state == "closed"
+        await hutch.store.commit({}, revision_writes(1, [Revision((0,), Indexing(version=1), "")]))
+        await asyncio.sleep(4)
+        result = hutch.seen.results[0]
+        assert (result.indexing.version, result.indexing.next_hits_refined) == (0, result.edge.hits)
+        slow.set()
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        assert hutch.seen.results[0].indexing.version == 1
 
     hutch.run(story)

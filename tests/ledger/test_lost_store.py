@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from beamloop.control.epoch_map import PREFIX, EpochMap, revision_writes
 from beamloop.ledger import final_results
 from beamloop.ledger.floor import Floor
-from beamloop.ledger.saved_results import recall
+from beamloop.ledger.saved_results import recall, results_in
 from beamloop.ledger.survey import of_kind
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import Kind
@@ -31,10 +31,7 @@ async def lose_store_and_ledger(hutch, more_of_the_map=None):
     return hutch.world.now() - began
 
 
-@pytest.mark.parametrize(
-    "lost_after_s",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="They have not been saved yet."))],
-)
+@pytest.mark.parametrize("lost_after_s", [1, 0])
 def test_an_epoch_that_is_being_indexed_again_keeps_its_figures(lost_after_s):
     hutch = Hutch(ledgers=1)
 
@@ -58,10 +55,7 @@ def test_an_epoch_that_is_being_indexed_again_keeps_its_figures(lost_after_s):
     hutch.run(story)
 
 
-@pytest.mark.parametrize(
-    "ledger_runs",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="Only version 0 was saved."))],
-)
+@pytest.mark.parametrize("ledger_runs", [True, False])
 def test_a_second_reindexing_does_not_bring_the_first_version_back(ledger_runs):
     hutch = Hutch(ledgers=1)
     first, second = (
@@ -216,7 +210,7 @@ def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epo
 
         async def recalled(held, **changes):
             known.epochs[1] = replace(ours, **changes)
-            await final_results.recall(hutch.host, nodes, held, known, floor := Floor())
+            await final_results.recall(hutch.host, nodes, held, known, floor := Floor(), lambda _: False)
             return floor.result(1)
 
         assert (await recalled(held)).state == "final"
@@ -238,5 +232,24 @@ def test_the_current_result_does_not_wait_for_an_old_epoch_that_was_just_backfil
         stop_copying(monkeypatch)
         await hutch.save(np.array([100]))
         assert await lose_store_and_ledger(hutch) < 3
+
+    hutch.run(story)
+
+
+def test_results_are_copied_though_every_tenure_is_shorter_than_the_time_between_copies(monkeypatch):
+    monkeypatch.setattr("beamloop.ledger.history.TAIL_S", 15.0)
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        for _ in range(8):
+            await asyncio.sleep(3)
+            hutch.change()
+            hutch.world.kill("ledger0")
+            hutch.world.start("ledger0")
+        (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
+        nodes = hutch.cluster.nodes("edge")
+        holdings = await LogClient(hutch.host, nodes).holdings(1.0)
+        copy = await recall(hutch.host, nodes, BatchSet.union(it.batches for it in holdings.values()), known)
+        assert len(results_in(copy)) >= 5
 
     hutch.run(story)

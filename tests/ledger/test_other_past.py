@@ -60,6 +60,7 @@ def test_its_figures_of_a_version_that_this_past_has_skipped_stay_out(same_index
         await run_epochs(hutch, 2, 2)
         await hutch.until(lambda: hutch.seen.results[0].state == "final")
         ours, hutch.indexing = hutch.seen.results[0], False
+        await asyncio.sleep(0.3)  # Until the broker has withdrawn its offer.
         indexing = replace(
             ours.indexing, version=1, indexer=ours.indexing.indexer if same_indexer else "other"
         )

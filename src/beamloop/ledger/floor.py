@@ -5,6 +5,7 @@ when records were lost beyond the promise, and when the store steps back. A fram
 larger count is still a true one.
 """
 
+import math
 from collections.abc import Mapping
 
 import msgspec
@@ -37,6 +38,8 @@ class Progress(msgspec.Struct, frozen=True):
     term: int = 0  # Of the ledger that wrote it.
     strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no book.
     shown: bool = True  # The stored results and windows hold all of `counted` that lay below the watermark.
+    # For so long ledgers have published since the last copy: see `saved_results`. Tenures may be shorter than that.
+    uncopied_s: float = math.inf
 
 
 def progress_in(entries: Mapping[str, bytes]) -> Progress | None:

@@ -13,6 +13,7 @@ import sys
 from bisect import bisect_right
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from itertools import accumulate
 
 import numpy as np
@@ -21,7 +22,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
-from beamloop.ledger import final_results, saved_results
+from beamloop.ledger import final_results, kept_figures, saved_results
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, progress_in
@@ -124,17 +125,19 @@ class History:
 
     def saver(self) -> saved_results.ResultSaver:
         """What the latest copy lacks then lies within the tail, which is read first anyway."""
-        return saved_results.ResultSaver(self._host, self._edge_log, TAIL_S / 3, LEAST_BATCHES)
+        uncopied_s = self._floor.progress.uncopied_s
+        return saved_results.ResultSaver(self._host, self._edge_log, TAIL_S / 3, LEAST_BATCHES, uncopied_s)
 
     def final_results(self) -> final_results.FinalResults:
-        return final_results.FinalResults(self._accounts.reports, self._edge_log, LEAST_BATCHES)
+        return final_results.FinalResults(self._accounts.reports, self._floor, self._edge_log)
 
     async def recall_final_results(self) -> None:
         """For a store that may have lost some. Call it once `covers_forgotten`."""
-        if self.reading:
-            held = self._accounts.reports.accepted | self._following.deferred
-            nodes = list(self._following.nodes.values())
-            await final_results.recall(self._host, nodes, held, self._accounts.map, self._floor)
+        accounts, down = self._accounts, self._following.down()
+        held = accounts.reports.accepted | self._following.deferred
+        nodes = [node for name, node in self._following.nodes.items() if name not in down]
+        is_left_behind = partial(kept_figures.is_left_behind, accounts=accounts)
+        await final_results.recall(self._host, nodes, held, accounts.map, self._floor, is_left_behind)
 
     async def run(self) -> None:
         if not self.reading:
@@ -163,8 +166,8 @@ class History:
         """Whether `carried` reaches whatever was published after the commit that wrote `stored`.
 
         Such a result rested on the stored one's batches and some others. So it is enough to have counted all of the
-        others, and every window that they touch. The results that became final since are saved, unless the history
-        was short then.
+        others, and every window that they touch. The results that became final since are saved, unless an earlier
+        release showed them in a short history.
         """
         if not self.reading:
             return True

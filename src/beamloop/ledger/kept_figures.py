@@ -46,11 +46,11 @@ async def recall(host: Host, accounts: Accounts, floor: Floor) -> None:
     async for records in read_own(host, list(accounts.following.nodes.values())):
         kept = Pledge.read(records).kept
         for result in results_in(kept):
-            if fits(result, accounts.map) and _is_left_behind(result, accounts):
+            if fits(result, accounts.map) and is_left_behind(result, accounts):
                 floor.restore(_of_epoch(kept, result.epoch))
 
 
-def _is_left_behind(result: Result, accounts: Accounts) -> bool:
+def is_left_behind(result: Result, accounts: Accounts) -> bool:
     """An epoch skips the versions that another past has used, which that may have indexed in another way."""
     epoch, version = accounts.map.epochs[result.epoch], result.indexing.version
     then = epoch.at_version(version)

@@ -109,7 +109,7 @@ class Publisher:
         book = books[newest.epoch]
         return book.captured >= newest.edge.coverage.captured or book.epoch.end_frame is not None
 
-    def prepare(self) -> Writes:
+    def prepare(self, uncopied_s: float) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         floor, books = self._floor, self._tally.books
         current = self._advance()
@@ -124,10 +124,12 @@ class Publisher:
                 budget -= 1
             if not pages:
                 del self._due[number]
+                self._finals.note_windows(number)
         current_key = result_key(current)
         new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
         others = [key for key in reversed(floor.unwritten) if key != current_key]
-        progress = Progress(self._accounts.reports.counted(), self._tally.expired, self._term)
+        counted = self._accounts.reports.counted()
+        progress = Progress(counted, self._tally.expired, self._term, uncopied_s=uncopied_s)
         taken_bytes = 2 * len(floor.values[current_key]) + len(msgspec.msgpack.encode(progress))
         keys = self._fitting(sorted(others, key=lambda key: key not in new), taken_bytes)
         for key in [*sorted(keys), current_key]:
@@ -201,18 +203,20 @@ class Publisher:
         old = self._floor.result(book.epoch.number)
         new = self._result(book, old)
         if not self._finals.may_show(new, old):
+            if old and old.indexing.version != new.indexing.version:
+                new = self._result(book, old, changes_over=False)
             new = replace(new, state="closed")
         if old and old.indexing.version != new.indexing.version:
             self._due[new.epoch].update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
         if always or old is None or _content(new) != _content(old):
             self._floor.raise_result(replace(new, version=self._floor.version + 1))
 
-    def _result(self, book: Book, old: Result | None) -> Result:
+    def _result(self, book: Book, old: Result | None, *, changes_over: bool = True) -> Result:
         """Never below `old`."""
         new = self._newest(book, old)
         if old and old.indexing.version != book.epoch.indexing.version:
             ready = not self._tally.is_unread(book.epoch.number) and self._judge.has_weighed(book)
-            new = reindexing.shown(new, old, book, ready=ready)
+            new = reindexing.shown(new, old, book, ready=ready and changes_over)
         return result_above(self._accounts.advice.added_to(new, book, old), old)
 
     def _newest(self, book: Book, old: Result | None) -> Result:

@@ -42,12 +42,19 @@ class _Piece(msgspec.Struct, frozen=True, tag="results-1"):
 class ResultSaver:
     """For one tenure. A history of under `least_batches` is read in no time, and needs no copy."""
 
-    def __init__(self, host: Host, edge_log: LogClient, every_s: float, least_batches: int) -> None:
+    def __init__(
+        self, host: Host, edge_log: LogClient, every_s: float, least_batches: int, uncopied_s: float
+    ) -> None:
         self._host, self._edge_log = host, edge_log
         self._every_s, self._least_batches = every_s, least_batches
-        self._due_at = host.now() + every_s
+        self._copied_at = host.now() - uncopied_s
+        self._due_at = self._copied_at + every_s
         self._counted = BatchSet()  # The frames and outcomes behind the latest copy.
         self._copies = asyncio.Queue[Entries](1)
+
+    @property
+    def uncopied_s(self) -> float:
+        return self._host.now() - self._copied_at
 
     def note_commit(self, values: Mapping[str, bytes], writes: Writes) -> None:
         """After these writes, the store holds these results and windows."""
@@ -66,9 +73,9 @@ class ResultSaver:
         chain, numbers = self._host.random.getrandbits(62), count()
         while True:
             copy = await self._copies.get()
-            for entries in _in_pieces({key: it for key, it in copy.items() if saved.get(key) != it}):
+            for entries in in_pieces({key: it for key, it in copy.items() if saved.get(key) != it}):
                 await self._save(_Piece(chain, next(numbers), entries))
-            saved = copy
+            saved, self._copied_at = copy, self._host.now()
 
     async def _save(self, piece: _Piece) -> None:
         while True:
@@ -78,7 +85,7 @@ class ResultSaver:
             await asyncio.sleep(RETRY_S)
 
 
-def _in_pieces(entries: Entries) -> Iterator[Entries]:
+def in_pieces(entries: Entries) -> Iterator[Entries]:
     piece: Entries = {}
     size_bytes = 0
     for key, value in entries.items():

@@ -165,7 +165,7 @@ class Tenure:
             accounts.map.changed.clear()
             accounts.fold()
             epochs = len(accounts.tally.books)
-            writes = self._publisher.prepare()
+            writes = self._publisher.prepare(saver.uncopied_s)
             try:
                 await lease.commit(writes)
             except Unreachable as error:
