@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from beamloop.control.epoch_map import PREFIX, EpochMap, revision_writes
 from beamloop.ledger import final_results
 from beamloop.ledger.floor import Floor
+from beamloop.ledger.history import History
 from beamloop.ledger.saved_results import recall, results_in
 from beamloop.ledger.survey import of_kind
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import Kind
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
-from tests.ledger.hutch import Hutch
+from tests.ledger.hutch import RATE_HZ, Hutch
 from tests.ledger.test_history import findings, is_reading, run_epochs, slow_reading  # noqa: F401
 
 
@@ -222,8 +223,10 @@ def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epo
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="The copy cannot tell what was shown of the backfilled epoch since.")
 def test_the_current_result_does_not_wait_for_an_old_epoch_that_was_just_backfilled(monkeypatch):
+    # The index is as much finer as the pieces in which `slow_reading` has the history read.
+    monkeypatch.setattr("beamloop.storage.frame_index.BLOCK_BATCHES", 4)
+    monkeypatch.setattr("beamloop.storage.frame_index._BUCKET_BITS", 4)
     hutch = Hutch(ledgers=1)
     hutch.unsent = lambda frames: frames == 100
 
@@ -238,18 +241,65 @@ def test_the_current_result_does_not_wait_for_an_old_epoch_that_was_just_backfil
 
 def test_results_are_copied_though_every_tenure_is_shorter_than_the_time_between_copies(monkeypatch):
     monkeypatch.setattr("beamloop.ledger.history.TAIL_S", 15.0)
-    hutch = Hutch(ledgers=1)
+    hutch = Hutch(ledgers=2)
 
     async def story():
         for _ in range(8):
-            await asyncio.sleep(3)
+            await asyncio.sleep(2)
             hutch.change()
-            hutch.world.kill("ledger0")
-            hutch.world.start("ledger0")
+            cuts = hutch.world.partition([active := hutch.active()], ["store0"])
+            await hutch.until(lambda active=active: hutch.active() != active)
+            hutch.world.heal(cuts)
         (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
         nodes = hutch.cluster.nodes("edge")
         holdings = await LogClient(hutch.host, nodes).holdings(1.0)
         copy = await recall(hutch.host, nodes, BatchSet.union(it.batches for it in holdings.values()), known)
         assert len(results_in(copy)) >= 5
+
+    hutch.run(story)
+
+
+def test_very_late_batches_do_not_hide_a_window_that_has_changed_since_the_copy(monkeypatch):
+    """The log has the window's batches, then a run of much older ones, and last the frame that the copy lacks."""
+    hutch, late, last = Hutch(ledgers=1), np.arange(40, 280), 6 * RATE_HZ + 100
+    hutch.unsent = lambda frames: np.isin(frames, [*late, last, last + 1])
+
+    async def story():
+        await asyncio.sleep(9)
+        for frames in np.split(late, 24):
+            await hutch.save(frames)
+        await asyncio.sleep(5)
+        stop_copying(monkeypatch)
+        await hutch.save(np.array([last]))
+        await hutch.until(lambda: hutch.seen.results[0].edge.missing == 1)
+        shown = hutch.seen.windows(0)[6].edge
+        await lose_store_and_ledger(hutch)
+        assert hutch.seen.windows(0)[6].edge == shown
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_unread(monkeypatch):
+    """The epoch is read, but for that frame, before the first result. It has shed hits, so no final result is saved."""
+    hutch, read_news = Hutch(ledgers=1), History._keep_reading_news
+    hutch.unsent, hutch.indexing = lambda frames: np.isin(frames, [101, 501, 502]), False
+
+    async def read_later(*arguments):
+        await asyncio.sleep(20)
+        await read_news(*arguments)
+
+    monkeypatch.setattr(History, "_keep_reading_news", read_later)
+
+    async def story():
+        await run_epochs(hutch, 2, 2, 8)
+        await hutch.save(np.array([101]))
+        await run_epochs(hutch, 4, 4, 4)
+        stop_copying(monkeypatch)
+        await hutch.save(np.array([501, 502]))
+        await hutch.until(lambda: hutch.seen.results[0].edge.missing == 0)
+        shown = hutch.seen.results[0].edge.coverage
+        await lose_store_and_ledger(hutch)
+        assert hutch.seen.results[0].edge.coverage == shown
 
     hutch.run(story)

@@ -48,12 +48,12 @@ class Carried:
         if old is None:
             return totals
         counts = np.array([totals[name] for name in _COUNTS])
-        if old.indexing.version != book.epoch.indexing.version:
-            counts[_COUNTS.index("indexed")] = old.remote.indexed
-        elif totals["included"]:
+        if totals["included"]:
             if number not in self._shortfalls:
                 self._shortfalls[number] = _Shortfall(book, self._floor)
             counts += self._shortfalls[number].total
+        if old.indexing.version != book.epoch.indexing.version:
+            counts[_COUNTS.index("indexed")] = old.remote.indexed
         return totals | dict(zip(_COUNTS, np.maximum(counts, _counts_of(old)).tolist(), strict=True))
 
     def stands(self, book: Book, old: Result) -> bool:
@@ -67,6 +67,11 @@ class Carried:
         own, counts = book.totals, zip(_COUNTS, _counts_of(found), strict=True)
         same_version = found.indexing.version == book.epoch.indexing.version
         return same_version and all(own[name] == n for name, n in counts if name != "covered")
+
+
+def shortfall_of(book: Book, floor: Floor) -> dict[str, int]:
+    """What the book lacks of its published windows, by the names of its totals."""
+    return dict(zip(_COUNTS, _Shortfall(book, floor).total.tolist(), strict=True))
 
 
 def as_published(book: Book, totals: dict[str, int], old: Result | None) -> Shown:

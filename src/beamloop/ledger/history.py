@@ -9,14 +9,11 @@ import asyncio
 import heapq
 import logging
 import math
-import sys
 from bisect import bisect_right
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from itertools import accumulate
-
-import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
@@ -25,19 +22,21 @@ from beamloop.errors import Unreachable
 from beamloop.ledger import final_results, kept_figures, saved_results
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
+from beamloop.ledger.carried import shortfall_of
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, progress_in
 from beamloop.ledger.history_merge import Merge, Reading
+from beamloop.ledger.news import News
 from beamloop.ledger.pages import SAVE_AT_BYTES
-from beamloop.ledger.pledge import Pledge
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.ledger.survey import of_kind
-from beamloop.model.records import Author, Kind
+from beamloop.model.records import Kind
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
-from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
+from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.protocol import AskRange
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +57,7 @@ class History:
     def __init__(
         self, host: Host, cluster: Cluster, accounts: Accounts, edge_log: LogClient, floor: Floor
     ) -> None:
-        self.in_doubt = True  # The store may have forgotten commits. A tenure that knows better clears it.
+        self.in_doubt = False  # The first result waits for `covers_forgotten`.
         self._host = host
         self._nodes = cluster.nodes("edge")
         self._members = host.membership.members
@@ -70,11 +69,9 @@ class History:
         # A batch seldom holds frames that are more than this older than those of the batch before it.
         self._disorder_s = cluster.detector.resend_window_s + 1.0
         self._position = _Positions([])
-        self._read_from = math.inf  # All stored frames from this position on are counted.
+        self._read_from = math.inf  # The stored frames from here on are counted, but see `_is_counted`.
         self._read_to = -math.inf  # And all before this one.
-        self._stored: BatchSet | None = None  # What the store's results held at the start, if that is known.
-        # Of the records that are not among those: the oldest run and frame, and the oldest slices of a pledge.
-        self._oldest_news, self._oldest_pledged = (-1, 0), (sys.maxsize, 0, 0)
+        self._news: News | None = None  # If it is known what the store's results held at the start.
         self._batches_at_first = 0
         self._recalled = False  # The store was lost, and the floor has the saved copy of its results instead.
 
@@ -107,6 +104,7 @@ class History:
                 self._host, list(self._following.nodes.values()), once, self._accounts.map
             )
             progress, self._recalled = progress_in(entries), bool(entries)
+            self.in_doubt = self._recalled
             self._floor.restore({key: it for key, it in entries.items() if key != PROGRESS_KEY})
         published = progress.counted if progress else BatchSet()
         if not self._tally.books or not (deferred := (published | twice) - accepted):
@@ -119,9 +117,9 @@ class History:
         self._position = _Positions(self._tally.books)
         newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
         if newest and progress and progress.shown and accepted <= published:
-            last, self._stored = decode_result(entries[newest]), published
-            self._oldest_news = last.run, last.first_frame + last.edge.coverage.captured
-        self._accounts.on_take, self._accounts.on_fold = self._note_news, self._finish_epochs
+            self._news = News(self._tally.books, published, decode_result(entries[newest]))
+            self._accounts.on_take = self._news.note
+        self._accounts.on_fold = self._finish_epochs
 
     def saver(self) -> saved_results.ResultSaver:
         """What the latest copy lacks then lies within the tail, which is read first anyway."""
@@ -145,9 +143,12 @@ class History:
         began = self._host.now()
         callers = ByNode(self._members, self._nodes, lambda node: Caller(self._host, node.address))
         try:
-            await self._read(callers, lambda: of_kind(self._following.deferred, Kind.WITNESS))
-            await self._read(callers, self._following.deferred.copy, backwards=True)
-            await self._read(callers, self._following.deferred.copy, forwards=True)
+            async with asyncio.TaskGroup() as tasks:
+                news = tasks.create_task(self._keep_reading_news(callers))
+                await self._read(callers, lambda: of_kind(self._following.deferred, Kind.WITNESS))
+                await self._read(callers, self._following.deferred.copy, backwards=True)
+                await self._read(callers, self._following.deferred.copy, forwards=True)
+                news.cancel()
         finally:
             for caller in callers.ever():
                 caller.close()
@@ -171,11 +172,36 @@ class History:
         """
         if not self.reading:
             return True
-        if self._stored is None or len(self._stored) < LEAST_BATCHES:
+        if (news := self._news) is None or len(news.stored) < LEAST_BATCHES:
             return False
-        if not (self._recalled or (stored and self._stored <= stored.counted)):
+        if not (self._recalled or (stored and news.stored <= stored.counted)):
             return False
-        return self._following.deferred <= self._stored and self._read_from <= self._news_from()
+        return not self._needed_first(news) and news.is_read
+
+    async def _keep_reading_news(self, callers: Mapping[str, Caller]) -> None:
+        """What `covers_forgotten` waits for, wherever it lies in the logs."""
+        while news := self._news:
+            if self.in_doubt:
+                await self._read(callers, partial(self._needed_first, news))
+                await self._read_ranges(callers, news.unread())
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    def _needed_first(self, news: News) -> BatchSet:
+        deferred = self._following.deferred
+        return (deferred - news.stored) | of_kind(deferred, Kind.WITNESS)
+
+    async def _read_ranges(self, callers: Mapping[str, Caller], ranges: list[AskRange]) -> None:
+        """Empties the list, unless something of them is out of reach."""
+        if not ranges:
+            return
+        located = BatchSet()
+        with closing(RangeReader(self._host, list(self._following.nodes.values()))) as index:
+            index.silent.update(self._following.down())
+            for request in ranges:
+                located.update(BatchSet.union((await index.locate(request)).values()))
+        await self._read(callers, lambda: located & self._following.deferred)
+        if len(index.silent) <= 1 and not located & self._following.deferred:
+            ranges.clear()
 
     async def _held(self) -> dict[str, BatchSet]:
         holdings = await self._edge_log.holdings(HOLDINGS_TIMEOUT_S)
@@ -240,38 +266,11 @@ class History:
         ] or books
         start, end = self._position.span_of(steady[-1])
         target = end - TAIL_S if end - start > TAIL_S else self._tail_of(steady[-2:][0])
-        if self._stored is not None and self._following.deferred_news:
-            return False
-        if self._stored is not None and self.in_doubt:
-            if not self._following.deferred <= self._stored:
-                return False
-            target = min(target, self._news_from())
-        return self._read_from <= target
+        return self._read_from <= target and not (self._news and self._following.deferred_news)
 
     def _tail_of(self, book: Book) -> float:
         start, end = self._position.span_of(book)
         return max(start, end - TAIL_S)
-
-    def _note_news(self, lot: Lot) -> None:
-        if self._stored is None:
-            return
-        records, are_news = lot.records, [batch not in self._stored for batch in lot.batches]
-        if not any(are_news) or not len(rows := records.rows.compress(np.repeat(are_news, lot.n_rows))):
-            return
-        if records.kind != Kind.WITNESS:
-            self._oldest_news = min(self._oldest_news, (records.run, int(rows["frame"].min())))
-        elif records.run == Author.LEDGER:
-            self._oldest_pledged = min([self._oldest_pledged, *Pledge.read(records).finished])
-
-    def _news_from(self) -> float:
-        """The position of the first window in which the store's results may lack something."""
-        books, grid, (number, first, _) = self._tally.books, self._tally.grid, self._oldest_pledged
-        if number < len(books):
-            epoch = books[number].epoch
-            self._oldest_news = min(
-                self._oldest_news, (epoch.run, epoch.first_frame + first * grid.slice_frames)
-            )
-        return self._position.of(*self._oldest_news) - grid.window_frames / grid.rate_hz
 
     def _finish_epochs(self) -> None:
         """Before each fold: bring the oldest unread epoch into the review, and let those go that are read."""
@@ -313,13 +312,16 @@ class History:
         if self._read_from > start and (book.epoch.end_frame is None or self._read_to < end):
             return False
         shown, totals = self._floor.result(book.epoch.number), book.totals
-        return shown is None or (
-            totals["included"] >= shown.edge.coverage.included
-            and (
-                totals["refined"] >= shown.remote.hits_refined
-                or shown.indexing.version != book.epoch.indexing.version
-            )
-        )
+        if shown is None:
+            return True
+        same_version = shown.indexing.version == book.epoch.indexing.version
+        if totals["included"] < shown.edge.coverage.included:
+            return False
+        if same_version and totals["refined"] < shown.remote.hits_refined:
+            return False
+        # Very late batches can hide others from the merge, and newer frames can make up the totals.
+        lacking = shortfall_of(book, self._floor)
+        return not lacking["included"] and not (same_version and lacking["refined"])
 
     def _has_reference(self, number: int) -> bool:
         """Whether the epoch that this one is compared with is read, at least near its end."""

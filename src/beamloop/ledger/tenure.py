@@ -132,6 +132,7 @@ class Tenure:
             await asyncio.sleep(RETRY_S)
         if owed:
             log.error("%d published batches are on no edge node that answers", len(owed))
+        self._history.in_doubt = False
         accounts.tally.expire(progress.expired)
         return restored
 
