@@ -124,6 +124,8 @@ def test_a_late_frame_that_was_shown_after_the_last_copy_is_not_taken_back(monke
         await hutch.save(np.array([1000]))
         await hutch.until(lambda: hutch.seen.results[1].edge.missing == 0)
         shown = hutch.seen.results[1].edge.coverage
+        until = hutch.world.now() + 18
+        monkeypatch.setattr(History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it))
         await lose_store_and_ledger(hutch)
         assert (hutch.seen.results[1].edge.missing, hutch.seen.results[1].edge.coverage) == (0, shown)
         await hutch.finish()
@@ -282,14 +284,9 @@ def test_very_late_batches_do_not_hide_a_window_that_has_changed_since_the_copy(
 
 def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_unread(monkeypatch):
     """The epoch is read, but for that frame, before the first result. It has shed hits, so no final result is saved."""
-    hutch, read_news = Hutch(ledgers=1), History._keep_reading_news
+    monkeypatch.setattr("beamloop.storage.frame_index._BUCKET_BITS", 4)
+    hutch, covers = Hutch(ledgers=1), History.covers_forgotten
     hutch.unsent, hutch.indexing = lambda frames: np.isin(frames, [101, 501, 502]), False
-
-    async def read_later(*arguments):
-        await asyncio.sleep(20)
-        await read_news(*arguments)
-
-    monkeypatch.setattr(History, "_keep_reading_news", read_later)
 
     async def story():
         await run_epochs(hutch, 2, 2, 8)
@@ -299,6 +296,8 @@ def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_
         await hutch.save(np.array([501, 502]))
         await hutch.until(lambda: hutch.seen.results[0].edge.missing == 0)
         shown = hutch.seen.results[0].edge.coverage
+        until = hutch.world.now() + 18
+        monkeypatch.setattr(History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it))
         await lose_store_and_ledger(hutch)
         assert hutch.seen.results[0].edge.coverage == shown
 
