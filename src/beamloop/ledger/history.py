@@ -132,6 +132,8 @@ class History:
     async def recall_final_results(self) -> None:
         """For a store that may have lost some. Call it once `covers_forgotten`."""
         accounts, down = self._accounts, self._following.down()
+        if all(book.epoch.end_frame is None for book in accounts.tally.books):
+            return
         held = accounts.reports.accepted | self._following.deferred
         nodes = [node for name, node in self._following.nodes.items() if name not in down]
         is_left_behind = partial(kept_figures.is_left_behind, accounts=accounts)
