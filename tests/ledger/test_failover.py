@@ -532,6 +532,7 @@ def test_what_was_shown_as_missing_or_final_stays_so_when_nobody_remembers(index
     async def story():
         await some_epochs(hutch, 3, 1)
         await hutch.until(lambda: hutch.seen.results[1].edge.missing == 8)
+        await hutch.until(lambda: hutch.seen.results[1].state == ("final" if indexing else "closed"))
         before = shown()
         assert before[0][0] == ("final" if indexing else "closed")
         await forget_everything(hutch)

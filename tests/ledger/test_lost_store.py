@@ -125,7 +125,9 @@ def test_a_late_frame_that_was_shown_after_the_last_copy_is_not_taken_back(monke
         await hutch.until(lambda: hutch.seen.results[1].edge.missing == 0)
         shown = hutch.seen.results[1].edge.coverage
         until = hutch.world.now() + 18
-        monkeypatch.setattr(History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it))
+        monkeypatch.setattr(
+            History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it)
+        )
         await lose_store_and_ledger(hutch)
         assert (hutch.seen.results[1].edge.missing, hutch.seen.results[1].edge.coverage) == (0, shown)
         await hutch.finish()
@@ -297,7 +299,9 @@ def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_
         await hutch.until(lambda: hutch.seen.results[0].edge.missing == 0)
         shown = hutch.seen.results[0].edge.coverage
         until = hutch.world.now() + 18
-        monkeypatch.setattr(History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it))
+        monkeypatch.setattr(
+            History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it)
+        )
         await lose_store_and_ledger(hutch)
         assert hutch.seen.results[0].edge.coverage == shown
 

@@ -104,7 +104,7 @@ def test_a_small_correction_overrules_a_sender_that_gave_the_old_energy():
     assert overruled(shift, 9500) == [True]
 
 
-@pytest.mark.xfail(strict=True, reason="Edge nodes that have had no frame do not know the sender's energy.")
+@pytest.mark.xfail(strict=True, reason="Before any frame is saved, nothing tells the sender's energy.")
 def test_a_correction_before_the_first_frame_overrules_a_sender_that_is_wrong_in_another_way():
     assert overruled(corrected_shift(None), 9000) == [True]
 

@@ -158,7 +158,7 @@ class Reducers:
 
     def surveyed(self, digest: int) -> Surveyed:
         """`digest` is that of the reducer in force."""
-        answers = self._surveyed.values()
+        answers = [self._surveyed[name] for name in self._callers if name in self._surveyed]
         _, sender_ev = max((it.energy for it in answers if it.energy), default=(None, None))
         return Surveyed(sender_ev, tuple(it.unused_clen_mm for it in answers if it.digest == digest))
 

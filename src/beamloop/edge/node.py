@@ -284,6 +284,7 @@ async def run(
         tasks.create_task(storage.run())
         tasks.create_task(live.run())
         tasks.create_task(live.recall.run())
+        tasks.create_task(live.recall_energies(storage))
         tasks.create_task(hand_over.run())
         await live.ready_for_frames(storage.peers.answering)
         async with host.listen(node.second_address, edge.serve, digest=digest):

@@ -41,10 +41,13 @@ from beamloop.edge.succession import Position, Succession
 from beamloop.edge.trial_read import unreadable
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.epochs import Watermark
-from beamloop.model.records import Records, Table, reduction_version
+from beamloop.model.records import BatchId, Kind, Records, Table, reduction_version
 from beamloop.net.host import Host
 from beamloop.science.energies import usual_energy
 from beamloop.science.geometry import read_geometry
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.service import Storage
+from beamloop.storage.streams import stream_kind
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +57,7 @@ KEEP_AGAIN_S = 0.5
 EDIT_PLACED_WITHIN_S = 5.0
 FIRST_LOOK_S = 0.5
 ANSWER_WITHIN_S = 0.2
+RECALL_BYTES = 1 << 20
 _DIFFERS = (
     "Its geometry, mask, calibration or thresholds differ from the epoch's. Give every edge machine the same "
     "files. If the cluster file was among them, restart the nodes that have the old one."
@@ -68,6 +72,10 @@ class _Loaded(NamedTuple):
     reducer: Reduces
     since: Position = (0, 0)
     unused_clen_mm: float | None = None  # Of the geometry file, where `distance_mm` replaces it.
+
+
+def _energies_of(records: Records) -> tuple[Position, Table]:
+    return (records.run, int(records.rows["frame"][-1])), records.rows["photon_ev"].copy()
 
 
 class LiveReducer:
@@ -85,6 +93,7 @@ class LiveReducer:
         self.in_force = InForce(host, cluster)
         self._trouble = ""
         self._energies: tuple[Position, Table] = (0, 0), np.empty(0, np.float32)  # Of the latest block.
+        self._has_noted_a_block = False
         self._host = host
         self._cluster = cluster
         self._load, self._try_reading = load, try_reading
@@ -125,8 +134,18 @@ class LiveReducer:
 
     def note_energies(self, records: Records) -> None:
         """The agent asks for them, since a correction of the photon energy replaces what the sender gives."""
-        if len(rows := records.rows):
-            self._energies = (records.run, int(rows["frame"][-1])), rows["photon_ev"].copy()
+        if len(records.rows):
+            self._energies, self._has_noted_a_block = _energies_of(records), True
+
+    async def recall_energies(self, storage: Storage) -> None:
+        """Until the first block comes, those of the newest saved one stand."""
+        await storage.opened.wait()
+        streams = storage.log.batches.bounds.items()
+        last = (BatchId(it, bounds[-1] - 1) for it, bounds in streams if stream_kind(it) == Kind.FRAMES)
+        batches = await storage.log.read(BatchSet.of(last), pixels=False, max_bytes=RECALL_BYTES)
+        for records in (it.records() for it in batches):
+            if len(records.rows) and not self._has_noted_a_block:
+                self._energies = max(self._energies, _energies_of(records), key=lambda it: it[0])
 
     def alarms(self) -> list[str]:
         own: Callable[[], list[str]] = getattr(self._using and self._using.reducer, "alarms", list)
