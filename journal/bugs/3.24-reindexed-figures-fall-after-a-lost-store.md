@@ -14,5 +14,9 @@ the store restored reads them back before it publishes.
 **Cost.** A pledge has a new optional field, of a few KB for each epoch that is indexed again. They are saved at 80
 epochs a second, and a loss before that still shows the new version as it grows.
 
-**What is left.** The shared case wipes the disks at once, and so falls into that gap: it fails, and passes with a wait of 0.6 s before the wipe.
-Closing the gap would need the agent to save the ledger's figures before it accepts the command, which was not tried. The same test has the expected failure.
+**The gap before that saving.** The shared case wipes the disks at once. A final epoch's figures are now saved before it is shown as final
+([N341](N341-older-indexing-version-came-back.md)), so they are safe before any `reindex`.
+
+**What is left.** An epoch that was not yet final still has the gap, as the one that the `reindex` itself closes does. Its figures change several times a second, so closing
+it means saving every result before it is shown, which would make fresh results wait for two edge disks. The other way is to count superseded versions again, for which
+a book would need an entry for each version of each hit. Neither was built. `test_an_epoch_that_is_not_final_keeps_its_figures` is the expected failure.

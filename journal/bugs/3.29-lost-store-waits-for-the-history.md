@@ -19,6 +19,9 @@ In the case, the first result came after 1.1 s of a reading of 2.9 s.
 **Cost.** A new record, `results-1`, which earlier releases read as an empty pledge. It takes a few kB every 30 s while frames come, and all results once
 in each tenure. Every restore of the store reads past these records.
 
-**What is left.** The first result still waits for the oldest record that the copy lacks, so backfill of an old epoch in the last 30 s makes it wait for
-that epoch. It must: a viewer may have seen that backfill, and no lower count may be shown. That is an expected failure in the same file. Data of 0.3.0 has no copy until 30 s after the upgrade. The verdict of an epoch that has been open for over 90 s stands still during any
-reading, as the manual says: it rests on all of that epoch.
+**Backfill of an old epoch.** The first result still waited until the history was read back to the oldest record that the copy lacks. A viewer may have seen that record, so its window must be
+counted again, but the windows in between need not be. `ledger/news.py` lists the windows that such records touch, and the ledger finds their batches through the edge nodes' frame index. That also fixes
+[N480](N480-very-late-batches-hid-others.md). The index names blocks of 64 batches, so the test makes it as much finer as its other bounds. Without that, its wait is 7 s, for one block at 0.1 s a batch.
+After an upgrade from 0.2, the first result waits until the edge nodes have made that index.
+
+**What is left.** The verdict of an epoch that has been open for over 90 s stands still during any reading, as the manual says: it rests on all of that epoch.

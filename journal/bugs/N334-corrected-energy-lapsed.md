@@ -12,4 +12,12 @@
 
 **Cost.** `Indexing` and `ReductionLoading` have new fields, and a ledger counts again once after the upgrade. A correction that an earlier release stored overrules nothing in later epochs, as in that release.
 
-**What is left.** If the edge nodes have had no frame since they started, the old geometry's energy stands in for the sender's. A true move to within 1% of the replaced value is overruled too, unless the geometry follows it.
+**After a restart.** Edge nodes that had had no frame since their start knew no energy, so the old geometry's stood in for the sender's. They now take it from their newest saved block.
+`tests/edge/test_sender_energy.py` shows that.
+
+**What is left.** Both cases have an expected failure, and in both a wrong and a true energy look the same.
+
+- Before any frame is saved, a later energy that is neither the old geometry's nor the new one may be the sender's mistake or a real move. Overruling all of them was the first fix, and caused
+  [N330](N330-one-correction-overruled-later-energies.md).
+- Shots jitter by some tenths of a percent, so a true move to within 1% of the replaced value is overruled too, unless the geometry follows it. Judging the sender to 0.1% was tried, and caused
+  [N354](N354-right-sender-was-overruled.md).

@@ -124,10 +124,6 @@ def test_a_late_frame_that_was_shown_after_the_last_copy_is_not_taken_back(monke
         await hutch.save(np.array([1000]))
         await hutch.until(lambda: hutch.seen.results[1].edge.missing == 0)
         shown = hutch.seen.results[1].edge.coverage
-        until = hutch.world.now() + 18
-        monkeypatch.setattr(
-            History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it)
-        )
         await lose_store_and_ledger(hutch)
         assert (hutch.seen.results[1].edge.missing, hutch.seen.results[1].edge.coverage) == (0, shown)
         await hutch.finish()
@@ -304,5 +300,28 @@ def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_
         )
         await lose_store_and_ledger(hutch)
         assert hutch.seen.results[0].edge.coverage == shown
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize(
+    "lost_after_s",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="They have not been saved yet."))],
+)
+def test_an_epoch_that_is_not_final_keeps_its_figures(lost_after_s):
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await asyncio.sleep(1)
+        hutch.indexing = False
+        await run_epochs(hutch, 0.5, 0.3)
+        before = hutch.seen.results[0]
+        assert before.state == "closed" and before.remote.indexed
+        revision = revision_writes(1, [Revision(epochs=(0,), indexing=Indexing(version=1), cell="")])
+        await hutch.store.commit({}, revision)
+        await asyncio.sleep(lost_after_s)
+        await lose_store_and_ledger(hutch, revision)
+        after = hutch.seen.results[0]
+        assert (after.indexing.version, after.remote.indexed) == (0, before.remote.indexed)
 
     hutch.run(story)
