@@ -595,3 +595,22 @@ def test_frames_that_lengthen_the_last_transition_of_a_run_lower_no_fraction():
         assert [window.edge.captured for window in hutch.seen.windows(1)] == [RATE_HZ] * 2
 
     hutch.run(story)
+
+
+def test_hits_that_are_lost_before_they_have_an_outcome_are_listed_as_failed():
+    hutch = Hutch(ledgers=1)
+    hutch.indexing = False
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        await asyncio.sleep(0.5)
+        hutch.beam_on = False
+        await asyncio.sleep(0.5)
+        for name in EDGES:
+            hutch.world.wipe(name)
+            hutch.world.start(name)
+        await asyncio.sleep(14)
+        hits = set(filter(is_hit, range(hutch.epochs[0].end_frame)))
+        assert await listed(hutch, 0, "failed") == hits
+
+    hutch.run(story)

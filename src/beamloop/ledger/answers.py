@@ -57,7 +57,7 @@ def pages_with(book: Book, which: Which, from_frame: int) -> list[int]:
     elif which == "lost":
         pages = np.flatnonzero(book.marked(Mark.LOST))
     elif which == "failed":
-        pages = np.flatnonzero(book.notes["reasons"][:, MISHAPS].sum(axis=1))
+        pages = np.flatnonzero(book.notes["reasons"][:, MISHAPS].sum(axis=1) + book.marked(Mark.LOST))
     else:
         slices = book.slices[: book.expired_slices if which == "missing" else None]
         done, due = ("included", "captured") if which == "missing" else ("refined", "hits")
@@ -95,7 +95,7 @@ def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray
     elif which == "lost":
         chosen = (page["marks"] & Mark.LOST.value) != 0
     else:
-        chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], MISHAPS)
+        chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], [*MISHAPS, REASON_LOST])
     return np.flatnonzero(chosen) + (book.epoch.first_frame + first)
 
 

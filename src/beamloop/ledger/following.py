@@ -89,8 +89,12 @@ class Following:
         self._repeat.update(self._heard_at)
 
     def start_afresh(self) -> None:
-        """Dial every node again. `caught_up` then speaks of all that they held at this moment."""
-        self._heard_at = dict.fromkeys(self._heard_at, self._host.now())
+        """Dial every node again. `caught_up` then speaks of all that they held at this moment.
+
+        A node that alone is down stays so. Silence of several may be this ledger's own pause.
+        """
+        down = self.down()
+        self._heard_at |= {name: self._host.now() for name in self._heard_at if [name] != down}
         self._repeat.update(self._heard_at)
         self._current.clear()
 

@@ -25,7 +25,7 @@ from beamloop.storage.client import LogClient
 
 log = logging.getLogger(__name__)
 
-RETRY_S = 0.01
+RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, or else this much time.
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
