@@ -18,20 +18,20 @@ cannot reach a write that a Channel Access gateway has already taken.
 
 ## A target that a gateway has held
 
-A Channel Access gateway acknowledges a write at once, and nothing can take it back. A record does not say who wrote a target, so to stop any
-motion towards it would also stop a person who makes the failed move by hand.
+A Channel Access gateway acknowledges a write at once, and nothing can take it back.
 
-**Fix.** Each target is changed in its last digits, differently for each order. The commit before the write names that value, and every agent
-watches for it until the record shows it. If no command wants it by then, that record is stopped. It is left alone if it was heading for the same
-place already. This also covers a target whose command has simply failed. Until the record shows the target, a rest must last `stall_s`, so that a slow
-gateway does not make every move fail.
+**Fix, in part.** The commit before the write names the target, and every agent watches for it until the record shows it, or for 1,000 s. If no command
+wants it when it comes, that record is stopped. It is left alone if it was heading for the same place already. This also covers a target whose command has
+simply failed. Until the record shows the target, a rest must last `stall_s`, so that a slow gateway does not make every move fail.
 
-**Test.** `test_a_target_that_a_channel_access_gateway_has_held_...` and the three after it, in `tests/control/test_stops.py`. On real processes, a relay held the write and it was delivered on another connection:
-after a stop, after a failure, and after a change of agent. `STOP` came within 0.1 s, and the motor went 0.8 of 38 units. The same target by hand was not stopped.
-The real gateway program was not tried.
+**Test.** `test_a_target_that_a_channel_access_gateway_has_held_...` and those after it, in `tests/control/test_stops.py`. On real processes, a relay held the write and
+it was delivered on another connection: after a stop, after a failure, and after a change of agent. `STOP` came within 0.2 s, and the motor went
+at most 1 of 38 units. The real gateway program was not tried.
 
-**Cost.** `VAL` differs from the target by under 5 parts in 10¹³. Each move takes one more read and one more commit, which nothing waits for.
-The agent's head has a new field. A target that never arrives is looked for 50 times a second, until eight more of that knob have been lost.
+**Cost.** One more read for each move of a record, and a new field in the agent's head. A person who gives the very same target by hand after a lost write is stopped, once.
 
-**What is left.** The arrival cannot be prevented, so the motor runs until it is seen, and a move of under 0.1 s is made in full. To hold the record
-with `SPMG` or `DISP` until then would lock everybody else out, perhaps for good. The expected failure is `test_a_short_move_that_...` in the same file.
+**Tried.** A mark in the 13th digit of each target told the agent's write from a person's, also on real processes. It was undone: a value must go to the
+instrument as it was typed, and it changed every ordinary move to cure a rare one.
+
+**What is left.** The person who is stopped, and the arrival itself: the motor runs until it is seen, so a move of under 0.1 s is made in full. To hold the record
+with `SPMG` or `DISP` until then would lock everybody else out. Both are expected failures in the same file.

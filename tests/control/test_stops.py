@@ -103,13 +103,13 @@ def test_a_successor_sends_a_stop_however_long_it_has_waited():
     bench.run(story)
 
 
-async def lose_target_in_a_gateway(bench, target=1.0):
-    """The gateway has taken it, and the IOC has not. Returns it as it was written."""
+async def lose_target_in_a_gateway(bench):
+    """The gateway has taken it, and the IOC has not."""
     bench.held = []
-    await bench.send(set={"x_mm": target})
+    await bench.send(set={"x_mm": 1.0})
     await bench.until(lambda: bench.held)
-    [(_, written)], bench.held = bench.held, None
-    return written
+    assert bench.held == [("m.VAL", 1.0)]
+    bench.held = None
 
 
 async def writes_after(bench, target):
@@ -127,41 +127,63 @@ def test_a_target_that_a_channel_access_gateway_has_held_is_not_carried_out_afte
     """Without a stop, its command has failed."""
 
     async def story():
-        held = await lose_target_in_a_gateway(bench)
+        await lose_target_in_a_gateway(bench)
         if stop:
             assert (await bench.send(stop=True)).status == "accepted"
         if failover:
             bench.world.kill(await bench.active_agent())
         await asyncio.sleep(10)
-        assert await writes_after(bench, held) == [("m.STOP", 1)]
+        assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
         assert "only after its command had ended" in str([it.warnings for it in bench.map.epochs])
 
     bench.run(story)
 
 
-@pytest.mark.parametrize("target", [-5.0, 0.0, 1.0, 5.0])
-def test_a_person_who_makes_the_failed_move_by_hand_is_not_stopped(bench, target):
+@pytest.mark.xfail(strict=True, reason="The record cannot show that a target is a person's, and not old.")
+def test_a_person_who_makes_a_lost_move_by_hand_is_not_stopped(bench):
     async def story():
-        bench.fields |= {"m.VAL": 3.0, "m.RBV": 3.0}
-        await bench.settled(0)
-        held = await lose_target_in_a_gateway(bench, target)
-        assert -5.0 <= held <= 5.0
+        await lose_target_in_a_gateway(bench)
         await asyncio.sleep(5)
-        assert await writes_after(bench, target) == []
-        assert await writes_after(bench, held) == []  # It changes nothing about that motion.
+        assert await writes_after(bench, 1.0) == []
 
     bench.run(story)
 
 
-def test_a_script_that_goes_back_to_a_target_which_it_has_read_is_not_stopped(bench):
+@pytest.mark.parametrize("because", ["another target", "stopped once", "long ago"])
+def test_other_moves_by_hand_after_a_lost_target_are_not_stopped(bench, monkeypatch, because):
+    monkeypatch.setattr("beamloop.control.agent.late_targets.WATCHED_FOR_S", 15.0)
+
     async def story():
-        await bench.change(set={"x_mm": 1.0})
-        copied = bench.fields["m.VAL"]
-        bench.fields |= {"m.VAL": 3.0, "m.RBV": 3.0}
-        await asyncio.sleep(2)
         await lose_target_in_a_gateway(bench)
-        await asyncio.sleep(5)
-        assert await writes_after(bench, copied) == []
+        await asyncio.sleep(16 if because == "long ago" else 3)
+        if because == "stopped once":
+            assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
+            bench.fields |= {"m.VAL": 0.0, "m.DMOV": 1}
+            await asyncio.sleep(1)
+        assert await writes_after(bench, 1.5 if because == "another target" else 1.0) == []
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("move", ["made", "stopped at once", "refused"])
+def test_a_target_that_is_not_on_its_way_may_be_given_by_hand(bench, move, failover):
+    async def story():
+        if move == "refused":
+            bench.forbidden.add("m.VAL")
+        await bench.send(set={"x_mm": 1.0})
+        if move == "stopped at once":
+            while not bench.written:
+                await asyncio.sleep(0.001)
+            await asyncio.sleep(0.003)
+        else:
+            await asyncio.sleep(2)
+        bench.fields |= {"m.VAL": 0.0, "m.RBV": 0.0}
+        await asyncio.sleep(2)
+        if failover:
+            bench.world.kill(await bench.active_agent())
+            await asyncio.sleep(5)
+        assert await writes_after(bench, 1.0) == []
 
     bench.run(story)
 
@@ -169,10 +191,10 @@ def test_a_script_that_goes_back_to_a_target_which_it_has_read_is_not_stopped(be
 def test_a_target_that_a_gateway_passes_on_within_the_stall_time_is_carried_out(bench):
     async def story():
         before = bench.map.current.number
-        held = await lose_target_in_a_gateway(bench)
+        await lose_target_in_a_gateway(bench)
         await asyncio.sleep(0.6)
-        assert await writes_after(bench, held) == []
-        bench.fields |= {"m.RBV": held, "m.DMOV": 1}
+        assert await writes_after(bench, 1.0) == []
+        bench.fields |= {"m.RBV": 1.0, "m.DMOV": 1}
         after = await bench.settled(before)
         assert (after.setting["x_mm"], after.warnings) == (1.0, ())
 
@@ -183,10 +205,10 @@ def test_a_target_that_a_gateway_passes_on_within_the_stall_time_is_carried_out(
 def test_a_short_move_that_a_channel_access_gateway_has_held_is_not_made_after_a_stop(bench):
     async def story():
         before = bench.map.current.number
-        held = await lose_target_in_a_gateway(bench)
+        await lose_target_in_a_gateway(bench)
         await bench.send(stop=True)
         stopped = await bench.settled(before)
-        bench.fields |= {"m.VAL": held, "m.RBV": held}
+        bench.fields |= {"m.VAL": 1.0, "m.RBV": 1.0}
         assert (await bench.settled(stopped.number)).setting["x_mm"] == 0.0
 
     bench.run(story)

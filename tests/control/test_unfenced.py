@@ -59,7 +59,7 @@ def bench_with_records(monkeypatch, **pvs):
                 bench.held.append((name, value))
                 return
             if not name.endswith(".PROC"):  # That only asks for the status.
-                bench.written.append((name, round(value, 11)))  # Without the mark of a target.
+                bench.written.append((name, value))
             if name.endswith(".VAL"):
                 fields[name] = fields[name.replace(".VAL", ".RBV")] = value
 

@@ -12,7 +12,7 @@ from beamloop.control.agent.readings import checked_reading, checked_series, che
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.epics.motors import EpicsMotors, NoteStopping, NoteTarget, Permit, Stopping
+from beamloop.control.epics.motors import UNWATCHED, EpicsMotors, NoteStopping, Permit, Stopping, TargetWatch
 from beamloop.control.epics.record import Record
 from beamloop.control.instrument import (
     AssignRun,
@@ -100,7 +100,7 @@ class Devices:
             raise Unreachable("The gateway does not answer.")
         return self._lags.stamp
 
-    async def move(self, term: int, order: Order, permit: Permit, note: NoteTarget = lambda *_: None) -> None:
+    async def move(self, term: int, order: Order, permit: Permit, watch: TargetWatch = UNWATCHED) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
@@ -111,7 +111,7 @@ class Devices:
                 self._lags.order(by_gateway, self._host.now())
             await self._tell_gateway(term, order._replace(targets=by_gateway))
         if self._epics:
-            await self._epics.move(by_epics, permit, order.order, note)
+            await self._epics.move(by_epics, permit, watch)
 
     def record(self, name: str) -> Record:
         if self._epics is None:

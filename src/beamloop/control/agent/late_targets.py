@@ -1,13 +1,13 @@
 """Halts a motor record whose target arrives after its command was stopped or has failed.
 
-A Channel Access gateway may hold a write through an outage, and nothing can take it back. Each target has a mark in
-its last digits, and is watched for until the record has shown it. Nobody can have copied it before then, so a
-motion that somebody else has asked for is never taken for it.
+A Channel Access gateway may hold a write through an outage, and nothing can take it back. So each target is watched
+for until the record has shown it. A record does not say who wrote a target, so a person who gives the very same one
+meanwhile is stopped too, once.
 """
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -15,16 +15,19 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.recent_changes import show
 from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.agent.state import SentTarget
+from beamloop.control.epics.motors import TargetWatch
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.02
-MAX_WATCHED = 8  # For each knob. Beyond it, the oldest target is taken to be lost.
+WATCHED_FOR_S = 1000.0  # Linux gives up sending a packet after about 15 minutes.
+MAX_WATCHED = 64
 
 
-class LateTargets:
+class LateTargets(TargetWatch):
     """`prove_office` raises unless this agent may write to a record."""
 
     def __init__(
@@ -42,10 +45,15 @@ class LateTargets:
         self._prove_office = prove_office
         self._heading_for: dict[str, float | None] = {}  # By knob, before a watched target came.
 
-    def expect(self, name: str, marked: float) -> None:
-        """Before the commit that allows its write."""
-        if marked not in (watched := self._watched(name)):
-            self._watch(name, (*watched, marked)[-MAX_WATCHED:])
+    def expect(self, name: str, target: float) -> None:
+        sent = SentTarget(name, target, self._host.unix_time())
+        self._keep([*self._sequencer.head.unshown_targets, sent][-MAX_WATCHED:])
+
+    def forget(self, name: str, target: float) -> None:
+        """The commit of the command's next step carries this."""
+        head = self._sequencer.head
+        if head.unshown_targets and head.unshown_targets[-1][:2] == (name, target):
+            head.unshown_targets = head.unshown_targets[:-1]
 
     async def keep_watching(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -70,7 +78,7 @@ class LateTargets:
             if await record.target() == target and not self._is_meant(name, target, position):
                 await self._halt(name, target)
         self._heading_for.pop(name, None)
-        self._watch(name, tuple(it for it in self._watched(name) if it != target))
+        self._keep(it for it in self._sequencer.head.unshown_targets if it[:2] != (name, target))
 
     def _is_meant(self, name: str, target: float, position: float) -> bool:
         """Whether the motor is there already, was on its way there, or is wanted there by the command under way."""
@@ -93,10 +101,10 @@ class LateTargets:
         log.warning(warning)
         self._sequencer.timeline.warn([warning])
 
-    def _watched(self, name: str) -> tuple[float, ...]:
-        return self._sequencer.head.unseen_targets.get(name, ())
+    def _watched(self, name: str) -> list[float]:
+        sent, unix_s = self._sequencer.head.unshown_targets, self._host.unix_time()
+        return [it.target for it in sent if it.knob == name and abs(unix_s - it.unix_s) < WATCHED_FOR_S]
 
-    def _watch(self, name: str, targets: tuple[float, ...]) -> None:
-        head = self._sequencer.head
-        head.unseen_targets = {knob: it for knob, it in (head.unseen_targets | {name: targets}).items() if it}
+    def _keep(self, targets: Iterable[SentTarget]) -> None:
+        self._sequencer.head.unshown_targets = tuple(targets)
         self._sequencer.on_head_changed(self._host.now())

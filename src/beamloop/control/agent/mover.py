@@ -150,7 +150,7 @@ class Mover:
                 await self._committer.flush()
                 raise Unreachable("It may have been stopped or become overdue during that commit.")
             permit = partial(self._permit, order)
-            await self._devices.move(self._lease.term, order, permit, self.late_targets.expect)
+            await self._devices.move(self._lease.term, order, permit, self.late_targets)
 
     async def _stop(self, order: Order) -> None:
         """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""

@@ -41,6 +41,12 @@ class Order(NamedTuple):
         return self.order, not self.targets
 
 
+class SentTarget(NamedTuple):
+    knob: str
+    target: float
+    unix_s: float
+
+
 class LastStop(msgspec.Struct, frozen=True):
     """Unless a move has been accepted since. One that was on its way must not be made after it, accepted or not."""
 
@@ -81,9 +87,7 @@ class Head(msgspec.Struct):
     told_records: tuple[int, bool] = (0, False)
     unstopped: tuple[str, ...] = ()  # The knobs whose records that stop has found away.
     stop_refusals: tuple[str, ...] = ()  # Why others have ignored it.
-    unseen_targets: dict[
-        str, tuple[float, ...]
-    ] = {}  # By knob: written to its record, and not shown there yet.
+    unshown_targets: tuple[SentTarget, ...] = ()  # Their records may yet get them.
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
 

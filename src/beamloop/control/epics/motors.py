@@ -8,6 +8,7 @@ every motion, also those that begin and end between two readings.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import compress
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record
 from beamloop.control.instrument import KnobReading, Setting
-from beamloop.errors import Refused, Unreachable
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.host import Host
 
 ON_TARGET_QUIET_S = 0.15
@@ -36,8 +37,19 @@ class Stopping(NamedTuple):
 
 
 NoteStopping = Callable[[Stopping], None]
-NoteTarget = Callable[[str, float], None]
-"""Told a knob and its marked target, before the permit for that write is asked for."""
+
+
+class TargetWatch:
+    """Hears of the writes that may still be on their way to a record."""
+
+    def expect(self, name: str, target: float) -> None:
+        """Before the permit for the write is asked for."""
+
+    def forget(self, name: str, target: float) -> None:
+        """That write has arrived, or was not sent."""
+
+
+UNWATCHED = TargetWatch()
 
 
 class Motor:
@@ -48,19 +60,16 @@ class Motor:
         self.motions = 0
         self._moved_at = float("-inf")
         self._anchors: dict[tuple[str, bool], float] = {}
-        self._target = self._marked = math.nan  # The last that was written.
+        self._target = math.nan  # The last that was written.
         self._written_at = -math.inf  # Until the record shows it.
 
     def disturb(self, now: float) -> None:
         self.motions, self._moved_at = self.motions + 1, now
 
-    def await_target(self, target: float, marked: float, now: float) -> None:
+    def await_target(self, target: float, now: float) -> None:
         """A Channel Access gateway may show the former one for a while."""
-        self._target, self._marked, self._written_at = target, marked, now
+        self._target, self._written_at = target, now
         self.disturb(now)
-
-    def unmarked(self, readback: float) -> float:
-        return self._target if readback == self._marked else readback
 
     def see(self, field: str, value: float, now: float, *, monitored: bool) -> None:
         """Monitors and reads overtake each other, so each is compared only with its own kind."""
@@ -129,7 +138,7 @@ class EpicsMotors:
             readback, target, done = fields_of[name]
             for field, value in zip(MOTION_FIELDS, fields_of[name], strict=True):
                 motor.see(field, value, self._host.now(), monitored=False)
-            values[name] = motor.unmarked(readback)
+            values[name] = readback
             moving |= not done
             tentative |= motor.tentative(readback, target, self._host.now())
         stamp = f"{self._boot}-{sum(motor.motions for motor in self._motors.values())}"
@@ -142,22 +151,15 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
-    async def move(
-        self, targets: Setting, permit: Permit, order: int = 0, note: NoteTarget = lambda *_: None
-    ) -> None:
+    async def move(self, targets: Setting, permit: Permit, watch: TargetWatch = UNWATCHED) -> None:
         """`Unreachable` means that nothing was written."""
         former = {name: await self._records[name].target() for name in targets}
-        marked = {name: await self._marked(name, float(target), order) for name, target in targets.items()}
-        for index, (name, target) in enumerate(marked.items()):
+        for index, (name, target) in enumerate(targets.items()):
             try:
-                if target != targets[name]:
-                    note(name, target)
-                await permit()
-                self._motors[name].await_target(float(targets[name]), target, self._host.now())
-                await self._records[name].write_target(target)
+                await self._write(name, float(target), permit, watch)
             except Unreachable as error:
                 raise (Refused if index else Unreachable)(str(error)) from None
-            await self._records[name].confirm_target(target, former[name])
+            await self._records[name].confirm_target(float(target), former[name])
 
     async def stop(
         self,
@@ -187,9 +189,18 @@ class EpicsMotors:
         if refusals:
             raise Refused(" ".join(refusals))
 
-    async def _marked(self, name: str, target: float, order: int) -> float:
-        limits = self._motors[name].knob.limits
-        return await self._records[name].marked(target, order, limits[1] if limits else math.inf)
+    async def _write(self, name: str, target: float, permit: Permit, watch: TargetWatch) -> None:
+        watch.expect(name, target)
+        try:
+            await permit()
+            self._motors[name].await_target(target, self._host.now())
+            await self._records[name].write_target(target)
+        except BeamloopError:
+            watch.forget(name, target)
+            raise
+        with suppress(BeamloopError):
+            if await self._records[name].target() == target:
+                watch.forget(name, target)
 
     async def _stop_one(self, name: str, refusals: list[str], *, again: bool) -> bool:
         """Whether the record was reached. One that has just woken may yet begin a target from another connection."""

@@ -12,7 +12,6 @@ would also start a stored target, so a record that holds one is never processed.
 """
 
 import asyncio
-import math
 from collections.abc import Callable
 from functools import partial
 
@@ -24,7 +23,6 @@ MOTION_FIELDS = ("RBV", "VAL", "DMOV")
 ALARM_FIELDS = ("SEVR", "STAT", "MSTA")
 _OTHER_FIELDS = ("STOP", "LLM", "HLM", "SET", "SPMG", "DISP", "DISA", "DISV", "PROC", "STUP", "LVAL")
 STATUS_WITHIN_S, _STATUS_POLL_S = 1.0, 0.005
-_MARKS = 1024  # A mark is between one and two times as many of a target's last binary digit.
 
 _MAJOR, _INVALID = 2, 3  # Of SEVR.
 _STATE, _COMM, _DISABLE = 7, 9, 18  # Of STAT.
@@ -115,18 +113,6 @@ class Record:
 
     async def target(self) -> float:
         return (await self._read("VAL"))[0]
-
-    async def marked(self, target: float, order: int, highest: float) -> float:
-        """Changed by under one part in 10¹², within the limits, so that it can be told from anybody else's write."""
-        mark = (_MARKS + order % _MARKS) * math.ulp(max(abs(target), self._tolerance))
-        if 2 * mark > self._tolerance:
-            return target
-        low, high = await self._read("LLM", "HLM")
-        return (
-            target - mark
-            if target + mark > min(highest, math.inf if low == high else high)
-            else target + mark
-        )
 
     async def write_target(self, target: float) -> None:
         self._require_access("VAL")
