@@ -13,7 +13,7 @@
 
 - **How it showed:** `min_peaks` was raised in the file while no agent ran. A hit from before, which was still waiting, was stored as a blank. A first fix kept its pixels, but only in the node's first 10 s.
 - **Cause:** Nobody knows which frames were captured before such an edit, and all of them got the edited settings.
-- **Fix:** Until the edit is placed, each frame is judged by the edited settings and by the latest epoch's, in nodes and lanes alike (`edge/either.py`). It is a hit if it is one by either.
+- **Fix:** Until the edit is placed, each frame is judged by the edited settings and by those in force, in nodes and lanes alike (`edge/either.py`). It is a hit if it is one by either.
   Such rows have a version of their own, since a choice among rows would bias the verdicts of either epoch. The timer is gone.
 - **The same mistake elsewhere:** Lanes never heard where a placed edit begins, so a frame that they were offered late got the edited settings. The nodes' news now says it.
   An agent that returned placed the edit at its predecessor's watermark. It now catches up with the counter first.

@@ -452,3 +452,44 @@ def test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank(it, monkeypatc
         assert [it.rows()[frame]["n_peaks"] for frame in range(1, 22)] == [16] * 21
 
     it.hutch.run(story)
+
+
+@pytest.mark.parametrize("nodes", [EDGES, EDGES[::-1], EDGES[2:]], ids=["first", "last", "only the last"])
+@pytest.mark.parametrize(("before", "after"), [(6, 20), (20, 6)])
+def test_a_lane_loses_no_hit_of_either_epoch_while_edited_nodes_restart_one_by_one(it, nodes, before, after):
+    it.hutch.edits = {"min_peaks": before}
+
+    async def story():
+        it.lane = Lane(host := it.hutch.world.host("lane"), [*map(it.hutch.cluster.named, nodes)])
+        host.spawn(it.lane.run())
+        await it.lane.ready()
+        it.hutch.edits = {"min_peaks": after}
+        for name, min_peaks in zip(EDGES, (before, after, after), strict=True):
+            await it.hutch.restart(name)
+            await asyncio.sleep(10)
+            is_the_epochs, n_peaks = await it.reduced()
+            if nodes == EDGES[2:] and name == "edge1":
+                assert (is_the_epochs, n_peaks) == (False, 16)
+            else:
+                assert (is_the_epochs, n_peaks) == (True, 16 * (min_peaks < 16))
+
+    it.hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="An edit has no transition, so lanes hear of it after its epoch has begun."
+)
+def test_the_first_frame_of_an_edits_epoch_gets_its_threshold(it):
+    it.hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        await it.start()
+        it.hutch.edits, old = {"min_peaks": 6}, it.hutch.map.current
+        await it.hutch.restart("edge0")
+        await asyncio.sleep(10)
+        it.hutch.world.kill("edge1")
+        it.hutch.world.start("edge1")
+        await it.hutch.until(lambda: it.hutch.map.current.number > old.number)
+        assert (await it.reduced())[1] == 16
+
+    it.hutch.run(story)

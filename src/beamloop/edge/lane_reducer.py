@@ -38,8 +38,9 @@ class LaneReducer:
         self._news: dict[int, SetupNews] = {}
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self._followed = SetupNews()
-        self._succession = Succession[tuple[int, ...]]()  # Two digests, where an edit may begin anywhere.
-        self._placed = 0  # The latest digest that it has followed and that was not of such an edit.
+        # Two digests where it has followed a node that differs: the one in force, or 0 if not known, and the node's.
+        self._succession = Succession[tuple[int, ...]]()
+        self._in_force = 0  # As far as it has heard.
         self._unoffered: Position = (0, 0)  # The frame after the latest that was offered.
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
@@ -85,7 +86,7 @@ class LaneReducer:
         log.warning(self._hang)
 
     def hear(self, place: int, news: SetupNews | None) -> None:
-        """None: the node is out of reach. The latest order counts, then what is placed, then the preferred node."""
+        """None: the node is out of reach. The latest order counts, then what is in force, then the preferred node."""
         if news == self._news.get(place):
             return
         if news is None:
@@ -93,7 +94,7 @@ class LaneReducer:
         else:
             self._news[place] = news
         if heard := [news for _, news in sorted(self._news.items())]:
-            self._follow(max(heard, key=lambda news: (news.order, not news.unplaced)))
+            self._follow(max(heard, key=lambda news: (news.order, not news.differs)))
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()
             self._wanted.set()
@@ -115,13 +116,16 @@ class LaneReducer:
         before = self._followed
         if news.order < before.order and not news.sure:
             return
-        if (news.digest, news.unplaced) != (before.digest, before.unplaced):
+        if (news.digest, news.differs) != (before.digest, before.differs):
             # If nobody says from which frame on it applies, those offered so far were captured before.
             later = news.order > before.order or news.since > before.since
-            named = not before.digest or (later and news.since != (0, 0) and not news.unplaced)
-            digests = (self._placed, news.digest) if news.unplaced else (news.digest,)
-            self._succession.begin(news.since if named else self._unoffered, tuple(dict.fromkeys(digests)))
-            self._placed = digests[0]
+            named = not before.digest or (later and news.since != (0, 0) and not news.differs)
+            if not news.differs:
+                self._in_force = news.digest
+            elif self._in_force == news.digest:
+                self._in_force = 0
+            digests = (self._in_force, news.digest) if news.differs else (news.digest,)
+            self._succession.begin(news.since if named else self._unoffered, digests)
         self._followed, self._using = news, news.digest
 
     def _missing(self) -> list[int]:

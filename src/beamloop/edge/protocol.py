@@ -86,7 +86,9 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     next: int = 0  # Loaded, and may come into use at any moment.
     since: tuple[int, int] = (0, 0)  # The run and frame from which the one in use applies, if that is known.
     sure: bool = False  # The store or an agent has said that `order` is the latest.
-    unplaced: bool = False  # The one in use comes of an edit, and no agent has said where that begins.
+    differs: bool = (
+        False  # The one in use is not in force: it has an edit that no agent has placed, or lacks one.
+    )
 
 
 class LaneState(Message, frozen=True):

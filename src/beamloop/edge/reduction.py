@@ -307,8 +307,10 @@ class LiveReducer:
             usable = coming != using.digest and self.with_digest(coming) is not None
             sure = self._confirmed and using.order == self._told.order
             since = max(using.since, self._told.since) if self._told.digest == using.digest else using.since
+            left_behind = self._told.order == using.order and self._told.digest not in (0, using.digest)
+            differs = left_behind or bool(self._unplaced)
             self.followers.announce(
-                SetupNews(0, using.order, using.digest, coming * usable, since, sure, bool(self._unplaced))
+                SetupNews(0, using.order, using.digest, coming * usable, since, sure, differs)
             )
 
     def _note(self, cause: str) -> None:
