@@ -13,6 +13,7 @@ import pytest
 
 from beamloop.adapters.export.tables import write_csv, write_report
 from beamloop.adapters.files import open_frames
+from beamloop.adapters.files.cbf import open_cbf
 from beamloop.adapters.replay.setup import Request, prepare
 from beamloop.adapters.winners import Winners, crystals_of
 from beamloop.cli.main import main
@@ -119,6 +120,16 @@ def test_a_cbf_header_gives_the_geometry_that_was_written_for_it(shared, tmp_pat
         read_geometry, (tmp_path / "detector.geom", data / "geom" / "thaumatin_pilatus6m.geom")
     )
     assert ours.q([0, 2400], [7, 2500]) == pytest.approx(theirs.q([0, 2400], [7, 2500]), abs=1e-6)
+
+
+def test_a_cbf_header_is_not_taken_for_the_reading_of_a_stage(shared, tmp_path):
+    data = shared / "data"
+    text = (data / "geom" / "thaumatin_pilatus6m.geom").read_text()
+    for lines, distance_mm in ("/stage", 351), ("/stage\ncoffset = 0.573", np.nan):
+        geometry = parse_geometry(text.replace("0.351 m", lines))
+        distance = open_cbf(data / "frames" / "thau_3_2_0001.cbf.bz2", geometry).distance
+        assert distance.values == pytest.approx([distance_mm], nan_ok=True)
+    assert "no /stage" in distance.doubt
 
 
 def test_calibrate_stacks_jungfrau_modules(tmp_path):

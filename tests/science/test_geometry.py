@@ -209,3 +209,23 @@ def test_another_camera_length_between_two_panels_is_refused():
     with pytest.raises(InputError, match="coffset"):
         parse_geometry(f"{text[:second]}clen = 0.2\n{text[second:]}")
     assert parse_geometry(f"{text}\nclen = 0.2\n").distance_mm == 200
+
+
+def strips(count, before=lambda _: ""):
+    keys = "min_fs = 0", "max_fs = 9", "corner_x = 0", "corner_y = 0", "fs = x", "ss = y", "res = 10000"
+    return "".join(
+        before(n) + "".join(f"p{n}/{key}\n" for key in (f"min_ss = {n}", f"max_ss = {n}", *keys))
+        for n in range(count)
+    )
+
+
+def test_a_camera_length_that_every_panel_overrules_shifts_no_supplied_distance():
+    geometry = parse_geometry(f"clen = 0.193\n{strips(2)}p0/clen = 0.05\np1/clen = 0.06\n")
+    assert geometry.distance_mm == 50
+    assert [panel.offset_m for panel in geometry.panels] == pytest.approx([0, 0.01])
+
+
+def test_another_camera_length_is_refused_however_many_panels_follow_it():
+    assert parse_geometry(strips(40, lambda _: "clen = 0.351\n")).distance_mm == 351
+    with pytest.raises(InputError, match="share one camera length"):
+        parse_geometry(strips(40, lambda n: f"clen = {0.1 if n < 3 else 0.351}\n"))

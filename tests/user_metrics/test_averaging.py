@@ -27,6 +27,8 @@ from beamloop.user_metrics.function import Failure, Loaded
 from beamloop.user_metrics.node import serve
 from beamloop.user_metrics.protocol import UserMetricsQuery
 from beamloop.user_metrics.sampling import sample
+from beamloop.user_metrics.saved import SavedSums
+from beamloop.user_metrics.sums import EpochSums, Sums
 from tests.ledger.hutch import GEOMETRY
 from tests.storage.site import Site
 
@@ -317,5 +319,31 @@ def test_a_changed_function_replaces_every_value_and_a_broken_one_keeps_them():
         function.loaded = Loaded("third", True)
         await asyncio.sleep(1)
         assert "stored only for hits" in (await site.shown())["mine"].trouble
+
+    site.play(story)
+
+
+@pytest.mark.parametrize("kind", ["steady", "transition"])
+def test_sums_of_another_past_are_not_shown_after_a_backup_is_put_back(kind):
+    site = Beamline(every=Function())
+
+    async def story():
+        await site.beam(3)
+        await site.end_epoch(kind)
+        await site.beam(2)
+        await site.end_epoch()
+        await asyncio.sleep(5)
+        right = (await site.shown())["every"]
+        await (saved := SavedSums(site.world.host("metric0"), "every")).open()
+        ended_later = EpochSums(saved.version, 0, 2000, total=Sums(9, 9, mean=-1.0), origin=(1, 0))
+        for sums in ended_later, *(replace(ended_later, epoch=n, passed=200, origin=(7, 0)) for n in (1, 9)):
+            await saved.put(sums)
+        site.world.kill("metric0")
+        site.world.start("metric0")
+        await asyncio.sleep(20)
+        shown = (await site.shown())["every"].epochs
+        assert list(shown) == list(right.epochs) == ([0, 1] if kind == "steady" else [0])
+        for number, mean in shown.items():
+            assert mean.complete and mean.mean == pytest.approx(site.usable(number).mean())
 
     site.play(story)

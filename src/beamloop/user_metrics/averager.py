@@ -94,13 +94,18 @@ class Averager:
         config, known = self._config, self._map.epochs
         noun = "stored blanks" if config.over == "blanks" and self._takes_photons else config.over
         means = {}
-        for sums in filter(None, map(self.saved.epochs.get, sorted(epochs))):
+        for sums in filter(None, map(self._sums_of, sorted(epochs))):
             epoch = known[sums.epoch] if sums.epoch < len(known) else None
             complete = epoch is not None and epoch.first_frame + sums.passed == epoch.end_frame
             means[sums.epoch] = sums.shown(noun, self._frames.rate_hz, complete)
         return UserMetric(
             self.name, config.function, config.over, config.unit, self.saved.version, self.trouble, means
         )
+
+    def _sums_of(self, number: int) -> EpochSums | None:
+        """None if those that are saved belong to another past. That shows only once the map has been read."""
+        sums, known = self.saved.epochs.get(number), self._map.epochs
+        return sums if sums and (not known or (number < len(known) and sums.is_of(known[number]))) else None
 
     async def _load(self) -> None:
         loaded, config = await self._runner.load(), self._config
@@ -120,7 +125,7 @@ class Averager:
         """The first frame of each. Only a closed epoch ends with part of a second."""
         if epoch.kind != "steady":
             return range(0)
-        sums, size = self.saved.epochs.get(epoch.number), self._frames.per_second
+        sums, size = self._sums_of(epoch.number), self._frames.per_second
         end = self._map.final_end(epoch) - (size - 1) * (epoch.end_frame is None)
         return range(epoch.first_frame + (sums.passed if sums else 0), end, size)
 
@@ -131,12 +136,11 @@ class Averager:
         if len(left) > BACKFILL_STEPS:
             count = max(count, (end - epoch.first_frame) // size // BACKFILL_STEPS)
         covered = left[: max(min(count, (end - left.start) // size), 1)]  # A part of a second stands alone.
+        sums = copy.deepcopy(self._sums_of(epoch.number)) or EpochSums(self.saved.version, epoch.number)
+        sums.origin = epoch.run, epoch.first_frame
         first = self._host.random.choice(covered)
         second = await self._frames.second(epoch, range(first, min(first + size, end)))
 
-        sums = copy.deepcopy(self.saved.epochs.get(epoch.number)) or EpochSums(
-            self.saved.version, epoch.number
-        )
         began = self._host.now()
         await self._add(sums, epoch, second, len(covered))
         if second.missing:
@@ -156,7 +160,7 @@ class Averager:
             (n, gap.first): gap
             for n, sums in self.saved.epochs.items()
             for gap in sums.gaps
-            if n < len(known)
+            if n < len(known) and sums.is_of(known[n])
         }
         self._looks = {key: self._looks.get(key, (now + FIRST_WAIT_S, FIRST_WAIT_S)) for key in gaps}
         key = min(gaps, key=self._looks.__getitem__, default=None)

@@ -46,8 +46,8 @@ async def serve(
     start = f"{host.random.getrandbits(32):08x}"
 
     async def answer(query: UserMetricsQuery, __: memoryview) -> Answer:
-        # A cursor holds only while this process lives and no function changes.
-        lineage = "-".join([start, *(it.saved.version for it in averagers)])
+        # A cursor holds only while this process lives and no function changes, and not from before the map was read.
+        lineage = "-".join([start, "read" * bool(epoch_map.epochs), *(it.saved.version for it in averagers)])
         its_lineage, _, at_ms = query.since.partition("_")
         whole = its_lineage != lineage or not at_ms.isdecimal()
         since_s = -math.inf if whole else float(at_ms) / 1000

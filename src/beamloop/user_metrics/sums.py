@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from beamloop.model.epochs import Epoch
 from beamloop.model.user_metrics import Cause, EpochMean, Mean
 from beamloop.user_metrics.function import Failure
 
@@ -63,6 +64,12 @@ class EpochSums(msgspec.Struct):
     failures: dict[Cause, int] = {}
     last_failure: str = ""
     gaps: list[Gap] = []
+    origin: tuple[int, int] | None = None  # The epoch's run and first frame. Earlier releases left it out.
+
+    def is_of(self, epoch: Epoch) -> bool:
+        """After a backup is put back, a number can name another epoch, and the one that was open can end sooner."""
+        fits = epoch.end_frame is None or epoch.first_frame + self.passed <= epoch.end_frame
+        return epoch.kind == "steady" and fits and self.origin in (None, (epoch.run, epoch.first_frame))
 
     def add_frames(self, count: int, tag: str | None) -> None:
         for sums in self._sums_of(tag):

@@ -30,6 +30,7 @@ from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 
 _PIECE_BYTES, _MOST_HEADER_BYTES = 1 << 14, 1 << 24
+_MOST_OFFSET_MM = 1.0  # With more, a camera length is the reading of a stage, and not the distance.
 _QUANTITY = re.compile(r"(?<![\w.])([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)")
 _COUNTS_PHOTONS = re.compile("Count_cutoff|PILATUS|EIGER", re.IGNORECASE)
 _CURVED = re.compile(r"PILATUS\d? *12M|S/N 120-0100", re.IGNORECASE)
@@ -137,7 +138,17 @@ def open_cbf(path: Path, geometry: Geometry | None) -> FrameFile:
     def own_geometry() -> Geometry:
         return geometry_of(header.modules())
 
-    distance, energy = believed_distance(header.distance_mm, geometry), believed_energy(photon_ev)
+    def distance_mm() -> Array | float:
+        if geometry and (stage := geometry.distance_header):
+            offset_mm = 1000 * np.median([panel.offset_m for panel in geometry.panels])
+            if abs(offset_mm) > _MOST_OFFSET_MM:
+                raise InputError(
+                    f"It has no {stage.path}, to which the geometry adds a coffset of {offset_mm:g} mm. "
+                    "Its header gives only the whole distance."
+                )
+        return header.distance_mm()
+
+    distance, energy = believed_distance(distance_mm, geometry), believed_energy(photon_ev)
     return FrameFile(
         path,
         np.arange(1),

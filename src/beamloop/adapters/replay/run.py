@@ -1,6 +1,7 @@
 """Plays the detector: a frame counter, and one lane that waits for the cluster, as a real detector would not."""
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from beamloop.adapters.files import FrameFile
 from beamloop.adapters.replay.blocks import blocks_of
 from beamloop.api.client import Client, connect
+from beamloop.control.agent.dating import MAX_TIMES
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
@@ -26,6 +28,7 @@ from beamloop.science.reducer import reducer_for
 
 PATIENCE_S = 240.0  # For any sign of progress. The indexer may have to be compiled first.
 _BLOCKS_IN_FLIGHT = 8
+_COUNTER_STEPS = MAX_TIMES * 3 // 4
 _POLL_S = 0.05
 _FEW_INDEXED = 0.5  # Of the hits. With fewer, the advice that may say why is worth waiting for.
 
@@ -65,9 +68,10 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
         ) as lane:
             while block and not losses:
                 info, pixels = block
-                series = replace(series, captured=int(info["frame"][-1]) + 1)
+                sent = int(info["frame"][-1]) + 1
+                series = replace(series, captured=announced(sent, total))
                 lane.offer(run, info, pixels)
-                progress(f"Sent {series.captured:,} of {total:,} frames")
+                progress(f"Sent {sent:,} of {total:,} frames")
                 await lane.flush(_BLOCKS_IN_FLIGHT)
                 block = await anext(blocks, None)
             await lane.flush()
@@ -85,6 +89,12 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
             if result.edge.hits >= FIRST_SAMPLE and result.remote.indexed < _FEW_INDEXED * result.edge.hits:
                 result = await until(_is_advised)
             return result
+
+
+def announced(sent: int, total: int) -> int:
+    """What the counter reads. Files have no pace, so each rise may cost a clock time, and too many end an epoch."""
+    step = math.ceil(total / _COUNTER_STEPS)
+    return min(math.ceil(sent / step) * step, total)
 
 
 async def _find_cell(client: Client, until: Callable[[Done], Awaitable[Result]]) -> Advice | None:

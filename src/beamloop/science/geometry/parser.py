@@ -223,6 +223,8 @@ def _distance(sections: Sections) -> float | HeaderValue | None:
             if entry.value != given[0].value:
                 raise entry.error("panels share one camera length. Give each its own `coffset` instead.")
         return header
+    if len(given) > len(sections.panels):  # Every panel overrules the file's, so that is no camera length.
+        del given[0]
     if abs(distance_mm := given[0].quantity(_LENGTH_MM)) > DISTANCE_MM[1]:
         raise given[0].error(f"that is {distance_mm / 1000:g} metres. Write the unit, as in `clen = 120 mm`.")
     return distance_mm

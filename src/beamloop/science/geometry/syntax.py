@@ -129,8 +129,11 @@ def split_sections(text: str) -> Sections:
         if len(known) > _MAX_KEYS or len(sections.panels) > MAX_PANELS:
             problem = f"a geometry has at most {MAX_PANELS} panels, and {_MAX_KEYS} different keys for them."
             raise Entry(number, full_key, value).error(problem)
+        if not slash and key in FILE_WIDE:
+            sections.file_wide.setdefault(key, []).append(Entry(number, full_key, value))
+            continue
         if not slash:
-            targets = [sections.file_wide] if key in FILE_WIDE else [defaults, sections.late_defaults]
+            targets = [defaults, sections.late_defaults]
         elif name.startswith("bad"):
             targets = [sections.bad_regions.setdefault(name, {})]
         else:
