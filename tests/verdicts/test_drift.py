@@ -176,3 +176,31 @@ def test_a_verdict_that_a_short_stay_holds_open_says_so():
     verdict = stay(review, 1, level(0.025, 10)).report().verdict
     assert verdict.yield_ == "undecided"
     assert "Waiting will not help: the earlier setting was seen steadily for only 0.3 s" in verdict.detail
+
+
+@pytest.mark.parametrize("unstable_s", [60, 140])
+def test_a_step_in_between_is_not_put_down_to_a_fading_that_both_stays_show(unstable_s):
+    review, fading = Review(GRID), np.geomspace(1, 0.85, 280)
+    unstable = np.r_[level(0.255, 6), level(0.075, unstable_s - 6)]
+    for number, shares in enumerate([0.3 * fading, unstable, 0.15 * fading, 0.3 * fading]):
+        stay(review, number, shares)
+    assert review.verdict(2, 0).yield_ != "better"
+    assert review.verdict(3, 0).yield_ not in ("better", "worse")
+    assert review.best(range(3)) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="Without a step, only the ends of a stay in between are looked at.")
+def test_a_smooth_break_up_in_between_is_not_put_down_to_a_fading_that_both_stays_show():
+    review, fading = Review(GRID), np.geomspace(1, 0.85, 280)
+    unstable = np.r_[np.geomspace(0.255, 0.0765, 240), level(0.075, 48)]
+    for number, shares in enumerate([0.3 * fading, unstable, 0.15 * fading, 0.3 * fading]):
+        stay(review, number, shares)
+    assert review.verdict(3, 0).yield_ not in ("better", "worse")
+
+
+@pytest.mark.xfail(strict=True, reason="Drift is taken to wander, and this keeps one direction for minutes.")
+def test_a_jet_that_fades_for_minutes_makes_no_later_stay_worse():
+    review, jet = Review(GRID), 0.25 * np.exp(np.linspace(0, -1.2, 3600))
+    for number, shares in enumerate(np.split(jet, 12)[:11]):
+        stay(review, number, shares)
+    assert review.verdict(10, 0).yield_ != "worse"

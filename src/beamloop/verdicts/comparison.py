@@ -5,7 +5,8 @@ two that lie further apart there are two routes: straight across the gap, with a
 the jumps of the moves in between. The route with the smaller error is taken, whatever it says.
 
 What happened within the stays in between may be the doing of their settings, and have ended with them. So the limits of
-the second route take that in, less a trend that both of the compared epochs show too.
+the second route take that in, less a trend that both of the compared epochs show too. No trend explains a stay in
+which the jet stepped.
 """
 
 import math
@@ -69,11 +70,12 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
     backwards, standing = terms.backwards, dict(zip(STANDARDS, terms.standing, strict=True))
     ratios = dict(jump(pair))
     jumps = [jump(move) for move in moves]
+    smooth_s = pair.gap_s - sum(move.later.mean.seconds for move in moves[:-1] if move.later.steps)
     for metric, across in ratios.items():
         if jumps and all(metric in each for each in jumps):
             along = reduce(Estimate.times, (each[metric] for each in jumps))
             between = across.log_value - along.log_value
-            trends = [_trend(each, metric) * pair.gap_s for each in (pair.earlier, pair.later)]
+            trends = [_trend(each, metric) * smooth_s for each in (pair.earlier, pair.later)]
             own = max(between - max(min(trends), 0.0), 0.0) + min(between - min(max(trends), 0.0), 0.0)
             along = replace(along, log_value=along.log_value + own).reaching(max(own, 0.0), max(-own, 0.0))
             ratios[metric] = min(across, along, key=_error)

@@ -64,6 +64,8 @@ class History:
         self._config = config
         self._steady: list[int] = []  # In rising order.
         self._evidence: dict[int, Evidence | bytes] = {}
+        # Of a superseded version, for its lessons, until the epoch is packed with the outcomes of the new one.
+        self._former: dict[int, Evidence | bytes] = {}
         self._unpack = lru_cache(maxsize=UNPACKED_EPOCHS)(_unpack)
         self._holdings: dict[int, _Holds] = {}
         self._merits: dict[int, Merit | None] = {}
@@ -93,6 +95,8 @@ class History:
 
     def forget(self, number: int) -> None:
         """Its evidence is of a superseded indexing version."""
+        if number in self._evidence:
+            self._former.setdefault(number, self._evidence[number])
         self.record(number, _NO_EVIDENCE)
         del self._evidence[number]
 
@@ -108,6 +112,7 @@ class History:
     def pack(self, number: int) -> None:
         """Keep an epoch's evidence in a fraction of the room, since it will seldom be needed again."""
         self._evidence[number] = self.packed(number)
+        self._former.pop(number, None)
 
     def has_yield(self, number: int) -> bool:
         return self._holds(number).yield_
@@ -116,7 +121,9 @@ class History:
         return number in self._evidence
 
     def evidence(self, number: int | None) -> Evidence:
-        evidence = _NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE)
+        return self._unpacked(_NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE))
+
+    def _unpacked(self, evidence: Evidence | bytes) -> Evidence:
         return self._unpack(evidence) if isinstance(evidence, bytes) else evidence
 
     def intervals(self, number: int, evidence: Evidence) -> list[Interval | None]:
@@ -125,7 +132,9 @@ class History:
         return with_unscreened_ice(found) if self.spans[number].indexed.screened.is_superseded else found
 
     def lessons_before(self, number: int) -> Lessons:
-        return self.evidence(self.reference_of(number)).lessons
+        if (reference := self.reference_of(number)) in self._former:
+            return self._unpacked(self._former[reference]).lessons
+        return self.evidence(reference).lessons
 
     def is_steady(self, number: int) -> bool:
         return number in self.spans and self.spans[number].steady
