@@ -41,3 +41,18 @@ def test_the_retirement_of_one_of_two_dead_nodes_says_that_the_other_must_go_too
         await first
 
     site.world.run(story())
+
+
+def test_a_node_whose_disk_gives_errors_is_retired():
+    site = ChangingSite()
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        site.world.disks["edge2"].failing = True
+        await site.beam(1)
+        await asyncio.sleep(12)
+        await site.retire("edge2")
+
+    site.world.run(story())
+    assert site.copies_on("edge0", "edge1") == 2
