@@ -109,3 +109,10 @@ def test_a_silent_node_that_was_never_retired_or_that_the_edge_lists_again_is_wa
     site = SiteAfterARetirement(behind, ["edge9"], retired)
     assert not site.known_after_a_start().entries
     assert not site.run_given
+
+
+@pytest.mark.xfail(strict=True, reason="An edge node's file may have been given that line on purpose.")
+def test_an_experiment_begins_though_an_edge_nodes_file_lists_it_too():
+    site = SiteAfterARetirement(["agent0", "agent1", "edge0"], ["edge9"], retired=["edge9"])
+    site.known_after_a_start()
+    assert site.run_given
