@@ -5,7 +5,7 @@
   One that was down, and started while store and agent were away, lost 130 of 1,198.
 - **Cause:** A node used what it had loaded, even when it knew that to be old. It never asked whether it had missed anything, unless the store answered at its start.
 - **Fix:** A node whose reducer is not the one in force judges each frame by both, as for [an edit](N242-frames-in-doubt-lost-their-pixels.md). After a start or a pause of about 1 s, it refuses raw frames until it has asked the store or the witness (`edge/in_force.py`).
-  It does not adopt what the witness says, since the last entry may never be committed.
+  If neither answers, it takes frames and goes on asking. It does not adopt what the witness says, since the last entry may never be committed.
 - **Test:** `test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank`, in `tests/edge/test_settings_of_capture.py`, and both of the finder's cases.
 - **Cost:** Without the store, raw frames wait for 0.5 to 3 s after a start or a pause. A node that differs from its epoch takes twice as long over them.
 - **What is left:** A node that runs on, but is cut off from the agent, does not ask. Asking all the time was rejected, since each question reads the whole witness when the store is away. That case of the test is an expected failure.

@@ -454,6 +454,27 @@ def test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank(it, monkeypatc
     it.hutch.run(story)
 
 
+def test_a_node_that_starts_before_all_others_asks_again_what_it_has_missed(it):
+    world = it.hutch.world
+    it.hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        await asyncio.sleep(1)
+        world.kill("edge2")
+        await it.hutch.change(set={"min_peaks": 6})
+        for name in "store0", "agent0", "agent1", "edge0", "edge1":
+            world.kill(name)
+        world.start("edge2")
+        await asyncio.sleep(20)
+        world.start("edge0")
+        await asyncio.sleep(2)
+        it.lane = Lane(host := world.host("lane"), [it.hutch.cluster.named("edge2")], threads=0)
+        host.spawn(it.lane.run())
+        assert (await it.reduced())[1] == 16
+
+    it.hutch.run(story)
+
+
 @pytest.mark.parametrize("nodes", [EDGES, EDGES[::-1], EDGES[2:]], ids=["first", "last", "only the last"])
 @pytest.mark.parametrize(("before", "after"), [(6, 20), (20, 6)])
 def test_a_lane_loses_no_hit_of_either_epoch_while_edited_nodes_restart_one_by_one(it, nodes, before, after):

@@ -44,19 +44,29 @@ class InForce:
             self.reduction = reduction
 
     async def run(self) -> NoReturn:
-        while True:
-            if self.may_be_outdated:
-                await self._ask()
-            self._awake_at = self._host.now()
+        async with asyncio.TaskGroup() as tasks:
+            trying: asyncio.Task[None] | None = None
+            while True:
+                if self.may_be_outdated and not await self._asked() and (not trying or trying.done()):
+                    log.warning(
+                        "Neither the control store nor the witness says whether the settings have changed."
+                    )
+                    trying = tasks.create_task(self._keep_asking())
+                self._awake_at = self._host.now()
+                await asyncio.sleep(TICK_S)
+
+    async def _keep_asking(self) -> None:
+        """Frames do not wait for this."""
+        while not await self._asked():
             await asyncio.sleep(TICK_S)
 
-    async def _ask(self) -> None:
+    async def _asked(self) -> bool:
         try:
             entries = await read_entries(self._host, self._cluster, KEY)
-        except (Unreachable, TimeoutError):
-            log.warning("Neither the control store nor the witness says whether the settings have changed.")
-        else:
             self.hear(msgspec.json.decode(entries.get(KEY, b"{}"), type=Reduction))
+        except (Unreachable, TimeoutError, msgspec.DecodeError):
+            return False
+        return True
 
 
 async def read_entries(host: Host, cluster: Cluster, prefix: str) -> dict[str, bytes]:
