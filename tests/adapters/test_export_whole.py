@@ -289,14 +289,52 @@ def test_a_folder_does_not_take_a_run_that_a_restored_hutch_has_used_again(folde
         run(folder, "export")
 
 
-def test_a_slow_task_does_not_replace_the_files_of_a_later_indexing_version(folder):
+@pytest.mark.parametrize("change", ["first frame", "end", "setting"])
+def test_a_folder_does_not_take_another_past_of_the_same_run(folder, change):
     run(folder, "export")
+    _, moving, second, *_ = read_map(folder).epochs
+    changed = {
+        "first frame": [
+            replace(moving, end_frame=second.first_frame + 5),
+            replace(second, first_frame=second.first_frame + 5),
+        ],
+        "end": [replace(second, end_frame=second.end_frame - 5)],
+        "setting": [replace(second, setting=second.setting | {"jet_um": 77.0})],
+    }
+    with_store(folder, map_writes(changed[change], None))
+    with pytest.raises(AssertionError, match="epoch 2 of another past"):
+        run(folder, "export")
+
+
+def give_the_receipts_a_later_indexing_version(folder):
     for path in folder.glob("export/.progress/0*.json"):
         receipt = json.loads(path.read_text())
         receipt["basis"] |= {"version": 1, "meaning": "under a corrected cell"}
         path.write_text(json.dumps(receipt))
-    before = {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")}
+
+
+def test_a_folder_does_not_keep_an_indexing_version_that_a_backup_has_undone(folder):
     run(folder, "export")
+    give_the_receipts_a_later_indexing_version(folder)
+    with pytest.raises(AssertionError, match="of another past"):
+        run(folder, "export")
+
+
+def test_a_slow_task_does_not_replace_the_files_of_a_later_indexing_version(folder):
+    overtaken = (
+        "from beamloop.adapters.export import run; from beamloop.cli.main import main\n"
+        "claim = run.claim_folder\n"
+        "run.claim_folder = lambda *given: (print('The map is read.', flush=True), input(), claim(*given))\n"
+        "main(['export'])"
+    )
+    run(folder, "export")
+    before = {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", overtaken], cwd=folder, **pipes) as slow:
+        assert b"The map is read" in slow.stdout.readline()
+        give_the_receipts_a_later_indexing_version(folder)
+        slow.communicate(b"\n")
+    assert slow.returncode == 0
     assert {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")} == before
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from beamloop.adapters.export.holding import run_held
-from beamloop.adapters.export.receipts import Receipts
+from beamloop.adapters.export.receipts import Receipt, Receipts
 from beamloop.adapters.export.render import TRANSITIONS
 from beamloop.adapters.export.source import Source
 from beamloop.errors import InputError
@@ -56,4 +56,22 @@ def require_same_past(folder: Path, epochs: Sequence[Epoch]) -> None:
             raise InputError(
                 f"{path} is of another past: its run is {run_held(path)}, and that epoch is now in run {run}. "
                 "Choose another folder with --out."
+            )
+
+
+def require_same_epochs(
+    folder: Path, earlier: Sequence[tuple[str, Receipt]], epochs: Sequence[Epoch]
+) -> None:
+    """Two pasts can share a run. The receipts are from before the map was read, so none rests on a later one."""
+    for number, receipt in earlier:
+        if not (number.isdecimal() and int(number) < len(epochs) and receipt.written):
+            continue
+        epoch, basis = epochs[int(number)], receipt.basis
+        # The last epoch of a run can grow as its frames arrive.
+        bounded = any(it.run == epoch.run for it in epochs[epoch.number + 1 : epoch.number + 2])
+        longer = bounded and basis.end_frame > (epoch.end_frame or 0)
+        if longer or basis.version > epoch.indexing.version or not basis.is_of(epoch):
+            raise InputError(
+                f"{folder} has epoch {epoch.number} of another past: its frames, setting or indexing version are not "
+                "those of today's epoch map. Choose another folder with --out."
             )

@@ -15,7 +15,7 @@ from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import UNFINISHED
 from beamloop.adapters.export.helpers import Helpers
 from beamloop.adapters.export.holding import frames_held
-from beamloop.adapters.export.receipts import Basis, Receipt, Receipts
+from beamloop.adapters.export.receipts import Basis, Receipt, Receipts, opening_of
 from beamloop.adapters.export.render import UNPLACED, Subject, is_complete
 from beamloop.adapters.export.setups import SetupWriter
 from beamloop.adapters.export.source import Found, Source, work_bytes
@@ -56,6 +56,7 @@ class PartExporter:
                 part.end_frame,
                 BatchSet.union(held.values()),
                 part.epoch.run,
+                opening_of(part.epoch),
             )
             ahead = older and not part.divided and older.basis.end_frame > part.end_frame
             if older and (ahead or older.basis.version > basis.version):

@@ -6,6 +6,7 @@ from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 import msgspec
+import xxhash
 
 from beamloop.adapters.export.folder import locked, put
 from beamloop.adapters.parts import NO_EPOCH, Part
@@ -24,6 +25,10 @@ class Basis(msgspec.Struct, frozen=True):
     end_frame: int
     batches: BatchSet  # All that may have had rows of it. An id never names other content.
     run: int | None = None
+    opening: str | None = None  # As `opening_of` gives it.
+
+    def is_of(self, epoch: Epoch) -> bool:
+        return self.run in (None, epoch.run) and self.opening in (None, opening_of(epoch))
 
     def serves(self, other: "Basis") -> bool:
         """Whether the same hits would give the files that `other` asks for."""
@@ -45,6 +50,19 @@ class Receipt(msgspec.Struct, frozen=True):
     files: dict[str, int]  # Their sizes, by their paths from the export's folder.
 
 
+def opening_of(epoch: Epoch) -> str:
+    """A digest of what never changes once an epoch has frames."""
+    facts = epoch.first_frame, epoch.setting if epoch.kind == "steady" else None
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(facts, order="sorted"))
+
+
+def receipts_in(folder: Path) -> Iterator[tuple[str, Receipt]]:
+    """Each with the number of its epoch, as text."""
+    for path in (folder / FOLDER).glob("*_*.json"):
+        with suppress(OSError, msgspec.DecodeError):
+            yield path.stem.partition("_")[0], msgspec.json.decode(path.read_bytes(), type=Receipt)
+
+
 class Receipts:
     """One for each part, beside a lock that says who is working on it."""
 
@@ -59,7 +77,7 @@ class Receipts:
         """None also if one of its files has gone or has been cut."""
         with suppress(FileNotFoundError, msgspec.DecodeError):
             receipt = msgspec.json.decode(self._path(part, "json").read_bytes(), type=Receipt)
-            if receipt.basis.run not in (None, part.epoch.run):  # An epoch without hits, of another past.
+            if not receipt.basis.is_of(part.epoch):  # An epoch without hits, of another past.
                 return None
             if all((self._folder / name).stat().st_size == size for name, size in receipt.files.items()):
                 return receipt
@@ -67,13 +85,13 @@ class Receipts:
 
     def streams(self) -> set[int]:
         """Those that the folder's files came from."""
-        return {stream for _, it in self._all() for stream in it.basis.batches.bounds}
+        return {stream for _, it in receipts_in(self._folder) for stream in it.basis.batches.bounds}
 
     def batches_by_run(self, epochs: Sequence[Epoch]) -> dict[int, BatchSet]:
         """Those that the folder's files came from. A receipt that names no run is taken to have its epoch's."""
         runs, found = {f"{it.number:04d}": it.run for it in epochs}, defaultdict[int, BatchSet](BatchSet)
-        for stem, receipt in self._all():
-            run = runs.get(stem.partition("_")[0]) if receipt.basis.run is None else receipt.basis.run
+        for number, receipt in receipts_in(self._folder):
+            run = runs.get(number) if receipt.basis.run is None else receipt.basis.run
             if run is not None and receipt.frames:
                 found[run].update(receipt.basis.batches)
         return found
@@ -83,11 +101,6 @@ class Receipts:
 
     def withdraw(self, part: Part) -> None:
         self._path(part, "json").unlink(missing_ok=True)
-
-    def _all(self) -> Iterator[tuple[str, Receipt]]:
-        for path in (self._folder / FOLDER).glob("*_*.json"):
-            with suppress(FileNotFoundError, msgspec.DecodeError):
-                yield path.stem, msgspec.json.decode(path.read_bytes(), type=Receipt)
 
     def _path(self, part: Part, ending: str) -> Path:
         stem = f"{part.epoch.number:04d}_{part.number:03d}"

@@ -20,6 +20,7 @@ from beamloop.adapters.export.folder import locked, put, whole_file
 from beamloop.adapters.export.helpers import open_helpers
 from beamloop.adapters.export.ownership import (
     claim_folder,
+    require_same_epochs,
     require_same_origin,
     require_same_past,
     require_same_runs,
@@ -65,6 +66,7 @@ async def export(
         for module in "h5py", "isal":
             require(module, "files")
     progress("Reading the epochs")
+    earlier = list(receipts.receipts_in(folder))
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
         with ExitStack() as stack:
             source = stack.enter_context(closing(Source(snapshot)))
@@ -78,6 +80,7 @@ async def export(
                 await require_same_origin(folder, snapshot.host.membership.experiment, source)
                 require_same_past(folder, epochs)
                 await require_same_runs(folder, epochs, source)
+                require_same_epochs(folder, earlier, source.map.epochs)
                 exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
                 tables_kept = not _write_tables(source, listed, folder)
                 done, failures = await _export_parts(exporter, parts, pixels, progress)
