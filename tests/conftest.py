@@ -20,6 +20,6 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 @pytest.fixture(scope="session")
 def shared():
     """Real data and reference drills, which are kept beside the checkout."""
-    if not SHARED.is_dir():
-        pytest.skip(f"the real data is absent: there is no {SHARED}")
+    if not (SHARED / "data").is_dir():
+        pytest.skip(f"the real data is absent: there is no {SHARED / 'data'}")
     return SHARED
