@@ -23,7 +23,6 @@ from beamloop.ledger.pledge import own_records, read_own
 from beamloop.ledger.published import windows_key, windows_prefix
 from beamloop.ledger.reports import Reports
 from beamloop.ledger.saved_results import Entries, fits, in_pieces
-from beamloop.ledger.tally import Changes
 from beamloop.model.results import Result
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -86,7 +85,7 @@ class FinalResults:
             if result and _rank(result) == saved.rank:
                 self._ask(result)
 
-    async def run(self, on_saved: Callable[[Changes], None]) -> NoReturn:
+    async def run(self, on_saved: Callable[[list[Result]], None]) -> NoReturn:
         while True:
             while not self._due:
                 self._asked.clear()
@@ -94,7 +93,7 @@ class FinalResults:
             results = list(islice(self._due.values(), RESULTS_A_RECORD))
             with suppress(Unreachable):
                 await self._save(results)
-                on_saved({result.epoch: [] for result in results})
+                on_saved(results)
                 if len(self._due) >= RESULTS_A_RECORD:
                     continue
             await asyncio.sleep(SAVE_EVERY_S)

@@ -99,6 +99,20 @@ class Publisher:
             # The last window ends with its epoch.
             pages.add(self._page_of(max(0, self._tally.books[number].slice_count - 1)))
 
+    def note_saved(self, results: list[Result]) -> None:
+        """One that has waited only to be called final need not be worked out again."""
+        for result in results:
+            old = None if (number := result.epoch) in self._due else self._floor.result(number)
+            if (
+                old
+                and old.state != result.state
+                and _content(replace(old, state="final")) == _content(result)
+            ):
+                self._floor.raise_result(replace(old, state="final", version=self._floor.version + 1))
+                self._finals.note_windows(number)
+            else:
+                self.note({number: []})
+
     def covers_floor(self) -> bool:
         """Whether this ledger's map has reached the one behind what was published."""
         books, newest = self._tally.books, self._floor.result(self._floor.newest_epoch)

@@ -86,7 +86,7 @@ class Tenure:
                 tasks.create_task(
                     kept_figures.keep_saving(self._accounts.tally.books, self._floor, self._edge_log)
                 )
-                tasks.create_task(self._finals.run(self._publisher.note))
+                tasks.create_task(self._finals.run(self._publisher.note_saved))
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
         finally:
