@@ -1,10 +1,12 @@
 """Work that grows with the number of epochs must not keep results from being published."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
+from beamloop.ledger.judging import Judge
 from beamloop.ledger.tenure import Tenure
 from beamloop.model.epochs import Epoch
 from beamloop.verdicts.history import History
@@ -43,6 +45,14 @@ def test_ledgers_that_are_silent_while_they_take_over_do_not_depose_each_other_f
     hutch.run(story)
 
 
+async def many_short_series(hutch):
+    while len(hutch.epochs) < 300:
+        last = hutch.epochs[-1]
+        hutch.epochs[-1] = replace(last, end_frame=(end := max(last.first_frame + 4, hutch.captured + 1)))
+        hutch.epochs.append(Epoch(last.number + 1, "steady", 1, end, None, last.setting))
+        await asyncio.sleep(0.01)
+
+
 def test_the_comparisons_of_a_second_do_not_grow_with_the_epochs(monkeypatch):
     hutch, verdict, pairs = Hutch(ledgers=1), History.verdict, set()
 
@@ -51,14 +61,31 @@ def test_the_comparisons_of_a_second_do_not_grow_with_the_epochs(monkeypatch):
         return verdict(history, number, against, *more)
 
     async def story():
-        while len(hutch.epochs) < 300:
-            last = hutch.epochs[-1]
-            hutch.epochs[-1] = replace(last, end_frame=(end := max(last.first_frame + 4, hutch.captured + 1)))
-            hutch.epochs.append(Epoch(last.number + 1, "steady", 1, end, None, last.setting))
-            await asyncio.sleep(0.01)
+        await many_short_series(hutch)
         await asyncio.sleep(4)
         monkeypatch.setattr(History, "verdict", noting)
         await asyncio.sleep(1)
         assert len(pairs) < 50
 
     hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A new leader goes through every epoch before it publishes."
+)
+def test_the_work_that_a_takeover_does_at_once_does_not_grow_with_the_epochs(monkeypatch):
+    hutch, uphold, at_each_instant = Hutch(ledgers=2), Judge.uphold, Counter()
+
+    def noting(judge, published):
+        at_each_instant[hutch.world.now()] += 1
+        uphold(judge, published)
+
+    async def story():
+        await many_short_series(hutch)
+        await asyncio.sleep(6)
+        monkeypatch.setattr(Judge, "uphold", noting)
+        hutch.world.kill(hutch.active())
+        await asyncio.sleep(3)
+
+    hutch.run(story)
+    assert max(at_each_instant.values()) < 50
