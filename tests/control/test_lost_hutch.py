@@ -9,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.archive import node as archive
+from beamloop.cli.node import node as node_command
+from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control import agent_node
 from beamloop.control.agent import witness
 from beamloop.control.store import open_store
@@ -20,6 +22,7 @@ from beamloop.sim.seeded.strangers import run_stamped
 from beamloop.sim.store import run_store
 from tests.control.bench import Bench
 from tests.control.test_one_history import CENTRE, HUTCH, alarms_of, stored_map
+from tests.members.test_earlier_experiments import write_whole
 
 EDGES = "edge0", "edge1", "edge2"
 
@@ -234,3 +237,13 @@ def test_a_backup_is_not_opened_before_the_agent_has_read_what_a_late_edge_node_
         assert (await site.epochs())[: len(before) - 1] == before[:-1]
 
     site.world.run(story())
+
+
+@pytest.mark.parametrize("log_only", [False, True])
+def test_a_node_that_is_only_woken_for_reading_founds_no_experiment(tmp_path, monkeypatch, log_only):
+    write_whole(Site().cluster, path := tmp_path / "cluster.toml")
+    cluster = read_cluster(path)
+    write_cluster(replace(cluster, node=tuple(replace(it, machine="one") for it in cluster.node)), path)
+    monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: None)
+    node_command("store", path, log_only=log_only)
+    assert bool(list(tmp_path.rglob(f"*{FOUNDED_SUFFIX}"))) != log_only

@@ -293,3 +293,36 @@ def test_a_node_that_was_retired_here_is_not_called_safe_while_it_holds_another_
             assert site.copies_of_the_first("edge1", "edge2") == 2
 
     site.world.run(story())
+
+
+@pytest.mark.parametrize(
+    "changed",
+    [
+        "name",
+        pytest.param(
+            "data", marks=pytest.mark.xfail(strict=True, reason="Nothing names the old data folder.")
+        ),
+    ],
+)
+def test_a_node_is_not_called_safe_if_its_earlier_records_lie_under_another_name(
+    tmp_path, monkeypatch, changed
+):
+    site, leaving = SecondBeamTime(tmp_path, monkeypatch), "edge0"
+    if changed == "data":
+        site.cluster = replace(site.cluster, data="elsewhere")
+    else:
+        site.folder("edge0").rename(site.folder("edge0").with_name("old0"))
+        first = read_cluster(kept := site.folder("edge0").parent / KEPT_FILE)
+        nodes = (replace(it, name="old0") if it.name == leaving else it for it in first.node)
+        write_cluster(replace(first, node=tuple(nodes)), kept)
+
+    async def story():
+        await site.start()
+        await begin(operator := site.world.host("operator"), site.cluster, RetireNode(leaving))
+        await asyncio.sleep(20)
+        assert site.world.host("agent0").membership.members.known.stage(leaving) == Stage.DRAINING
+        assert "another name" in site.stewards["agent0"].progress[leaving].waits_for
+        await site.change(RetireNode(leaving, keep_disk=True))
+        assert (await begin(operator, site.cluster, RetireNode(leaving))).earlier_experiments == ("first",)
+
+    site.world.run(story())

@@ -54,7 +54,7 @@ def node(
     if len(matching) != 1:
         raise InputError(f"Say which {role} to run: --name {' or '.join(listed.name for listed in of_role)}.")
     chosen = matching[0]
-    if chosen in cluster.node:
+    if chosen in cluster.node and not log_only:
         found_if_alone(everyone, chosen)
     host = host_in(everyone, chosen.name, chosen.role in REMOTE_ROLES)
     host.membership.members.learn(known)

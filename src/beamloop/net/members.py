@@ -36,6 +36,9 @@ class EarlierFolders(Protocol):
 
     def names(self) -> list[str]: ...
 
+    def under_other_names(self) -> list[str]:
+        """Those in which a node of another name had this one's address, and has left a folder on this machine."""
+
     def deleted(self) -> list[str]:
         """The identities of those that were deleted on this machine."""
 

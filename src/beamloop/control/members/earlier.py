@@ -107,6 +107,13 @@ class HandOver:
                 await self._members.changed_from(known)
                 continue
             try:
+                if others := await self._host.offload(folders.under_other_names):
+                    self._members.earlier_experiments = tuple(
+                        sorted({*self._members.earlier_experiments, *others})
+                    )
+                    raise Refused(
+                        f"Its records of {', '.join(others)} lie under another name, which no node has now."
+                    )
                 await self._peers.asked_again()
                 async with self._turn:
                     names = await self._host.offload(folders.names)

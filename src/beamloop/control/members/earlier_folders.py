@@ -43,6 +43,17 @@ class RealEarlierFolders:
         used = experiments_of(folders.values(), "")
         return [name for name, folder in folders.items() if folder in used]
 
+    def under_other_names(self) -> list[str]:
+        address = next((it.address for it in self._running.node if it.name == self._node), None)
+        found = []
+        for name in folders_of_earlier(self._running, self._node):
+            with suppress(InputError):
+                cluster = self._cluster(name)
+                former = (it for it in cluster.node if it.address == address and it.name != self._node)
+                keepers = (folder_of(cluster, it.name) for it in former if it.role in ("edge", "archive"))
+                found += [name] * bool(experiments_of(keepers, ""))
+        return found
+
     def deleted(self) -> list[str]:
         names = files_in(self._running.path(self._running.data) / EXPERIMENTS_FOLDER)
         return sorted(it.removeprefix(DELETED_PREFIX) for it in names if it.startswith(DELETED_PREFIX))
