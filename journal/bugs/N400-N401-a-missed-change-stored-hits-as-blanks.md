@@ -8,4 +8,6 @@
   If neither answers, it takes frames and goes on asking. It does not adopt what the witness says, since the last entry may never be committed.
 - **Test:** `test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank`, in `tests/edge/test_settings_of_capture.py`, and both of the finder's cases.
 - **Cost:** Without the store, raw frames wait for 0.5 to 3 s after a start or a pause. A node that differs from its epoch takes twice as long over them.
-- **What is left:** A node that runs on, but is cut off from the agent, does not ask. Asking all the time was rejected, since each question reads the whole witness when the store is away. That case of the test is an expected failure.
+- **Later:** A node that runs on, but is cut off from the agent, asks the other edge nodes every 0.05 s while no agent speaks. That case was tried only in virtual time.
+  Asking the witness so often was rejected as too costly. So was keeping all pixels or refusing raw frames, since a node cannot tell being cut off from a hutch whose agents are down.
+- **What is left:** Such a node hears of a change up to 0.05 s after the others. The last case of the test shows that, as an expected failure.

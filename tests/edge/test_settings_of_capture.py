@@ -419,9 +419,10 @@ def test_an_agent_that_returns_places_an_edit_beyond_the_frames_of_its_absence(i
         "paused",
         "paused, and nobody tells it",
         "restarted, and nobody tells it",
+        "cut off from control",
         pytest.param(
-            "cut off from control",
-            marks=pytest.mark.xfail(strict=True, reason="It asks only after a start or a pause."),
+            "cut off from control, from the first frame",
+            marks=pytest.mark.xfail(strict=True, reason="It asks the other nodes only every 0.05 s."),
         ),
     ],
 )
@@ -442,6 +443,7 @@ def test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank(it, monkeypatc
         for name in control * ("nobody" in absence):
             world.kill(name)
         slow_down_loading(monkeypatch, 3.0)
+        await asyncio.sleep(0.06 * (absence == "cut off from control"))
         it.offer(spotted())
         if "cut off" not in absence:
             (world.resume if "paused" in absence else world.start)("edge2")
@@ -473,6 +475,61 @@ def test_a_node_that_starts_before_all_others_asks_again_what_it_has_missed(it):
         assert (await it.reduced())[1] == 16
 
     it.hutch.run(story)
+
+
+@pytest.mark.parametrize("lane", ["running", "new", "new, and hears only that node"])
+@pytest.mark.parametrize("change", ["edited", "steered"])
+def test_no_lane_goes_back_for_a_node_that_has_missed_a_change_and_starts_without_the_store(it, change, lane):
+    hutch, world = it.hutch, it.hutch.world
+    hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        await it.start()
+        await asyncio.sleep(1)
+        world.kill("edge0")
+        if change == "steered":
+            await hutch.change(set={"min_peaks": 6})
+        else:
+            hutch.edits = {"min_peaks": 6}
+            await asyncio.gather(hutch.restart("edge1"), hutch.restart("edge2"))
+            await asyncio.sleep(2)
+            hutch.edits = {"min_peaks": 20}
+        for name in "store0", "agent0", "agent1":
+            world.kill(name)
+        world.start("edge0")
+        if lane != "running":
+            nodes = hutch.cluster.nodes("edge")[: 1 if "only" in lane else None]
+            it.lane = Lane(host := world.host("another lane"), nodes)
+            host.spawn(it.lane.run())
+        for _ in range(50):
+            it.offer(spotted())
+            await asyncio.sleep(0.1)
+        await it.lane.flush()
+        assert [it.rows()[frame]["n_peaks"] for frame in range(50)] == [16] * 50
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("last", [20, 24])
+@pytest.mark.parametrize("absent", ["edge0", "lane"])
+def test_frames_keep_their_settings_though_a_node_or_lane_has_missed_two_changes(it, absent, last):
+    hutch, world = it.hutch, it.hutch.world
+    hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        await it.start(threads=int(absent == "lane"))
+        await asyncio.sleep(1)
+        others = [name for name in world.hosts if name != absent]
+        world.partition([absent], others) if absent == "lane" else world.pause(absent)
+        await asyncio.sleep(5)
+        for min_peaks in 6, last:
+            await hutch.change(set={"min_peaks": min_peaks})
+            await asyncio.sleep(1)
+        world.heal() if absent == "lane" else world.resume(absent)
+        await asyncio.sleep(10)
+        assert await late_rows(it, closed_steady(hutch)[1:]) == [(True, True, 16)]
+
+    hutch.run(story)
 
 
 @pytest.mark.parametrize("nodes", [EDGES, EDGES[::-1], EDGES[2:]], ids=["first", "last", "only the last"])

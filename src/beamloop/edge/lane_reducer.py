@@ -94,7 +94,7 @@ class LaneReducer:
         else:
             self._news[place] = news
         if heard := [news for _, news in sorted(self._news.items())]:
-            self._follow(max(heard, key=lambda news: (news.order, not news.differs)))
+            self._follow(max(heard, key=lambda news: (news.order, not news.differs, news.since)))
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()
             self._wanted.set()
@@ -112,11 +112,16 @@ class LaneReducer:
                 self._changed()
 
     def _follow(self, news: SetupNews) -> None:
-        """A node that has started without the store may not know what was steered."""
+        """A node that has started without the store may not know what was steered or edited."""
         before = self._followed
-        if news.order < before.order and not news.sure:
+        if (news.order, news.since) < (before.order, before.since) and not news.sure:
             return
-        if (news.digest, news.differs) != (before.digest, before.differs):
+        missed = bool(before.digest) and news.order > before.order and news.digest != self._next
+        if (
+            missed and self._unoffered < news.since
+        ):  # It may have missed others before, which only a node can recall.
+            self._succession.begin(self._unoffered, (0,))
+        if missed or (news.digest, news.differs) != (before.digest, before.differs):
             # If nobody says from which frame on it applies, those offered so far were captured before.
             later = news.order > before.order or news.since > before.since
             named = not before.digest or (later and news.since != (0, 0) and not news.differs)

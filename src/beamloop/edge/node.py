@@ -20,6 +20,7 @@ from beamloop.control.members.earlier_spares import archived_twice
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.blocks import Reduces
+from beamloop.edge.in_force import AskInForce
 from beamloop.edge.intake import ReducedBlock, reduce_packet
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
@@ -271,6 +272,7 @@ async def run(
     edge = Edge(host, storage, live, cluster)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
+    storage.router.call(AskInForce, live.in_force.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)
     setups = SetupServer(host, live.with_digest)
     storage.router.call(AskSetup, setups.answer_setup)

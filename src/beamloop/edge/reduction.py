@@ -90,7 +90,7 @@ class LiveReducer:
         self.started = asyncio.Event()
         self.followers = Followers(host)
         self.recall = Recall(host, cluster)
-        self.in_force = InForce(host, cluster)
+        self.in_force = InForce(host, cluster, self._take_stock)
         self._trouble = ""
         self._energies: tuple[Position, Table] = (0, 0), np.empty(0, np.float32)  # Of the latest block.
         self._has_noted_a_block = False
@@ -100,13 +100,17 @@ class LiveReducer:
         self._files_read: object = None  # Their names and stamps, at the last load that succeeded.
         self._succession = Succession[_Loaded]()
         self._using: _Loaded | None = None
-        self._edited_from: Position = (0, 0)  # Earlier frames were captured before its files were edited.
+        self._known_from: Position = (
+            0,
+            0,
+        )  # Earlier frames are from before an edit, or a change that it missed.
         self._unplaced: _Loaded | None = None  # What it started with, while no agent says where that begins.
+        self._was_absent = False  # For a change that it has yet to load.
         self._told = Reduction()  # The newest that it has heard of.
         self._confirmed = False  # It has that from the store or an agent.
         self._told_changed = asyncio.Event()
         # The latest load, and what it was begun for.
-        self._loading: tuple[object, asyncio.Future[_Loaded | InputError]] | None = None
+        self._loading: tuple[tuple[int, object], asyncio.Future[_Loaded | InputError]] | None = None
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
         """Raises `NotRecalled` if it must first build the reducer of some earlier frames."""
@@ -161,7 +165,7 @@ class LiveReducer:
         except InputError:
             using = await self._loaded(Reduction(thresholds))
         if told.digest not in (0, using.digest):
-            self._edited_from, self._unplaced = marked, using
+            self._known_from, self._unplaced = marked, using
         self._adopt(told, using)
         self.started.set()
         async with asyncio.TaskGroup() as tasks:
@@ -186,12 +190,15 @@ class LiveReducer:
         Time without a partner does not count, since neither the agent nor this node can save anything then.
         """
         await self.started.wait()
+        while self._using and self._using.digest and self.in_force.may_be_outdated:
+            await asyncio.sleep(POLL_S)
         left_s = EDIT_PLACED_WITHIN_S
         while left_s > 0 and self._unplaced:
             await asyncio.sleep(POLL_S)
             left_s -= POLL_S * bool(has_partner())
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
+        self.in_force.note_agent()
         with suppress(TimeoutError):
             async with asyncio.timeout(ANSWER_WITHIN_S):
                 await self.started.wait()
@@ -218,9 +225,7 @@ class LiveReducer:
             raise NotRecalled([])
         in_force = self.in_force.reduction
         told = self._told  # It may have started before the agent had placed that change.
-        known_from = max(
-            oldest.since, self._edited_from, told.since if told.order == oldest.order else (0, 0)
-        )
+        known_from = max(oldest.since, self._known_from, told.since if told.order == oldest.order else (0, 0))
         earlier = [it for it in positions if it < known_from] if oldest.digest else []
         recalled = dict(zip(earlier, self.recall.at(earlier), strict=True))
         differs = using.digest and in_force.digest not in (0, using.digest)
@@ -297,7 +302,16 @@ class LiveReducer:
             self._told_changed.set()
         self._told, self._using = told, using
         if (edited := self._unplaced) and (using is not edited or told.digest in (0, edited.digest)):
-            self._edited_from, self._unplaced = max(self._edited_from, told.since), None
+            self._known_from, self._unplaced = max(self._known_from, told.since), None
+        self._take_stock()
+
+    def _take_stock(self) -> None:
+        """A node that was not asked to load a change may have missed others too, so earlier frames are recalled."""
+        if using := self._using:
+            in_force, loaded = self.in_force.reduction, self._loading and self._loading[0][0]
+            if self._was_absent or using.order < in_force.order != loaded:
+                self._known_from = max(self._known_from, in_force.since)
+                self._was_absent = using.order < in_force.order
         self._announce()
 
     def _announce(self, loaded: int = 0) -> None:
@@ -307,7 +321,8 @@ class LiveReducer:
             usable = coming != using.digest and self.with_digest(coming) is not None
             sure = self._confirmed and using.order == self._told.order
             since = max(using.since, self._told.since) if self._told.digest == using.digest else using.since
-            left_behind = self._told.order == using.order and self._told.digest not in (0, using.digest)
+            in_force = self.in_force.reduction.digest
+            left_behind = bool(in_force) and self.with_digest(in_force) is None
             differs = left_behind or bool(self._unplaced)
             self.followers.announce(
                 SetupNews(0, using.order, using.digest, coming * usable, since, sure, differs)

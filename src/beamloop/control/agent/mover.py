@@ -210,10 +210,11 @@ class Mover:
                 await self._committer.flush()
                 await self._end_epoch(patient=True)
                 self._place_reduction()
+                new = replace(new, since=head.reduction.since, setup=stored.setup if stored else None)
                 # It is decided now. A node that cannot follow says so in its own alarms.
                 with suppress(Refused, TimeoutError):
                     async with asyncio.timeout(limit_s):
-                        await reducers.load(replace(new, since=head.reduction.since), use=True)
+                        await reducers.load(new, use=True)
 
     def _place_reduction(self) -> None:
         """A committed change applies from the transition that follows it."""
