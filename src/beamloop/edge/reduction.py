@@ -146,7 +146,9 @@ class LiveReducer:
         await storage.opened.wait()
         streams = storage.log.batches.bounds.items()
         last = (BatchId(it, bounds[-1] - 1) for it, bounds in streams if stream_kind(it) == Kind.FRAMES)
-        batches = await storage.log.read(BatchSet.of(last), pixels=False, max_bytes=RECALL_BYTES)
+        if not (wanted := BatchSet.of(last)):
+            return
+        batches = await storage.log.read(wanted, pixels=False, max_bytes=RECALL_BYTES)
         for records in (it.records() for it in batches):
             if len(records.rows) and not self._has_noted_a_block:
                 self._energies = max(self._energies, _energies_of(records), key=lambda it: it[0])

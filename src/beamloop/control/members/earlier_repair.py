@@ -121,7 +121,9 @@ def without_the_dead(
     Each of its batches then had a copy on one of the others. Of two such nodes, that could not be said.
     """
     members, parts = parts_among(stocks, own.experiment, own.identity)
-    absent = [name for name in own.addresses if name not in parts and members.stage(name).is_read]
+    absent = [name for name in own.addresses if name not in parts and own.members.stage(name).is_read]
+    if not all(members.stage(name).is_read for name in absent):
+        return members  # Another node has retired one already, and may be the next to die.
     dead = running.entry(absent[0]) if len(absent) == 1 else None
     if not dead or dead.stage != Stage.RETIRED or not dead.undrained:
         return None
