@@ -25,3 +25,5 @@
 - **Rejected:** Using only the epoch's settings until then. A lowered threshold would lose its hits instead.
 - **What is left:** If the detector is also armed again while no agent runs, the agent places the edit before it reads the old series' last count. A frame from the end of that series,
   which is reduced only after that, gets the edited settings. Catching up does not help, since a new series waits for the edit to be placed. The last test shows it, as an expected failure.
+- **Tried for that, and undone:** Counting the known series first, while the new one waits. It passed that test. But, by reading, the agent then takes all later series for newer than that reading,
+  though they may be as old as its absence. At any takeover that could count frames under the wrong setting, which is worse.

@@ -9,3 +9,5 @@
 - **Cost:** A lane that hears only nodes that differ takes two to eight times the CPU.
 - **What is left:** An edit has no transition, so lanes that hear an unedited node switch some tenths of a second after its epoch has begun. Telling them first would only move that gap into the old epoch.
   On real processes a lowering cost 14 of 1,125 hits so. `test_the_first_frame_of_an_edits_epoch_gets_its_threshold` is an expected failure.
+- **Tried for that, and undone:** A transition of 1 s at each edit. The same hits were still stored as blanks, only in the transition, and the edit's epoch no longer followed the old one, which failed four tests.
+  Judging by both whenever any node differs was rejected: one node with a wrong file would keep every frame out of verdicts.

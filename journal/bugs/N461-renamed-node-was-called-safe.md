@@ -8,3 +8,4 @@
 - **Cost:** Such folders are not handed over.
 - **What is left:** Repair and its gauge do not see those folders either. A node whose address changed too is not recognised. After a change of `data`, nothing names the old folder at all,
   so no node can find it. That case of the test is an expected failure.
+- **Not tried:** A list of all data folders, kept outside them. That would be a new stored file, in a folder that may be read-only or shared, and would know nothing of changes that were made before.
