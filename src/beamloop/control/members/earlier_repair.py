@@ -3,19 +3,17 @@
 Each node takes stock of its folders of them. Its `Holdings` carry a digest of that stock, so its peers ask for it only
 when it has changed, and know at once when what they have compared is out of date. A node copies what no other holds,
 and then what no other rack does. Each node of the experiment that has no folder of it gets an empty one, since readers
-wait for its answer. For the same reason, an edge node that was retired as dead is at last retired from the experiment.
+wait for its answer.
 """
 
 import asyncio
 import hashlib
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import NamedTuple, NoReturn
 
-from msgspec.structs import replace
-
 from beamloop.config.cluster import Node
-from beamloop.config.members import Member, MemberList, Stage
+from beamloop.config.members import MemberList
 from beamloop.control.members.earlier_scrub import EarlierScrub
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller
@@ -59,7 +57,7 @@ def singles_among(
     found, nodes = [], {name: name for name in stocks}
     has_racks = len({places[name] for name in stocks if name in staying}) > 1
     for key in sorted({(it.experiment, it.identity) for stock in stocks.values() for it in stock.parts}):
-        members, parts = parts_among(stocks, *key)
+        members, parts = _parts_among(stocks, *key)
         deleted_on = tuple(name for name, it in stocks.items() if key[1] in it.deleted)
         singles = _not_apart(parts, role, nodes, members, deleted_on)
         if has_racks and not deleted_on and not any(it.n_batches for it in singles):
@@ -81,7 +79,7 @@ def singles_among(
     return [it for it in found if it.n_batches or it.lacking]
 
 
-def parts_among(
+def _parts_among(
     stocks: Mapping[str, EarlierStock], experiment: str, identity: str
 ) -> tuple[MemberList, dict[str, EarlierPart]]:
     """The experiment's members, and the folders of those that are read, by name."""
@@ -111,26 +109,6 @@ def _not_apart(
         for name, it in parts.items()
         for whole in [it.whole - safe]
     ]
-
-
-def without_the_dead(
-    stocks: Mapping[str, EarlierStock], own: EarlierPart, running: MemberList
-) -> MemberList | None:
-    """The experiment's new members, if the only one of them that gave no stock was retired as dead from the `running`.
-
-    Each of its batches then had a copy on one of the others. Of two such nodes, that could not be said.
-    """
-    members, parts = parts_among(stocks, own.experiment, own.identity)
-    absent = [name for name in own.addresses if name not in parts and own.members.stage(name).is_read]
-    if not all(members.stage(name).is_read for name in absent):
-        return members  # Another node has retired one already, and may be the next to die.
-    dead = running.entry(absent[0]) if len(absent) == 1 else None
-    if not dead or dead.stage != Stage.RETIRED or not dead.undrained:
-        return None
-    if dead.node.address != own.addresses[dead.node.name]:
-        return None
-    entry = members.entry(dead.node.name) or Member(dead.node, Stage.ACTIVE)
-    return members.merged([replace(entry, stage=Stage.RETIRED, undrained=True)])
 
 
 class EarlierRepair:
@@ -283,25 +261,11 @@ class EarlierRepair:
             return
         staying = {it.name: it.address for it in self._members.known.active(self._peers.tier)}
         self._singles = singles_among(stocks, self._node.role, staying, self._places())
-        if self._node.role == "edge" and await self._drop_the_dead(stocks):
-            return
         self._compared = {name: it.digest for name, it in stocks.items()}
 
     def _places(self) -> dict[str, str]:
         devices = {name: it.holdings.device for name, it in self._peers.by_name.items() if it.holdings}
         return places_of(self._peers.tier, devices | {self._node.name: self._storage.log.space.device})
-
-    async def _drop_the_dead(self, stocks: Mapping[str, EarlierStock]) -> bool:
-        """From the experiments whose repair has ended. Returns whether a list has changed."""
-        changed = False
-        for own in stocks[self._node.name].parts:
-            repaired = all(it.experiment != own.experiment or it.one_rack for it in self._singles)
-            if repaired and (members := without_the_dead(stocks, own, self._members.known)):
-                with suppress(BeamloopError, OSError):
-                    await self._host.offload(self._folders.learn, own.experiment, members)
-                    self.changed(own.experiment)
-                    changed = True
-        return changed
 
     async def _stock_of(self, node: Node, digest: str) -> EarlierStock:
         if digest == _NOTHING:
