@@ -17,6 +17,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.export.tables import read_csv
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control import keeping
 from beamloop.control.epoch_map import (
@@ -182,6 +183,18 @@ def test_it_fails_while_one_edge_node_may_hide_what_the_results_do_not_know_of(f
     assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
 
 
+@pytest.mark.xfail(strict=True, reason="The disks that answer are those of a cluster that stopped earlier.")
+def test_it_fails_if_only_a_silent_node_knows_that_the_cluster_ran_on(folder):
+    with served(folder):
+        save(folder, hits(1, [5000]))
+    add_an_empty_edge_node(folder)
+    for path in sorted(folder.glob("data/edge0/*.segment"))[1:]:
+        path.unlink()
+    shutil.rmtree(folder / "data/edge1")
+    with served(folder), pytest.raises(AssertionError, match="only edge1 holds"):
+        run(folder, "export")
+
+
 def test_one_silent_edge_node_of_three_hides_nothing_that_the_results_account_for(folder, expected):
     add_an_empty_edge_node(folder)
     shutil.rmtree(folder / "data/edge1")
@@ -320,22 +333,78 @@ def test_a_folder_does_not_keep_an_indexing_version_that_a_backup_has_undone(fol
         run(folder, "export")
 
 
-def test_a_slow_task_does_not_replace_the_files_of_a_later_indexing_version(folder):
-    overtaken = (
+@contextmanager
+def overtaken_export(folder, *words):
+    """It has read the map and the results, and goes on only at the end."""
+    script = (
         "from beamloop.adapters.export import run; from beamloop.cli.main import main\n"
         "claim = run.claim_folder\n"
         "run.claim_folder = lambda *given: (print('The map is read.', flush=True), input(), claim(*given))\n"
-        "main(['export'])"
+        f"main({['export', *words]})"
     )
-    run(folder, "export")
-    before = {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")}
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([sys.executable, "-c", overtaken], cwd=folder, **pipes) as slow:
+    with subprocess.Popen([sys.executable, "-c", script], cwd=folder, **pipes) as slow:
         assert b"The map is read" in slow.stdout.readline()
-        give_the_receipts_a_later_indexing_version(folder)
+        yield
         slow.communicate(b"\n")
     assert slow.returncode == 0
+
+
+def test_a_slow_task_does_not_replace_the_files_of_a_later_indexing_version(folder):
+    run(folder, "export")
+    before = {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")}
+    with overtaken_export(folder):
+        give_the_receipts_a_later_indexing_version(folder)
     assert {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")} == before
+
+
+def test_a_slow_task_adds_its_row_to_the_table_of_a_faster_one(folder):
+    run(folder, "export", "--epoch", "4")
+    table = folder / "export/epochs.csv"
+    with overtaken_export(folder, "--epoch", "0"):
+        table.write_text("epoch,run,included\n4,1,1000000\n")
+    assert [row["epoch"] for row in read_csv(table)] == ["0", "4"]
+
+
+def change_the_first_result(folder, change):
+    with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
+        result = decode_result(store.load()[result_key(0)])
+    with_store(folder, {result_key(0): msgspec.msgpack.encode(change(result))})
+
+
+def test_the_tables_are_kept_when_the_store_has_gone_back_to_before_the_indexing(folder):
+    run(folder, "export")
+    before = (folder / "export/epochs.csv").read_bytes()
+    change_the_first_result(
+        folder, lambda it: replace(it, state="closed", remote=replace(it.remote, hits_refined=0, indexed=0))
+    )
+    assert "Kept epochs.csv" in run(folder, "export")
+    assert (folder / "export/epochs.csv").read_bytes() == before
+
+
+def accept_a_reindexing_that_is_never_done(folder):
+    first = read_map(folder).epochs[0]
+    again = replace(
+        first, indexing=replace(first.indexing, version=1), superseded=((first.indexing, first.cell),)
+    )
+    with_store(folder, map_writes([again], None))
+
+
+def test_an_epoch_that_has_lost_its_result_keeps_its_lattices_through_an_unfinished_reindexing(folder):
+    accept_a_reindexing_that_is_never_done(folder)
+    run(folder, "export")
+    before = (folder / "export/epoch_0000.stream").read_text()
+    with_store(folder, {result_key(0): None})
+    run(folder, "export")
+    assert "Begin crystal" in before and (folder / "export/epoch_0000.stream").read_text() == before
+
+
+def test_another_pasts_version_does_not_pass_for_one_that_is_under_way(folder):
+    run(folder, "export", "--epoch", "0")
+    give_the_receipts_a_later_indexing_version(folder)
+    accept_a_reindexing_that_is_never_done(folder)
+    with pytest.raises(AssertionError, match="of another past"):
+        run(folder, "export", "--epoch", "0")
 
 
 def test_served_nodes_make_no_copies(folder):

@@ -41,7 +41,7 @@ def export(
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}{tables} into {out}")
     if tables_kept:
         print(
-            "Kept epochs.csv and report.html as they were, since they count frames that the results now lack."
+            "Kept epochs.csv and report.html as they were, since they have figures that the results now lack."
         )
     if transitions:
         print(f"Wrote {sum(transitions.values()):,} hits from transitions into {out / TRANSITIONS}")

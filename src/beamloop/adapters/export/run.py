@@ -28,7 +28,7 @@ from beamloop.adapters.export.ownership import (
 from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
-from beamloop.adapters.export.tables import counts_more, write_csv, write_report, write_tags_csv
+from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, write_report, write_tags_csv
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.snapshot import open_cluster
 from beamloop.errors import BeamloopError, InputError, require
@@ -49,7 +49,7 @@ class Exported(NamedTuple):
     without_geometry: list[int]
     unpublished: list[int]  # Epochs without a result.
     by_others: int  # So many hits were written by an earlier export, or by one that ran beside this.
-    tables_kept: bool  # The folder's tables count more frames than the results do now.
+    tables_kept: bool  # The folder's tables are further than the results are now.
 
 
 async def export(
@@ -66,12 +66,13 @@ async def export(
         for module in "h5py", "isal":
             require(module, "files")
     progress("Reading the epochs")
-    earlier = list(receipts.receipts_in(folder))
+    # Before the map is read, so that neither can be ahead of it because of a faster export.
+    earlier, table = list(receipts.receipts_in(folder)), read_csv(folder / "epochs.csv")
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
         with ExitStack() as stack:
             source = stack.enter_context(closing(Source(snapshot)))
             stretches = await source.unplaced(PART_FRAMES)
-            epochs = ended_epochs(source.map, source.results)
+            epochs = _at_known_versions(ended_epochs(source.map, source.results), source.results, earlier)
             unplaced = [unplaced_part(it) for it in stretches if not numbers and run in (None, it.run)]
             listed = _chosen(epochs, numbers, run, bool(unplaced))
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
@@ -80,9 +81,10 @@ async def export(
                 await require_same_origin(folder, snapshot.host.membership.experiment, source)
                 require_same_past(folder, epochs)
                 await require_same_runs(folder, epochs, source)
-                require_same_epochs(folder, earlier, source.map.epochs)
+                require_same_epochs(folder, earlier, epochs)
                 exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
-                tables_kept = not _write_tables(source, listed, folder)
+                if not (tables_kept := counts_more(table, epochs, source.results)):
+                    _write_tables(source, listed, folder)
                 done, failures = await _export_parts(exporter, parts, pixels, progress)
                 exporter.drop_placed()
             except OSError as error:
@@ -189,8 +191,8 @@ def _lacks(number: int, its: list[Receipt], result: Result | None) -> Iterator[s
         yield f"epoch {number} has the lattices of {indexed:,} of {result.remote.indexed:,}"
 
 
-def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> bool:
-    """They cover these epochs, and all that were ever exported into the folder. False if they would be poorer."""
+def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
+    """They cover these epochs, and all that were ever exported into the folder."""
     listing = folder / receipts.FOLDER / "epochs.json"
     with locked(listing.with_suffix(".lock"), wait=True):
         numbers = {epoch.number for epoch in epochs}
@@ -203,15 +205,23 @@ def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> bool:
         unpublished = [
             it for it in source.map.epochs if it.number in numbers and it.number not in source.results
         ]
-        if counts_more(folder / "epochs.csv", source.map.epochs, source.results):
-            return False
         for name, write in (("epochs.csv", write_csv), ("report.html", write_report)):
             with whole_file(folder / name) as path:
                 write(results, source.cluster.detector.rate_hz, path, unpublished)
         if any(result.tags for result in results):
             with whole_file(folder / "tags.csv") as path:
                 write_tags_csv(results, path)
-        return True
+
+
+def _at_known_versions(
+    epochs: list[Epoch], results: dict[int, Result], earlier: Sequence[tuple[str, Receipt]]
+) -> list[Epoch]:
+    """Without a result, nothing says that an epoch's newest indexing is done. It keeps the version of its files."""
+    held = {number: receipt.basis.version for number, receipt in earlier}
+    return [
+        it if it.number in results else it.at_version(held.get(f"{it.number:04d}", it.indexing.version))
+        for it in epochs
+    ]
 
 
 def _chosen(epochs: list[Epoch], numbers: Sequence[int], run: int | None, others: bool) -> list[Epoch]:

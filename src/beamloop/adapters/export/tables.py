@@ -2,6 +2,7 @@
 
 import csv
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from html import escape
 from pathlib import Path
 
@@ -34,15 +35,29 @@ def write_csv(
     _write_rows([rows[number] for number in sorted(rows)], path)
 
 
-def counts_more(path: Path, epochs: Sequence[Epoch], results: Mapping[int, Result]) -> bool:
-    """Whether the table includes more frames of one of these epochs than its result does, as after a lost store."""
-    if not path.exists():
-        return False
-    with path.open(encoding="utf-8-sig", errors="replace", newline="") as file:
-        written = {(row.get("epoch"), row.get("run")): row.get("included") for row in csv.DictReader(file)}
+def read_csv(path: Path) -> list[dict[str, str]]:
+    """No rows, if it cannot be read."""
+    with suppress(OSError, csv.Error), path.open(encoding="utf-8-sig", errors="replace", newline="") as file:
+        return list(csv.DictReader(file, restval=""))
+    return []
+
+
+def counts_more(
+    rows: Sequence[Mapping[str, str]], epochs: Sequence[Epoch], results: Mapping[int, Result]
+) -> bool:
+    """Whether an earlier table is further with one of these epochs than its result is, as after a lost store."""
+    by_epoch = {(row.get("epoch"), row.get("run")): row for row in rows}
     for epoch in epochs:
-        included, result = written.get((str(epoch.number), str(epoch.run))) or "", results.get(epoch.number)
-        if included.isdecimal() and int(included) > (result.edge.coverage.included if result else 0):
+        row = by_epoch.get((str(epoch.number), str(epoch.run)), {})
+        cells = (row.get(name, "") for name in ("included", "indexing_version", "hits_refined"))
+        included, version, refined = (int(it) if it.isdecimal() else 0 for it in cells)
+        if not (result := results.get(epoch.number)):
+            if included:
+                return True
+        elif included > result.edge.coverage.included or (
+            result.state != "final"
+            and (version, refined) > (result.indexing.version, result.remote.hits_refined)
+        ):
             return True
     return False
 
