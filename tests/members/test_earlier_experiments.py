@@ -326,3 +326,21 @@ def test_a_node_is_not_called_safe_if_its_earlier_records_lie_under_another_name
         assert (await begin(operator, site.cluster, RetireNode(leaving))).earlier_experiments == ("first",)
 
     site.world.run(story())
+
+
+def test_a_silent_retired_node_is_not_called_safe_though_it_had_another_port_in_that_experiment(
+    tmp_path, monkeypatch
+):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    for kept in tmp_path.glob(f"*/data/experiments/first/{KEPT_FILE}"):
+        kept.write_text(kept.read_text().replace("edge0:1", "edge0:7"))
+
+    async def story():
+        await site.start()
+        site.world.kill("edge0")
+        retired = Member(site.cluster.named("edge0"), Stage.RETIRED)
+        site.world.host("edge1").membership.members.learn(MemberList((retired,)))
+        await asyncio.sleep(15)
+        assert site.world.host("agent1").membership.members.known.entry("edge0").keep_disk
+
+    site.world.run(story())

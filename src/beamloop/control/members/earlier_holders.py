@@ -39,7 +39,5 @@ async def experiments_left_on(host: Host, tier: Sequence[Node], retired: Node) -
     if retired.name in parts:
         held = [it for it in parts[retired.name] if it.batches]
     else:
-        held = [
-            it for its in parts.values() for it in its if it.addresses.get(retired.name) == retired.address
-        ]
+        held = [it for its in parts.values() for it in its if retired.name in it.addresses]
     return tuple(sorted({it.experiment for it in held if is_read_in(it)}))
