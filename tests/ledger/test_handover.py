@@ -2,6 +2,9 @@
 
 import asyncio
 
+import pytest
+
+from beamloop.model.results import STALE_AFTER_S
 from tests.ledger.hutch import Hutch
 
 EDGES = ["edge0", "edge1", "edge2"]
@@ -45,5 +48,34 @@ def test_a_lag_that_comes_with_leading_is_not_handed_back_and_forth():
             await hold_up_the_leader(hutch, 0.45)
             await asyncio.sleep(1)
         assert len(leaders(hutch)) == 2
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It must find out itself, and each look takes it seven turns."
+)
+@pytest.mark.parametrize("turn_s", [0.1, 0.15])
+def test_results_are_fresh_again_two_seconds_after_the_leader_turns_slow(turn_s):
+    """For 3 s, each turn of its event loop takes `turn_s`. That is quick enough to keep the lease."""
+    hutch = Hutch()
+
+    async def story():
+        await asyncio.sleep(2)
+        slow, began = hutch.active(), hutch.world.now()
+        while hutch.world.now() < began + 3:
+            hutch.world.pause(slow)
+            await asyncio.sleep(turn_s)
+            hutch.world.resume(slow)
+            await asyncio.sleep(0)
+        await asyncio.sleep(3)
+        # A viewer counts a result's age from the commit before it, and holds it until the commit after.
+        commits = hutch.commits
+        stale_until = [
+            after - began
+            for (before, _), (_, head), (after, _) in zip(commits, commits[1:], commits[2:], strict=False)
+            if head.current.edge.age_s + after - before > STALE_AFTER_S
+        ]
+        assert max(stale_until, default=0) <= 2
 
     hutch.run(story)

@@ -1,0 +1,31 @@
+"""A full network loses frames in stretches, and keeps a few stretches whole. In virtual time, with fixed seeds."""
+
+import numpy as np
+import pytest
+
+from beamloop.refine.review import Review
+from tests.refine.books import GRID, Hand, finished, flags
+
+TOO_FEW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The least wait for a verdict counts only slices with frames."
+)
+
+
+def seconds_to_call_a_surge(one_slice_in):
+    review = Review(GRID)
+    finished(review, 0, 0.02)
+    hand = Hand(review, 1, 1_000_000)
+    for tick in range(round(10 / GRID.slice_s)):
+        arrived = tick // 2 % one_slice_in == 0
+        hits = hand.capture(flags(0.6, GRID.slice_s, tick), arrived)
+        if arrived:
+            hand.answer(hits, np.random.default_rng([1, tick]).random(len(hits)) < 0.6)
+        if (verdict := hand.report().verdict.yield_) != "undecided":
+            assert verdict == "better"
+            return hand.book.captured / GRID.rate_hz
+    return np.inf
+
+
+@pytest.mark.parametrize("one_slice_in", [1, 2, pytest.param(5, marks=TOO_FEW)])
+def test_a_surge_is_called_within_three_seconds(one_slice_in):
+    assert seconds_to_call_a_surge(one_slice_in) <= 3
