@@ -3,11 +3,14 @@
 import asyncio
 import math
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
+from beamloop.control.reduction import KEY, Reduction
+from beamloop.control.store import open_store
 from beamloop.edge import trial_read
 from beamloop.edge.either import Either
 from beamloop.edge.lane import Lane
@@ -571,3 +574,28 @@ def test_the_first_frame_of_an_edits_epoch_gets_its_threshold(it):
         assert (await it.reduced())[1] == 16
 
     it.hutch.run(story)
+
+
+@pytest.mark.parametrize("hearsay", ["a late answer", "another past"])
+def test_what_a_node_has_heard_from_others_gives_way_to_the_agent(it, monkeypatch, hearsay):
+    hutch, stale = it.hutch, {}
+
+    async def late(host, cluster, prefix):
+        await asyncio.sleep(2)
+        return stale
+
+    async def story():
+        await it.start(threads=0)
+        await asyncio.sleep(1)
+        stale[KEY] = await open_store(hutch.world.host("reader"), hutch.cluster).get(KEY)
+        if hearsay == "another past":
+            stale[KEY] = msgspec.json.encode(
+                replace(msgspec.json.decode(stale[KEY], type=Reduction), order=9)
+            )
+        monkeypatch.setattr("beamloop.edge.in_force.read_entries", late)
+        hutch.edits = {"min_peaks": 20}
+        await asyncio.gather(*map(hutch.restart, EDGES))
+        await asyncio.sleep(10)
+        assert await it.reduced() == (True, 0)
+
+    hutch.run(story)

@@ -31,6 +31,7 @@ WITNESS_AFTER_S = 0.5
 TICK_S = LIVE_WITHIN_S / 4
 AGENT_SILENT_S = 0.75 * LIVE_WITHIN_S
 COMPARE_EVERY_S = 0.05
+HEARSAY_LASTS_S = 2 * LIVE_WITHIN_S
 
 
 class AskInForce(Message, frozen=True):
@@ -50,7 +51,7 @@ class InForce:
         self.reduction = Reduction()
         self._host, self._cluster, self._changed = host, cluster, changed
         self._is_steered = bool(cluster.nodes("agent"))
-        self._awake_at = -math.inf
+        self._awake_at = self._learnt_at = -math.inf
         self._agent_heard_at = host.now()
 
     @property
@@ -58,7 +59,8 @@ class InForce:
         return self._is_steered and self._host.now() > self._awake_at + LIVE_WITHIN_S
 
     def hear(self, reduction: Reduction) -> None:
-        if reduction.order >= self.reduction.order:
+        """From an agent. Its word may have lain in a buffer, but what others say may be of another past."""
+        if reduction.order >= self.reduction.order or self._host.now() > self._learnt_at + HEARSAY_LASTS_S:
             self.reduction = reduction
 
     def note_agent(self) -> None:
@@ -96,7 +98,7 @@ class InForce:
 
     def _learn(self, reduction: Reduction) -> None:
         if _progress(reduction) > _progress(self.reduction):
-            self.reduction = reduction
+            self.reduction, self._learnt_at = reduction, self._host.now()
             self._changed()
 
     async def _keep_asking(self) -> None:
@@ -107,8 +109,7 @@ class InForce:
     async def _asked(self) -> bool:
         try:
             entries = await read_entries(self._host, self._cluster, KEY)
-            self.hear(msgspec.json.decode(entries.get(KEY, b"{}"), type=Reduction))
-            self._changed()
+            self._learn(msgspec.json.decode(entries.get(KEY, b"{}"), type=Reduction))
         except (Unreachable, TimeoutError, msgspec.DecodeError):
             return False
         return True

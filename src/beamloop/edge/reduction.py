@@ -168,6 +168,7 @@ class LiveReducer:
             using = await self._loaded(Reduction(thresholds))
         if told.digest not in (0, using.digest):
             self._known_from, self._unplaced = marked, using
+        self.in_force.hear(told)
         self._adopt(told, using)
         self.started.set()
         async with asyncio.TaskGroup() as tasks:
@@ -281,6 +282,7 @@ class LiveReducer:
         """Returns what is in use afterwards. A replaced agent's older order changes nothing."""
         if wanted.order >= self._told.order:
             self._confirmed = True
+            self.in_force.hear(wanted)
             self._adopt(wanted, self._using)
         using = self._using
         if using is None or (wanted.order >= using.order and not _is(using, wanted)):
@@ -300,7 +302,6 @@ class LiveReducer:
         if using and using is not self._using:
             self._succession.begin(using.since, using)
         if told != self._told:
-            self.in_force.hear(told)
             self._told_changed.set()
         self._told, self._using = told, using
         if (edited := self._unplaced) and (using is not edited or told.digest in (0, edited.digest)):
