@@ -125,6 +125,35 @@ def test_a_function_that_computes_for_ever_is_hung(tmp_path):
     with_runner(tmp_path, "def metric(row, peaks):\n while True: pass", story, timeout_s=0.5)
 
 
+SHORT_THREADS = """
+import hashlib, threading
+
+def metric(row, peaks):
+    while True:
+        thread = threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"a", b"b", 20_000))
+        thread.start()
+        thread.join()
+"""
+
+
+def test_a_function_that_computes_for_ever_in_threads_that_end_is_hung_in_time(tmp_path):
+    def children_s():
+        return sum(os.times()[2:4])
+
+    async def story(runner):
+        assert (await runner.call(frame(0), (2, 2))).cause == "hung"
+
+    async def nothing(runner):
+        pass
+
+    # By processor time, which a busy machine does not stretch.
+    before_s = children_s()
+    with_runner(tmp_path, SHORT_THREADS, nothing)
+    loaded_s = children_s()
+    with_runner(tmp_path, SHORT_THREADS, story, timeout_s=2)
+    assert children_s() - loaded_s < 2 * (loaded_s - before_s) + 5
+
+
 def test_a_leak_is_stopped_at_the_limit(tmp_path):
     async def story(runner):
         values = [await runner.call(frame(11), (2, 2)) for _ in range(7)]

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
@@ -18,10 +18,9 @@ async def own_timeout(pid: int, limit_s: float) -> AsyncIterator[None]:
         step_s, spent_s, before_s = min(limit_s / 10, _LONGEST_STEP_S), 0.0, None
         while spent_s < limit_s:
             await asyncio.sleep(step_s)
-            threads = list(_threads(pid))
-            cpu_s = sum(its_s for _, its_s in threads)
+            wants_a_core, cpu_s = _usage(pid)
             used_s = 0.0 if before_s is None else min(max(cpu_s - before_s, 0.0), step_s)
-            spent_s += used_s if any(wants_a_core for wants_a_core, _ in threads) else step_s
+            spent_s += used_s if wants_a_core else step_s
             before_s = cpu_s
         timeout.reschedule(0)
 
@@ -33,12 +32,19 @@ async def own_timeout(pid: int, limit_s: float) -> AsyncIterator[None]:
             watching.cancel()
 
 
-def _threads(pid: int) -> Iterator[tuple[bool, float]]:
-    """Whether each wants a core, and its processor time. Any may end while it is read."""
+def _usage(pid: int) -> tuple[bool, float]:
+    """Whether any thread wants a core, and the processor time, of ended threads too. Any may end while it is read."""
+    wants_a_core, cpu_s, process = False, 0.0, Path(f"/proc/{pid}")
     with suppress(OSError):
-        for thread in Path(f"/proc/{pid}/task").iterdir():
+        cpu_s = sum(map(int, _stat(process)[11:15])) / _TICKS_PER_S
+        for thread in (process / "task").iterdir():
             with suppress(OSError):
-                fields = (thread / "stat").read_bytes().rpartition(b")")[2].split()
-                yield fields[0] == b"R", sum(map(int, fields[11:15])) / _TICKS_PER_S
+                wants_a_core |= _stat(thread)[0] == b"R"
                 for child in (thread / "children").read_bytes().split():
-                    yield from _threads(int(child))
+                    child_wants, child_s = _usage(int(child))
+                    wants_a_core, cpu_s = wants_a_core or child_wants, cpu_s + child_s
+    return wants_a_core, cpu_s
+
+
+def _stat(folder: Path) -> list[bytes]:
+    return (folder / "stat").read_bytes().rpartition(b")")[2].split()
