@@ -6,3 +6,4 @@
 - **Fix:** The replay's counter rises in at most 384 steps, ahead of the frames. A clock time is noted only when it rises.
 - **Test:** `tests/adapters/test_long_replay.py`. The case passes on real processes, in 134 s. Its slow form, of 14,000 large frames in 21 minutes, was not run again.
 - **Cost:** Clock times within a replay are coarser. In one of over 13 hours, frames can be called missing until they are sent.
+- **Later:** This fix, its test and its costs were replaced by those of [N541](N541-stall-ended-a-long-replay.md).

@@ -49,6 +49,8 @@ class Series(msgspec.Struct, frozen=True):
     # The lowest frame that its sender may yet save, however old. -1: one of a series that is no longer listed.
     unsaved_from: int | None = None
     remembered: bool = False  # Its counter has only an old note of it, so it may have ended long ago.
+    # Its frames come from files, at any pace. So no rise is doubted, and they are dated by the declared rate alone.
+    recorded: bool = False
 
 
 def series_id(name: str, start: int) -> str:

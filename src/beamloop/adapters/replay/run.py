@@ -1,7 +1,6 @@
 """Plays the detector: a frame counter, and one lane that waits for the cluster, as a real detector would not."""
 
 import asyncio
-import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -14,7 +13,6 @@ from msgspec.structs import replace
 from beamloop.adapters.files import FrameFile
 from beamloop.adapters.replay.blocks import blocks_of
 from beamloop.api.client import Client, connect
-from beamloop.control.agent.dating import MAX_TIMES
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
@@ -28,7 +26,6 @@ from beamloop.science.reducer import reducer_for
 
 PATIENCE_S = 240.0  # For any sign of progress. The indexer may have to be compiled first.
 _BLOCKS_IN_FLIGHT = 8
-_COUNTER_STEPS = MAX_TIMES * 3 // 4
 _POLL_S = 0.05
 _FEW_INDEXED = 0.5  # Of the hits. With fewer, the advice that may say why is worth waiting for.
 
@@ -38,7 +35,7 @@ Done = Callable[[Result], bool]
 
 async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress) -> Result:
     """Send every frame, and return the final result. The cluster has stopped by then."""
-    series, router = Series(f"replay-{secrets.token_hex(8)}", 0, 0), Router()
+    series, router = new_series(), Router()
 
     def assign(_: str, run: int) -> None:
         nonlocal series
@@ -69,7 +66,7 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
             while block and not losses:
                 info, pixels = block
                 sent = int(info["frame"][-1]) + 1
-                series = replace(series, captured=announced(sent, total))
+                series = replace(series, captured=sent)
                 lane.offer(run, info, pixels)
                 progress(f"Sent {sent:,} of {total:,} frames")
                 await lane.flush(_BLOCKS_IN_FLIGHT)
@@ -91,10 +88,8 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
             return result
 
 
-def announced(sent: int, total: int) -> int:
-    """What the counter reads. Files have no pace, so each rise may cost a clock time, and too many end an epoch."""
-    step = math.ceil(total / _COUNTER_STEPS)
-    return min(math.ceil(sent / step) * step, total)
+def new_series() -> Series:
+    return Series(f"replay-{secrets.token_hex(8)}", 0, 0, recorded=True)
 
 
 async def _find_cell(client: Client, until: Callable[[Done], Awaitable[Result]]) -> Advice | None:

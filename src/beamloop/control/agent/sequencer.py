@@ -361,7 +361,8 @@ class Sequencer:
         if series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
         unread_s += series.late_s * (series.late_below > timeline.counts.captured)
-        step = self._leaps.judge(series.captured - timeline.counts.captured, unread_s, span.received)
+        rise = series.captured - timeline.counts.captured
+        step = "frames" if series.recorded else self._leaps.judge(rise, unread_s, span.received)
         if step == "doubted":
             return False
         if step == "leap" or (step == "unproven" and self.steady):
@@ -397,7 +398,7 @@ class Sequencer:
         elif late_s:
             counts.retract()
         counts.add(Span(span.sent - late_s, span.received), series.captured)
-        redated = self.timeline.date(captured_before, ended)
+        redated = not series.recorded and self.timeline.date(captured_before, ended)
         if redated and not (self.steady and self.head.move):
             self.timeline.make_room_for_dates()
         checked = self.timeline.note_header(series.header)
