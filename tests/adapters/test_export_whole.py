@@ -34,7 +34,7 @@ from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.waking import keepers_of, moved, reading_address
 from beamloop.ledger.published import decode_result, result_key
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
+from beamloop.model.records import PEAK, ROW, VERSION_SHIFT, Kind, Records, RowFlag
 from beamloop.net.access import host_in
 from beamloop.storage.client import LogClient
 from beamloop.storage.offline import read_folder
@@ -193,6 +193,16 @@ def test_it_fails_if_only_a_silent_node_knows_that_the_cluster_ran_on(folder):
     shutil.rmtree(folder / "data/edge1")
     with served(folder), pytest.raises(AssertionError, match="only edge1 holds"):
         run(folder, "export")
+
+
+def test_it_fails_while_one_edge_node_is_silent_and_hits_lie_in_no_epoch(folder):
+    with served(folder):
+        save(folder, hits(1, [5000]))
+    add_an_empty_edge_node(folder)
+    shutil.rmtree(folder / "data/edge1")
+    with served(folder), pytest.raises(AssertionError, match="only edge1 holds"):
+        run(folder, "export")
+    assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
 
 
 def test_one_silent_edge_node_of_three_hides_nothing_that_the_results_account_for(folder, expected):
@@ -382,7 +392,13 @@ def test_the_tables_are_kept_when_the_store_has_gone_back_to_before_the_indexing
     assert (folder / "export/epochs.csv").read_bytes() == before
 
 
-def accept_a_reindexing_that_is_never_done(folder):
+def at_version_1(outcomes):
+    rows = outcomes.rows.copy()
+    rows["reason"] |= 1 << VERSION_SHIFT
+    return Records(outcomes.kind, outcomes.run, rows, outcomes.details, outcomes.bulk)
+
+
+def accept_a_reindexing(folder):
     first = read_map(folder).epochs[0]
     again = replace(
         first, indexing=replace(first.indexing, version=1), superseded=((first.indexing, first.cell),)
@@ -391,7 +407,7 @@ def accept_a_reindexing_that_is_never_done(folder):
 
 
 def test_an_epoch_that_has_lost_its_result_keeps_its_lattices_through_an_unfinished_reindexing(folder):
-    accept_a_reindexing_that_is_never_done(folder)
+    accept_a_reindexing(folder)
     run(folder, "export")
     before = (folder / "export/epoch_0000.stream").read_text()
     with_store(folder, {result_key(0): None})
@@ -399,10 +415,24 @@ def test_an_epoch_that_has_lost_its_result_keeps_its_lattices_through_an_unfinis
     assert "Begin crystal" in before and (folder / "export/epoch_0000.stream").read_text() == before
 
 
+def test_a_finished_reindexing_is_exported_without_its_result_and_kept_beside_an_old_one(folder):
+    run(folder, "export")
+    with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
+        old_result = store.load()[result_key(0)]
+    accept_a_reindexing(folder)
+    stored = [it.records for it in read_folder(folder / "data/edge0", [Kind.OUTCOMES])]
+    with served(folder):
+        save(folder, *(at_version_1(it) for it in stored))
+    for result in None, old_result:
+        with_store(folder, {result_key(0): result})
+        run(folder, "export", "--epoch", "0")
+        assert json.loads((folder / "export/epoch_0000.json").read_text())["indexing"]["version"] == 1
+
+
 def test_another_pasts_version_does_not_pass_for_one_that_is_under_way(folder):
     run(folder, "export", "--epoch", "0")
     give_the_receipts_a_later_indexing_version(folder)
-    accept_a_reindexing_that_is_never_done(folder)
+    accept_a_reindexing(folder)
     with pytest.raises(AssertionError, match="of another past"):
         run(folder, "export", "--epoch", "0")
 

@@ -37,6 +37,7 @@ class Winners:
     def __init__(self, peaks: IO[bytes] | None = None) -> None:
         self._frames, self._outcomes, self._crystals = bytearray(), bytearray(), bytearray()
         self._peaks, self._n_peaks = peaks, 0
+        self.n_refined = 0  # Of the winners, those that have an outcome. `tables` counts them.
 
     def add(self, batch: BatchId, records: Records, chosen: npt.NDArray[np.bool_]) -> None:
         self.add_lot(Lot(records, [batch], [len(records.rows)]), chosen)
@@ -73,6 +74,7 @@ class Winners:
         _, ours, theirs = np.intersect1d(frames["row"]["frame"], outcomes["frame"][best], return_indices=True)
         frames["first_crystal"][ours] = first_crystal[best[theirs]]
         frames["n_crystals"][ours] = outcomes["n_crystals"][best[theirs]]
+        self.n_refined = len(ours)
         return frames, np.frombuffer(self._crystals, CRYSTAL)
 
 

@@ -60,11 +60,15 @@ class PartExporter:
             )
             ahead = older and not part.divided and older.basis.end_frame > part.end_frame
             if older and (ahead or older.basis.version > basis.version):
+                self._require_own_version(older.basis, part)
                 if older.basis.end_frame >= basis.end_frame and older.basis.pixels >= basis.pixels:
                     return older
                 raise BeamloopError(
                     "Its files rest on a later epoch map than this export read. Export again."
                 )
+            # Without a result, only the outcomes can tell whether a newer indexing is done.
+            unshown = part.epoch.number not in self._source.results
+            outdated = older if older and unshown and older.basis.version < basis.version else None
             if older and not older.basis.serves(basis):
                 older = None
             if older and older.written == older.found and older.basis.is_as_new_as(basis):
@@ -72,10 +76,24 @@ class PartExporter:
             self._progress(f"{subject.stem}: finding the hits")
             found = await self._source.find(part, held)
             basis = replace(basis, batches=found.batches)
-            receipt = Receipt(basis, found.digest(), found.n_frames, len(found.winners), 0, found.indexed, {})
+            receipt = Receipt(
+                basis, found.digest(), found.n_frames, len(found.winners), 0, found.indexed, {}, found.refined
+            )
+            if (
+                outdated
+                and found.refined < outdated.refined
+                and outdated.basis.pixels >= basis.pixels
+                and self._holds_all(outdated, found)
+            ):
+                return outdated
             if older and (older.digest, older.written) == (receipt.digest, receipt.found):
                 basis = replace(basis, pixels=older.basis.pixels)
-                receipt = replace(older, basis=basis, frames=max(older.frames, receipt.frames))
+                receipt = replace(
+                    older,
+                    basis=basis,
+                    frames=max(older.frames, receipt.frames),
+                    refined=max(older.refined, receipt.refined),
+                )
             elif older and self._has_more(older, found):
                 return older
             else:
@@ -137,6 +155,16 @@ class PartExporter:
                     return longer
         return part
 
+    def _require_own_version(self, basis: Basis, part: Part) -> None:
+        """After a backup is put back, the next indexing skips the versions that the other past has used."""
+        newest = part.epoch if part.epoch.number == NO_EPOCH else self._source.map.epochs[part.epoch.number]
+        if part.epoch.indexing.version < basis.version <= newest.indexing.version:
+            epoch = replace(newest.at_version(basis.version), end_frame=part.epoch.end_frame)
+            if self._meaning(self.subject_of(part._replace(epoch=epoch))) != basis.meaning:
+                raise InputError(
+                    "Its files have an indexing of another past. Choose another folder with --out."
+                )
+
     def _meaning(self, subject: Subject) -> str:
         reader, epoch = self._source.reader, subject.epoch
         geometry = subject.geometry or reader.geometry_from("").text()
@@ -145,8 +173,11 @@ class PartExporter:
 
     def _has_more(self, older: Receipt, found: Found) -> bool:
         """Whether its files hold all these hits, and further hits or lattices."""
-        if len(found.winners) >= older.written and found.indexed >= older.indexed:
-            return False
+        return (len(found.winners) < older.written or found.indexed < older.indexed) and self._holds_all(
+            older, found
+        )
+
+    def _holds_all(self, older: Receipt, found: Found) -> bool:
         paths = (self._folder / name for name in older.files if not name.endswith(".geom"))
         return bool(np.isin(found.frames, frames_held(paths)).all())
 

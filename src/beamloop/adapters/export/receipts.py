@@ -48,6 +48,7 @@ class Receipt(msgspec.Struct, frozen=True):
     written: int
     indexed: int
     files: dict[str, int]  # Their sizes, by their paths from the export's folder.
+    refined: int = 0  # Hits with an outcome.
 
 
 def opening_of(epoch: Epoch) -> str:

@@ -72,7 +72,7 @@ async def export(
         with ExitStack() as stack:
             source = stack.enter_context(closing(Source(snapshot)))
             stretches = await source.unplaced(PART_FRAMES)
-            epochs = _at_known_versions(ended_epochs(source.map, source.results), source.results, earlier)
+            epochs = ended_epochs(source.map, source.results)
             unplaced = [unplaced_part(it) for it in stretches if not numbers and run in (None, it.run)]
             listed = _chosen(epochs, numbers, run, bool(unplaced))
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
@@ -81,7 +81,7 @@ async def export(
                 await require_same_origin(folder, snapshot.host.membership.experiment, source)
                 require_same_past(folder, epochs)
                 await require_same_runs(folder, epochs, source)
-                require_same_epochs(folder, earlier, epochs)
+                require_same_epochs(folder, earlier, source.map.epochs)
                 exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
                 if not (tables_kept := counts_more(table, epochs, source.results)):
                     _write_tables(source, listed, folder)
@@ -211,17 +211,6 @@ def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
         if any(result.tags for result in results):
             with whole_file(folder / "tags.csv") as path:
                 write_tags_csv(results, path)
-
-
-def _at_known_versions(
-    epochs: list[Epoch], results: dict[int, Result], earlier: Sequence[tuple[str, Receipt]]
-) -> list[Epoch]:
-    """Without a result, nothing says that an epoch's newest indexing is done. It keeps the version of its files."""
-    held = {number: receipt.basis.version for number, receipt in earlier}
-    return [
-        it if it.number in results else it.at_version(held.get(f"{it.number:04d}", it.indexing.version))
-        for it in epochs
-    ]
 
 
 def _chosen(epochs: list[Epoch], numbers: Sequence[int], run: int | None, others: bool) -> list[Epoch]:

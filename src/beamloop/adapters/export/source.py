@@ -13,8 +13,8 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
-from beamloop.adapters.parts import Part, ended_epochs
-from beamloop.adapters.snapshot import Snapshot, caught_up, unreached
+from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs
+from beamloop.adapters.snapshot import Snapshot, caught_up, keeps_up, unreached
 from beamloop.adapters.unplaced import Stretch, find_unplaced
 from beamloop.adapters.winners import Winners
 from beamloop.config.cluster import machine_of
@@ -58,6 +58,7 @@ class Found(NamedTuple):
     crystals: Table
     n_frames: int  # Blanks too.
     batches: BatchSet  # Those that were read for it.
+    refined: int = 0  # Hits with an outcome.
 
     @property
     def frames(self) -> Array:
@@ -99,6 +100,7 @@ class Source:
         self._ranges = RangeReader(self._host, self._nodes)
         self._asked_all_at = -math.inf
         self._silences = set[frozenset[str]]()  # Each has the edge nodes that were silent together.
+        self._unconfirmed = snapshot.unconfirmed  # Frames may have been taken that the map does not know of.
         self.unread = BatchSet()  # Those that a node listed, and none gave.
 
     @property
@@ -111,11 +113,15 @@ class Source:
         Two may hide both copies. One may hide the only copy, if the other's disk is old or empty. Results would
         show that lack, but only as far as they have come.
         """
-        unaccounted = self._snapshot.unconfirmed or any(
-            found_frames[it.number] < (it.end_frame or 0) - it.first_frame
-            and unreached(it, self.map, self.results.get(it.number), self._snapshot.due) is not None
-            for it in ended_epochs(self.map, self.results)
-            if it.number in found_frames
+        unaccounted = (
+            self._unconfirmed
+            or NO_EPOCH in found_frames
+            or any(
+                found_frames[it.number] < (it.end_frame or 0) - it.first_frame
+                and unreached(it, self.map, self.results.get(it.number), self._snapshot.due) is not None
+                for it in ended_epochs(self.map, self.results)
+                if it.number in found_frames
+            )
         )
         return {name for names in self._silences if unaccounted or len(names) > 1 for name in names}
 
@@ -137,6 +143,8 @@ class Source:
             return bool((mark := snapshot.map.watermark) and (mark.run, mark.frame) >= newest)
 
         await self.ask_all_nodes()
+        if self.silent and not await keeps_up(self._snapshot):
+            self._unconfirmed = True
         if not (stretches := await look()) or not self._snapshot.due:
             return stretches
         newest = stretches[-1].run, stretches[-1].end_frame
@@ -186,7 +194,8 @@ class Source:
             peaks.flush()
             mapped = np.asarray(np.memmap(peaks, PEAK, "r")) if peaks.tell() else np.empty(0, PEAK)
         frames, crystals = winners.tables()
-        return Found(_by_batch(frames), mapped, crystals, len(np.unique(np.concatenate(numbers))), came)
+        n_frames = len(np.unique(np.concatenate(numbers)))
+        return Found(_by_batch(frames), mapped, crystals, n_frames, came, winners.n_refined)
 
     async def hits(
         self, found: Found, n_pixels: int | None, misfits: dict[int, list[int]]
