@@ -599,3 +599,25 @@ def test_what_a_node_has_heard_from_others_gives_way_to_the_agent(it, monkeypatc
         assert await it.reduced() == (True, 0)
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+def test_an_edit_that_the_agent_cannot_commit_is_not_placed(it, threads):
+    hutch = it.hutch
+
+    async def story():
+        await it.start(threads=threads)
+        await asyncio.sleep(1)
+        old = hutch.map.current
+        hutch.world.kill("store0")
+        await asyncio.sleep(1)
+        hutch.edits = {"min_peaks": 20}
+        await asyncio.gather(*map(hutch.restart, EDGES))
+        await asyncio.sleep(10)
+        assert (await it.reduced())[1] == 16
+        hutch.world.start("store0")
+        await hutch.settled(old.number)
+        await asyncio.sleep(2)
+        assert await it.reduced() == (True, 0)
+
+    hutch.run(story)

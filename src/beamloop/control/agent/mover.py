@@ -120,6 +120,8 @@ class Mover:
         if head.reduction is known and not head.retuning:
             self._sequencer.on_reducers(in_use, stored, self._host.now())
             self.surveyed.set()
+            if known.digest not in (0, head.reduction.digest):
+                await self._committer.flush()  # The next survey tells the nodes where the edit begins.
 
     async def _end_epoch(self, *, patient: bool) -> None:
         if patient:
