@@ -9,4 +9,4 @@
 - **Test:** `test_no_lane_goes_back_for_a_node_that_has_missed_a_change_and_starts_without_the_store` and the next, in `tests/edge/test_settings_of_capture.py`, and both of the finder's cases.
 - **Cost:** A node that starts without the store takes frames up to 3 s later. Edge nodes have a new message, `AskInForce`.
 - **Later:** A late answer of the store, or a higher order of another past, made a node differ for good. The reviewer found the first by reading, and the developer the second.
-  The agent's word now prevails after 2 s. `test_what_a_node_has_heard_from_others_gives_way_to_the_agent` shows both, in virtual time only.
+  The agent's word now prevails after 2 s. `test_what_a_node_has_heard_from_others_gives_way_to_the_agent` shows both. Another reviewer showed the first on real processes (N551), and that case now passes.
