@@ -139,6 +139,58 @@ def test_a_target_that_a_channel_access_gateway_has_held_is_not_carried_out_afte
     bench.run(story)
 
 
+@pytest.mark.parametrize("then", ["another move", "a change of agent", "a stop on the way"])
+def test_a_held_target_is_stopped_although_its_command_was_sent_again(bench, then):
+    async def story():
+        await lose_target_in_a_gateway(bench)
+        await asyncio.sleep(5)
+        if then == "a stop on the way":
+            await lose_target_in_a_gateway(bench)
+            assert await writes_after(bench, 1.0) == []
+            await bench.send(stop=True)
+            await asyncio.sleep(0.3)
+            bench.fields |= {"m.VAL": 0.5, "m.RBV": 0.5, "m.DMOV": 1}
+        else:
+            await bench.change(set={"x_mm": 1.0})
+            if then == "a change of agent":
+                bench.world.kill(await bench.active_agent())
+                await asyncio.sleep(10)
+            await bench.change(set={"x_mm": 2.0})
+            assert bench.written == [("m.VAL", 1.0), ("m.VAL", 2.0)]
+        await asyncio.sleep(3)
+        assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
+        bench.fields |= {"m.VAL": 0.0, "m.RBV": 0.0, "m.DMOV": 1}
+        await asyncio.sleep(1)
+        assert await writes_after(bench, 1.0) == []
+
+    bench.run(story)
+
+
+def test_each_of_two_held_writes_of_one_target_is_stopped(bench):
+    async def story():
+        for _ in range(2):
+            await lose_target_in_a_gateway(bench)
+            await asyncio.sleep(5)
+        for is_held in (True, True, False):
+            assert set(await writes_after(bench, 1.0)) == ({("m.STOP", 1)} if is_held else set())
+            bench.fields |= {"m.VAL": 0.0, "m.DMOV": 1}
+            await asyncio.sleep(1)
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="A write that changes no field cannot be seen to arrive.")
+def test_a_held_write_of_the_target_that_the_record_had_already_is_stopped(bench):
+    async def story():
+        await bench.change(set={"x_mm": 1.0})
+        await lose_target_in_a_gateway(bench)
+        await asyncio.sleep(5)
+        await bench.change(set={"x_mm": 2.0})
+        assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
+
+    bench.run(story)
+
+
 @pytest.mark.xfail(strict=True, reason="The record cannot show that a target is a person's, and not old.")
 def test_a_person_who_makes_a_lost_move_by_hand_is_not_stopped(bench):
     async def story():

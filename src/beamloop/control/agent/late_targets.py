@@ -1,8 +1,8 @@
 """Halts a motor record whose target arrives after its command was stopped or has failed.
 
-A Channel Access gateway may hold a write through an outage, and nothing can take it back. So each target is watched
-for until the record has shown it. A record does not say who wrote a target, so a person who gives the very same one
-meanwhile is stopped too, once.
+A Channel Access gateway may hold a write through an outage, and nothing can take it back. So each write is watched
+for until the record has shown it, and one arrival accounts for one write. A record does not say who wrote a target, so
+a person who gives the very same one meanwhile is stopped too, once for each such write.
 """
 
 import asyncio
@@ -44,16 +44,21 @@ class LateTargets(TargetWatch):
         self._sequencer = sequencer
         self._prove_office = prove_office
         self._heading_for: dict[str, float | None] = {}  # By knob, before a watched target came.
+        self._last_target: dict[str, float] = {}  # By knob, at the last look.
 
     def expect(self, name: str, target: float) -> None:
-        sent = SentTarget(name, target, self._host.unix_time())
-        self._keep([*self._sequencer.head.unshown_targets, sent][-MAX_WATCHED:])
+        earlier = [
+            it._replace(repeated=True) if it[:2] == (name, target) else it
+            for it in self._sequencer.head.unshown_targets
+        ]
+        self._keep([*earlier, SentTarget(name, target, self._host.unix_time())][-MAX_WATCHED:])
 
     def forget(self, name: str, target: float) -> None:
         """The commit of the command's next step carries this."""
         head = self._sequencer.head
-        if head.unshown_targets and head.unshown_targets[-1][:2] == (name, target):
-            head.unshown_targets = head.unshown_targets[:-1]
+        head.unshown_targets = tuple(
+            it for it in head.unshown_targets if it.repeated or it[:2] != (name, target)
+        )
 
     async def keep_watching(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -65,20 +70,28 @@ class LateTargets(TargetWatch):
             if self._watched(name):
                 with suppress(BeamloopError):
                     await self._look(name)
+            else:
+                self._heading_for.pop(name, None)
+                self._last_target.pop(name, None)
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _look(self, name: str) -> None:
         record = self._devices.record(name)
         position, target, done = await record.motion()
-        if target not in self._watched(name):
-            self._heading_for[name] = None if done else target
-            return
-        if not self._is_meant(name, target, position):
+        writes = [it for it in self._watched(name) if it.target == target]
+        is_late = bool(writes) and not self._is_meant(name, target, position)
+        # A target that stays, or that is wanted, may be that of the repeat. The earlier write is then still to come.
+        is_new = self._last_target.get(name, target) != target
+        arrived = writes[-1] if writes and (not writes[-1].repeated or (is_late and is_new)) else None
+        if is_late and (arrived or not done):
             await self._prove_office()
             if await record.target() == target and not self._is_meant(name, target, position):
-                await self._halt(name, target)
-        self._heading_for.pop(name, None)
-        self._keep(it for it in self._sequencer.head.unshown_targets if it[:2] != (name, target))
+                await self._halt(name, target, warn=arrived is not None)
+        self._last_target[name] = target
+        if done or not writes:
+            self._heading_for[name] = None if done else target
+        if arrived:
+            self._keep(it for it in self._sequencer.head.unshown_targets if it[:3] != arrived[:3])
 
     def _is_meant(self, name: str, target: float, position: float) -> bool:
         """Whether the motor is there already, was on its way there, or is wanted there by the command under way."""
@@ -89,7 +102,7 @@ class LateTargets(TargetWatch):
             for it in (position, self._heading_for.get(name), asked)
         )
 
-    async def _halt(self, name: str, target: float) -> None:
+    async def _halt(self, name: str, target: float, *, warn: bool) -> None:
         try:
             await self._devices.record(name).stop()
             outcome = "It was told to stop."
@@ -98,12 +111,13 @@ class LateTargets(TargetWatch):
         warning = (
             f"readback: {name} got the target {show(target)} only after its command had ended. {outcome}"
         )
-        log.warning(warning)
-        self._sequencer.timeline.warn([warning])
+        if warn:
+            log.warning(warning)
+            self._sequencer.timeline.warn([warning])
 
-    def _watched(self, name: str) -> list[float]:
+    def _watched(self, name: str) -> list[SentTarget]:
         sent, unix_s = self._sequencer.head.unshown_targets, self._host.unix_time()
-        return [it.target for it in sent if it.knob == name and abs(unix_s - it.unix_s) < WATCHED_FOR_S]
+        return [it for it in sent if it.knob == name and abs(unix_s - it.unix_s) < WATCHED_FOR_S]
 
     def _keep(self, targets: Iterable[SentTarget]) -> None:
         self._sequencer.head.unshown_targets = tuple(targets)

@@ -45,6 +45,7 @@ class SentTarget(NamedTuple):
     knob: str
     target: float
     unix_s: float
+    repeated: bool = False  # The same target has been written again since.
 
 
 class LastStop(msgspec.Struct, frozen=True):
