@@ -17,12 +17,12 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control import store_node
-from beamloop.control.steering import CommandDecided, SubmitCommand
+from beamloop.control.steering import CommandDecided, SubmitCommand, command_key
 from beamloop.control.store import open_store
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Refused, Unreachable
 from beamloop.ledger import published, queries
-from beamloop.model.commands import Reply
+from beamloop.model.commands import Decision, Reply
 from beamloop.model.results import Coverage, EdgeResult, Interval, RemoteResult, Result, Verdict
 from beamloop.net.calls import Caller, Router
 from beamloop.net.credentials import make_credentials
@@ -216,7 +216,11 @@ class Beamline:
             command = request.command
             self.received.append(request)
             if command.id not in self.replies:
-                self.replies[command.id] = self._decide(command)
+                reply = self.replies[command.id] = self._decide(command)
+                state = "settled" if reply.status == "accepted" else "rejected"
+                decision = msgspec.json.encode(Decision(len(self.replies), command, "", reply, state))
+                with closing(open_store(host, cluster)) as store, suppress(Unreachable):
+                    await store.commit({}, {command_key(command.id): decision})
             if self.replies_to_lose:
                 self.replies_to_lose -= 1
                 raise Refused("The reply was lost.")

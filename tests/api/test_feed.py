@@ -206,6 +206,13 @@ def test_clocks_that_drift_for_a_whole_shift_do_not_make_a_stream_look_old(drift
     assert sent_s == pytest.approx(second, abs=0.003)
 
 
+@pytest.mark.xfail(strict=True, reason="One stream cannot tell a short delay from the drift of clocks.")
+def test_no_part_of_a_lasting_delay_is_left_out_of_an_age():
+    clock = StreamClock(requested_s=0.0)
+    for second in range(15):
+        assert clock.sent_s(server_s=second, received_s=second + (0.9 if second else 0.0)) <= second
+
+
 def test_a_viewer_that_stays_behind_its_stream_never_takes_that_for_the_drift_of_clocks():
     clock, opened = StreamClock(requested_s=0.0), 0
     for second in range(3600):

@@ -126,3 +126,46 @@ def test_the_page_drops_the_epochs_that_a_backup_has_undone(tmp_path, page):
         new.ready()
         expect(page.locator("#reply")).to_contain_text("gone back to a backup", timeout=20_000)
         expect(page.locator("#epochs tbody tr")).to_have_count(1)
+
+
+def look_and_move_three_times(client, beamline):
+    beamline.ready()
+    assert client.current().epoch == 0
+    assert [client.steer(jet_um=it, epoch=2 * it).status for it in range(3)] == ["accepted"] * 3
+
+
+def test_a_client_forgets_its_own_moves_that_a_backup_has_undone(tmp_path):
+    address = free_address()
+    with beamloop.connect(address) as client:
+        with ShiftBeamline(tmp_path / "old", api=address) as old:
+            look_and_move_three_times(client, old)
+        with ShiftBeamline(tmp_path / "new", [1], address, run=9) as new:
+            new.version = 10**6
+            new.ready()
+            assert any(result.version > 10**6 for result in client.watch(60))
+            assert client.wait_for_verdict(timeout_s=1).epoch == 2
+            assert client.steer(jet_um=5).status == "accepted"
+            assert [(it.command.epoch, it.command.after) for it in new.received] == [(2, None)]
+
+
+def test_a_step_is_not_issued_against_an_unseen_epoch_that_has_the_number_of_an_undone_move(tmp_path):
+    address = free_address()
+    with beamloop.connect(address) as client:
+        with ShiftBeamline(tmp_path / "old", api=address) as old:
+            look_and_move_three_times(client, old)
+        with ShiftBeamline(tmp_path / "new", [1, 1], address) as new:  # Its epoch 0 is the same.
+            new.ready()
+            assert [client.steer(step={"jet_um": 5}).status for _ in range(2)] == ["rejected"] * 2
+
+
+@pytest.mark.system
+def test_a_page_that_was_offline_drops_the_epochs_that_a_backup_has_undone(tmp_path, page):
+    address = free_address()
+    with ShiftBeamline(tmp_path / "old", [1], address) as old:
+        page.goto(old.ready().urls[0])
+        expect(page.locator("#epochs tbody tr")).to_have_count(2)
+    with ShiftBeamline(tmp_path / "new", [2, 1], address, run=9) as new:
+        new.version = 10**6
+        new.ready()
+        expect(page.locator("#reply")).to_contain_text("gone back to a backup", timeout=20_000)
+        expect(page.locator("#epochs tbody tr")).to_have_count(3)

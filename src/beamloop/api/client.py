@@ -67,7 +67,7 @@ class Client:
         self._name = name
         self._held = Held()
         self._news = threading.Condition()
-        self._sender = CommandSender(transport, self._newest, lambda: self._held.anew_from)
+        self._sender = CommandSender(transport, self._newest)
 
     @property
     def last_command(self) -> Command | None:
@@ -271,7 +271,7 @@ class Client:
 
         def show(trial: Trial) -> None:
             if trial.state == "ended" and trial.epoch is not None:
-                self._sender.note_trial_ended(trial.epoch)
+                self._sender.note_trial_ended(request.id, trial.epoch)
             progress(trial)
 
         return attend(post, request, show)
@@ -384,15 +384,18 @@ class Client:
 
         With `or_later`, the default is the current epoch if that is later than the one after the last move.
         """
-        number = epoch
+        number, move, run = epoch, None, None
         with closing(self._watch(timeout_s)) as results:
             for current in results:
+                if move and run != current.run and self._sender.moved_from.is_undone(move):
+                    number = None
+                run = current.run
                 if number is None:
                     if not self._sender.knows_last_outcome():
                         continue
-                    moved_from = self._sender.moved_from
-                    has_moved = moved_from is not None and self._sender.experiment in ("", current.experiment)
-                    number = (moved_from or 0) + 1 if has_moved else current.epoch
+                    is_same = self._sender.experiment in ("", current.experiment)
+                    move = self._sender.moved_from.highest() if is_same else None
+                    number = move.epoch + 1 if move else current.epoch
                     number = max(number, current.epoch) if or_later else number
                 with suppress(Unreachable):
                     result = self._first_steady(number, current)

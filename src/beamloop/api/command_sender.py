@@ -22,8 +22,10 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.api.documents import MAX_OWN_COMMANDS, Decisions, Sequel
+from beamloop.api.known_epochs import KnownEpochs, Mark, mark_of
 from beamloop.api.transport import Transport, decoded, refusal
 from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.model import trials
 from beamloop.model.commands import NOTHING_MOVES, Command, Decision, Reply
 from beamloop.model.results import Result
 from beamloop.model.trials import TrialRequest
@@ -53,59 +55,54 @@ class _Errand(NamedTuple):
 class CommandSender:
     """Safe to share between threads, and a signal handler may send a stop.
 
-    `newest` fetches the current result, which the caller is not shown. `anew_from` gives the version from which
-    the numbers of epochs were last used again.
+    `newest` fetches the current result, which the caller is not shown.
     """
 
-    def __init__(
-        self, transport: Transport, newest: Callable[[], Result], anew_from: Callable[[], int]
-    ) -> None:
-        self._transport, self._newest, self._anew_from = transport, newest, anew_from
+    def __init__(self, transport: Transport, newest: Callable[[], Result]) -> None:
+        self._transport, self._newest = transport, newest
         self._in_turn = threading.RLock()
         self._showing = threading.RLock()
-        self._shown: dict[str, int] = {}  # By kind: the newest epoch that the caller was shown, or has named.
-        self._landmark: Result | None = None  # Of the newest steady epoch that the caller was shown.
-        self._known_anew_from = -1
-        self._forgotten = ""  # The id of a decided command that the cluster may no longer know.
+        self._decisions = 0  # As last heard.
+        self._begin_experiment()
         self._own: deque[str] = deque(maxlen=MAX_OWN_COMMANDS)  # The ids of accepted commands.
         self._undecided: dict[str, _Undecided] = {}
         self._errand: _Errand | None = None  # The last command, if it is a stop or has not been sent.
         self._stop_unheard = False
-        self._decisions = 0  # As last heard.
+        self._count_unheard = (
+            False  # So a move spends no more of its time on a question that it can do without.
+        )
         self._sent_anew: dict[str, str] = {}  # By the id of a stop that was outdated: that of the next.
         self.stops = 0  # How many have been asked for.
         self.experiment = ""  # That of the last result shown. Epochs are numbered anew in each.
-        self.moved_from: int | None = None  # The epoch that the last accepted command ended.
         self.last_command: Command | None = None
 
     def note_shown(self, result: Result) -> None:
         with self._showing:
-            anew_from = self._anew_from()
-            if (
-                self.experiment not in ("", result.experiment)
-                or self._known_anew_from != anew_from <= result.version
-            ):
-                self._shown, self._landmark, self.moved_from, self._decisions = {}, None, None, 0
-                self._known_anew_from = anew_from
-                if (last := self.last_command) and last.id not in self._undecided:
-                    self._forgotten = last.id
+            if self.experiment not in ("", result.experiment):
+                self._begin_experiment()
             self.experiment = result.experiment
-            if result.kind == "steady" and not (self._landmark and self._landmark.epoch > result.epoch):
-                self._landmark = result
-        self._note(result.kind, result.epoch)
+            self._shown[result.kind].note(mark_of(result))
 
-    def note_trial_ended(self, epoch: int) -> None:
-        self._note("steady", epoch)
-        self.moved_from = epoch - 1
+    def note_trial_ended(self, trial_id: str, epoch: int) -> None:
+        """It rests on the trial's end, if that is logged, since a backup may have been made during the trial."""
+        mark = Mark(epoch, trials.command_id(trial_id, trials.END))
+        if self.moved_from.is_undone(mark):
+            mark = Mark(epoch, trials.command_id(trial_id, trials.BEGIN))
+        with self._showing:
+            self._shown["steady"].note(mark)
+            self.moved_from.note(mark._replace(epoch=epoch - 1))
 
     def known_epoch(self, *, confirming: bool = False) -> int:
         """A sender that was never shown a setting takes the present one."""
-        if "steady" not in self._shown and not (confirming and self._shown):
-            self.note_shown(self._newest())
-        elif self._is_of_another_past(self._landmark):
-            return NO_EPOCH
-        shown = self._shown
-        epoch = shown["steady"] if "steady" in shown and not confirming else max(shown.values())
+        kinds = ("steady", "transition") if confirming else ("steady",)
+        if not any(self._shown[kind].ever_noted for kind in kinds):
+            newest = self._newest()
+            self.note_shown(newest)
+            epoch = newest.epoch
+        else:
+            marks = (self._shown[kind].highest() for kind in kinds)
+            if (epoch := max((it.epoch for it in marks if it), default=NO_EPOCH)) == NO_EPOCH:
+                return epoch
         if self._own:
             query = urlencode({"own": list(self._own)}, doseq=True)
             with suppress(Unreachable):
@@ -116,9 +113,11 @@ class CommandSender:
 
     def count_decisions(self) -> int:
         """If this or the questions just before it were held up, the count may include a stop from meanwhile."""
+        self._count_unheard = False
         try:
             answer = decoded(self._transport.request("/api/v1/decisions"), Decisions)
         except Unreachable:
+            self._count_unheard = True
             return self._decisions
         self._decisions, held_up_s = answer.count, self._transport.take_hold_up_s()
         return 0 if held_up_s and answer.stop_age_s < held_up_s else answer.count
@@ -212,27 +211,16 @@ class CommandSender:
                 self.decision(last.id)
         return not last or last.id not in self._undecided
 
-    def _is_of_another_past(self, shown: Result | None) -> bool:
-        """After a backup is put back, its number may be that of an epoch which the caller has never seen."""
-        with suppress(Unreachable):
-            if shown and (answer := self._transport.request(f"/api/v1/epochs/{shown.epoch}")).status == 200:
-                now = decoded(answer, Result)
-                is_same = (now.run, now.first_frame, now.setting) == (
-                    shown.run,
-                    shown.first_frame,
-                    shown.setting,
-                )
-                return now.experiment == shown.experiment and not is_same
-        return False
+    def _begin_experiment(self) -> None:
+        # By kind: the epochs that the caller was shown, or has named.
+        self._shown = {kind: KnownEpochs(self._transport) for kind in ("steady", "transition")}
+        self.moved_from = KnownEpochs(self._transport)  # Those that accepted commands have ended.
+        self._decisions = 0
 
     def _newest_id(self, command_id: str) -> str:
         while command_id in self._sent_anew:
             command_id = self._sent_anew[command_id]
         return command_id
-
-    def _note(self, kind: str, epoch: int) -> None:
-        with self._showing:
-            self._shown = self._shown | {kind: max(epoch, self._shown.get(kind, epoch))}
 
     def _issue(
         self, command: Command, epoch: int | None, id: str | None, stops: int, deadline_s: float
@@ -253,7 +241,7 @@ class CommandSender:
             command = replace(command, decisions=earlier.decisions)
         if command.stop:
             if epoch is None:
-                command = replace(command, epoch=max(self._shown.values(), default=0))
+                command = replace(command, epoch=max(it.highest_unchecked for it in self._shown.values()))
             command = replace(command, experiment=command.experiment or self.experiment)
             return self._stop(_Stop(command, epoch is None, id is None), deadline_s)
         with self._in_turn:
@@ -278,9 +266,10 @@ class CommandSender:
             experiment = self.experiment
         previous = self.last_command
         after = previous.id if previous and previous.experiment in ("", experiment) else None
-        return replace(
-            command, epoch=epoch, experiment=experiment, after=None if after == self._forgotten else after
-        )
+        with suppress(Unreachable):
+            if after and not (self._count_unheard or after in self._undecided or self.decision(after)):
+                after = None  # A backup has undone it.
+        return replace(command, epoch=epoch, experiment=experiment, after=after)
 
     def _stop(self, stop: _Stop, deadline_s: float) -> Reply:
         self._stop_unheard = False
@@ -351,9 +340,10 @@ class CommandSender:
         if reply.status != "accepted":
             return
         self._own.append(command.id)
-        self.moved_from = max(command.epoch, self.moved_from or 0)
-        if command.set or command.step:  # The others may be issued against an epoch that was never shown.
-            self._note("steady", command.epoch)
+        with self._showing:
+            self.moved_from.note(Mark(command.epoch, command.id))
+            if command.set or command.step:  # The others may be issued against an epoch that was never shown.
+                self._shown["steady"].note(Mark(command.epoch, command.id))
 
 
 def _withdrawal(command: Command) -> Command:

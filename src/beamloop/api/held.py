@@ -36,19 +36,12 @@ class Held:
     def __init__(self) -> None:
         self.result: Result | None = None
         self._as_of_s = 0.0
-        self.anew_from = (
-            -1
-        )  # The version from which epochs were last numbered again, as after a backup is put back.
 
     def accept(self, result: Result, as_of_s: float) -> bool:
         """Take a result whose age was true at `as_of_s` or later. Returns whether it was news."""
         held = self.result
         if held is not None and result.experiment == held.experiment and result.version <= held.version:
             return False
-        if held is not None and (
-            result.epoch < held.epoch or (result.epoch == held.epoch and result.run != held.run)
-        ):
-            self.anew_from = result.version
         self.result, self._as_of_s = result, as_of_s
         return True
 

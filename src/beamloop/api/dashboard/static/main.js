@@ -20,6 +20,8 @@ import { refreshUserMetrics, showUserMetrics } from "./user-metrics.js";
 const REDRAW_MS = 200;
 const BEHIND_AFTER_S = 3;
 const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") || 100000;
+const ANOTHER_EXPERIMENT = "Another experiment has begun at this address. The page now shows that one.";
+const ANOTHER_PAST = "The cluster has gone back to a backup, so the numbers of later epochs are used again.";
 
 const cards = new Map();
 let held = null;
@@ -59,9 +61,9 @@ function take(event) {
   if (leaving) return;
   const [{ experiment, version, epoch, run }, before] = [event.result, held?.result];
   if (!before) held = event;
-  else if (experiment !== before.experiment) beginAnew("Another experiment has begun at this address. The page now shows that one.");
+  else if (experiment !== before.experiment) beginAnew(ANOTHER_EXPERIMENT);
   else if (version <= before.version) return;
-  else if (epoch < before.epoch || (epoch === before.epoch && run !== before.run)) beginAnew("The cluster has gone back to a backup, so the numbers of later epochs are used again.");
+  else if (epoch < before.epoch || (epoch === before.epoch && run !== before.run)) beginAnew(ANOTHER_PAST);
   else held = event;
 }
 
@@ -80,9 +82,18 @@ function dated(selector, refresh) {
   };
 }
 
+const beginning = (result) => result && JSON.stringify([result.experiment, result.kind, result.run, result.first_frame]);
+
 async function refreshEpochs() {
   if (!instrument) setUpSteering((instrument = await get("instrument")));
-  for (const card of await get(`cards?since=${cardsVersion}`)) {
+  const changed = await get(`cards?since=${cardsVersion}`);
+  // An epoch joins the others only if the cluster still has the newest of them.
+  const newest = [...cards.values()].at(-1)?.result;
+  if (newest && changed.some(({ result }) => beginning(result) !== beginning(cards.get(result.epoch)?.result))) {
+    const found = await get(`epochs/${newest.epoch}`);
+    if (beginning(found) !== beginning(newest)) return beginAnew(found.experiment === newest.experiment ? ANOTHER_PAST : ANOTHER_EXPERIMENT);
+  }
+  for (const card of changed) {
     cards.set(card.result.epoch, card);
     cardsVersion = Math.max(cardsVersion, card.result.version);
   }
