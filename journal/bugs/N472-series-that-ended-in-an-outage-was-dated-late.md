@@ -6,3 +6,4 @@
 - **Fix:** A series that is over has ended since the last reading, and before the frames of all later ones. Times that fit this stay. Others are put as late as it allows.
 - **Test:** `test_a_series_that_ends_during_an_outage_keeps_its_clock_times` in `tests/control/test_dating.py`. It also ran on real processes, with a paused agent.
 - **Cost:** A counter gives no times, so a pause of the detector within an outage cannot be placed. Frames from that outage can be off by its length.
+- **What is left:** That pause. One case of `test_a_last_trigger_during_a_change_of_agent_has_its_clock_time` is an expected failure. The fix also caused N533.

@@ -102,3 +102,56 @@ def test_a_series_that_ends_during_an_outage_keeps_its_clock_times(armings, knob
                 assert abs(unix_time_of(epoch.frame_times, last, RATE_HZ) - last_s) <= MAX_ERROR_S, epoch
 
     bench.run(story)
+
+
+def dating_error_s(bench, frame, unix_s):
+    epoch = [it for it in bench.map.epochs if it.first_frame <= frame][-1]
+    return abs(unix_time_of(epoch.frame_times, frame, RATE_HZ) - unix_s)
+
+
+def triggered_bench():
+    """Each entry of `triggered_at` is ten frames. The second ends the series."""
+    bench, triggered_at = Bench(agents=1, readback_lag_s=0.05), []
+    bench.instrument.extra = lambda series: replace(
+        series, captured=10 * len(triggered_at), ended=len(triggered_at) == 2
+    )
+    bench.check = lambda: None  # The truth knows nothing of the pauses.
+    return bench, triggered_at
+
+
+@pytest.mark.parametrize(
+    "unread_after_s",
+    [0, pytest.param(10, marks=pytest.mark.xfail(strict=True, reason="A counter gives no times."))],
+)
+def test_a_last_trigger_during_a_change_of_agent_has_its_clock_time(unread_after_s):
+    bench, triggered_at = triggered_bench()
+
+    async def story():
+        triggered_at.append(bench.world.now())
+        await asyncio.sleep(30)
+        bench.world.kill("agent0")
+        await asyncio.sleep(1)
+        triggered_at.append(bench.world.now())
+        await asyncio.sleep(unread_after_s)
+        bench.world.start("agent0")
+        await asyncio.sleep(10)
+        assert dating_error_s(bench, 19, triggered_at[1]) <= MAX_ERROR_S
+
+    bench.run(story)
+
+
+def test_a_series_that_ends_between_two_agents_keeps_its_clock_times():
+    bench = Bench(agents=1, readback_lag_s=0.05)
+
+    async def story():
+        await asyncio.sleep(3)
+        bench.world.kill("agent0")
+        await asyncio.sleep(0.5)
+        bench.instrument.end()
+        ended_s = bench.world.now()
+        await asyncio.sleep(10)
+        bench.world.start("agent0")
+        await asyncio.sleep(10)
+        assert dating_error_s(bench, bench.map.final_end(bench.map.epochs[-1]) - 1, ended_s) <= MAX_ERROR_S
+
+    bench.run(story)

@@ -23,7 +23,7 @@ from beamloop.control import reduction
 from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.dating import Ended, when_ended
+from beamloop.control.agent.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
 from beamloop.control.agent.leaps import AHEAD, BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
@@ -147,6 +147,9 @@ class Sequencer:
             timeline.counts.add(span, timeline.counts.captured)
         if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
             self._interrupt("restart")
+            self._write(span.received)
+        if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self.head.counter_rests:
+            self.head.counter_rests = rests
             self._write(span.received)
 
     def on_knobs(self, reading: KnobReading, lags_end: float, span: Span) -> None:
@@ -358,6 +361,8 @@ class Sequencer:
         timeline = self.timeline
         unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
         ended = when_ended(series, listed, unread_s, self._cluster.detector.rate_hz)
+        if self.head.counter_rests and not self._counted:
+            ended = Ended(ended.least_s, ended.least_s)
         if series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
         unread_s += series.late_s * (series.late_below > timeline.counts.captured)

@@ -89,6 +89,7 @@ class Head(msgspec.Struct):
     unstopped: tuple[str, ...] = ()  # The knobs whose records that stop has found away.
     stop_refusals: tuple[str, ...] = ()  # Why others have ignored it.
     unshown_targets: tuple[SentTarget, ...] = ()  # Their records may yet get them.
+    counter_rests: bool = False  # So its last rise does not tell a successor when it was last read.
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
 
