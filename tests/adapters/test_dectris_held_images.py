@@ -113,6 +113,28 @@ def test_the_images_of_a_dead_gateway_are_soon_missing_though_the_other_restarts
     beamline.run(story)
 
 
+@pytest.mark.parametrize("restarted", [["standby"], ["gateway", "standby"]])
+def test_lost_images_are_soon_missing_after_a_gateway_starts_again_with_other_receivers(restarted):
+    beamline = Dealt()
+
+    async def story():
+        beamline.sockets["gateway"].append(start())
+        await beamline.deal(range(50), 1)
+        beamline.sockets["gateway"].append(end())
+        await asyncio.sleep(3)
+        for name in restarted:
+            beamline.world.kill(name)
+        if "gateway" in restarted:
+            beamline.world.start("gateway")
+        beamline.start_gateway("standby", 7, place=1)
+        await asyncio.sleep(3)
+        beamline.sockets["gateway"] += [start(2, number_of_images=5), *frames(0, 1, 4, series=2), end(2)]
+        await asyncio.sleep(15)
+        assert sum(it.edge.missing for it in beamline.results) == 2
+
+    beamline.run(story)
+
+
 def held_after(silence_s):
     book = SeriesBook(0.1, Random(0), None, 0.0)
     book.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)

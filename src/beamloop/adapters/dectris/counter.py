@@ -55,7 +55,9 @@ class Counter:
         place: int | None,
         groups: Sequence[Group],
         copy: BookCopy | None,
+        lanes: range | None,
     ) -> None:
+        self._lanes = (lanes.start, lanes.stop) if lanes else None
         self._host, self._place, self._groups = host, place, groups
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
         self._lead = Lead(place, config.counter_lag_s, host.random, copy, host.now())
@@ -86,7 +88,7 @@ class Counter:
                 caller.close()
 
     async def report(self, report: ReportSightings) -> SeriesKnown:
-        report = replace(report, place=self._place)
+        report = replace(report, place=self._place, lanes=self._lanes)
         if self._lead.book:
             return await self._note(report)
         if (leader := self._lead.leader) is None:

@@ -46,7 +46,8 @@ async def run(
     `on_stop` is told the longest that stopping can take.
     """
     groups: list[Group] = []
-    async with _serving(host, cluster, place, groups) as counter:
+    lanes = range(first_lane, first_lane + len(sources))
+    async with _serving(host, cluster, place, groups, lanes) as counter:
         shares = Shares(buffer_bytes // len(sources), channel, threads)
         groups.append(LocalGroup(host, cluster, first_lane, sources, counter.report, shares, hang_up))
         await _run_and_drain(host, groups, counter, on_stop)
@@ -59,11 +60,12 @@ async def run_with_workers(
     address: str,
     *,
     place: int | None = 0,
+    lanes: range | None = None,
     on_stop: Callable[[float], None] = lambda seconds: None,
 ) -> None:
     """Like `run`, with the receivers in other processes, which call this one at `address`."""
     async with (
-        _serving(host, cluster, place, workers) as counter,
+        _serving(host, cluster, place, workers, lanes) as counter,
         host.listen(address, router_for(workers, counter.report)),
     ):
         await _run_and_drain(host, workers, counter, on_stop)
@@ -71,14 +73,14 @@ async def run_with_workers(
 
 @asynccontextmanager
 async def _serving(
-    host: Host, cluster: Cluster, place: int | None, groups: Sequence[Group]
+    host: Host, cluster: Cluster, place: int | None, groups: Sequence[Group], lanes: range | None
 ) -> AsyncIterator[Counter]:
     if cluster.instrument.counter_lag_s < LEAST_LAG_S:
         raise InputError(
             "The gateway counts frames as they arrive, which is some time after their exposure began. Under "
             f"[instrument], set counter_lag_s to one exposure plus at least {LEAST_LAG_S:g} s, and restart the agent."
         )
-    counter = Counter(host, cluster.instrument, place, groups, await host.offload(copy_on_disk, host))
+    counter = Counter(host, cluster.instrument, place, groups, await host.offload(copy_on_disk, host), lanes)
     async with (
         nullcontext() if place is None else host.listen(cluster.instrument.counters[place], counter.router)
     ):

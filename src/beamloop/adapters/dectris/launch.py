@@ -82,7 +82,7 @@ def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range,
                 task = _Task(setup, address, number, own.start, len(own))
                 workers.append(Worker(host, partial(_run_worker, task)))
             await gateway.run_with_workers(
-                host, cluster, workers, address, place=place, on_stop=postpone_forced_exit
+                host, cluster, workers, address, place=place, lanes=lanes, on_stop=postpone_forced_exit
             )
 
     keep_freed_memory()

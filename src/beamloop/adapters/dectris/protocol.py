@@ -41,6 +41,7 @@ class ReportSightings(Message, frozen=True):
     joins: bool = False  # Its first report: its socket is new.
     hung_up: bool = False  # It has told of all that it will ever get.
     place: int | None = None  # Of its gateway, among the counter's addresses.
+    lanes: tuple[int, int] | None = None  # The range of all that gateway's receivers.
 
 
 class SeriesKnown(Message, frozen=True):

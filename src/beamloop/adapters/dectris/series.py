@@ -155,6 +155,8 @@ class SeriesBook:
             self._receivers[report.lane] = _Progress(now)
         progress = self._receivers[report.lane]
         progress.heard_at, progress.place = now, report.place
+        if report.place is not None and report.lanes:
+            self.note_dead(report.place, now, but=range(*report.lanes))
         if report.drained or report.sightings:
             self._fed_at = now
         for name, seen in report.counted.items():
@@ -181,10 +183,10 @@ class SeriesBook:
         delays_s = [math.inf, *(entry.count.delay_s(it.times_s[1], now) for entry, it in imaged)]
         return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, delays_s[-1])
 
-    def note_dead(self, place: int, now: float) -> None:
-        """No process has the port of this gateway, so it holds nothing any more."""
-        for it in self._receivers.values():
-            if it.place == place and now > it.heard_at + _RECEIVER_SILENCE_S:
+    def note_dead(self, place: int, now: float, but: range = range(0)) -> None:
+        """The process that has this gateway's port, if any, has no other receivers. So they hold nothing any more."""
+        for lane, it in self._receivers.items():
+            if it.place == place and lane not in but and now > it.heard_at + _RECEIVER_SILENCE_S:
                 it.unsaved_from = None
 
     def assign(self, listed_as: str, run: int) -> None:
