@@ -55,3 +55,10 @@ def test_a_trial_runs_on_results_that_are_late_but_gain_frames(hutch):
 def test_a_very_large_change_has_a_bound(ratio, bound):
     trial = Trial(TrialRequest("t", 0), {"a": 1.0}, {"a": 2.0}, verdict=Verdict(change={"yield": ratio}))
     assert with_report(trial).report[1].endswith(f"and {bound}.")
+
+
+def test_a_move_follows_a_trial_without_a_look(hutch):
+    with beamloop.connect(hutch.urls) as client:
+        trial = client.try_setting(jet_um=0.01, max_moves=4)
+        assert client.steer(jet_um=1).status == "accepted"
+        assert client.last_command.epoch == trial.epoch
