@@ -212,15 +212,24 @@ class Beamline:
                         pass
 
     async def _agent(self, host, cluster, node):
+        async def commit(command, reply):
+            state = "settled" if reply.status == "accepted" else "rejected"
+            decision = msgspec.json.encode(Decision(len(self.replies), command, "", reply, state))
+            with closing(open_store(host, cluster)) as store, suppress(Unreachable):
+                await store.commit({}, {command_key(command.id): decision})
+
+        commits = {}
+
         async def decide(request, _):
             command = request.command
-            self.received.append(request)
+            # The API asks again by itself if the store is slow. That is not the client's doing.
+            if command.id not in commits or commits[command.id].done():
+                self.received.append(request)
             if command.id not in self.replies:
                 reply = self.replies[command.id] = self._decide(command)
-                state = "settled" if reply.status == "accepted" else "rejected"
-                decision = msgspec.json.encode(Decision(len(self.replies), command, "", reply, state))
-                with closing(open_store(host, cluster)) as store, suppress(Unreachable):
-                    await store.commit({}, {command_key(command.id): decision})
+                commits[command.id] = asyncio.create_task(commit(command, reply))
+            if command.id in commits:
+                await asyncio.shield(commits[command.id])
             if self.replies_to_lose:
                 self.replies_to_lose -= 1
                 raise Refused("The reply was lost.")
