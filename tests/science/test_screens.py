@@ -176,6 +176,18 @@ def test_the_steady_knots_of_one_streak_or_two_are_no_hit_but_a_crystal_among_th
     assert not hits[3:20].any() and hits[20:].all()
 
 
+@pytest.mark.parametrize("behind_m", [0.5, 2.0])
+def test_the_knots_of_a_streak_are_no_hit_on_a_detector_with_a_small_panel_far_behind(rng, behind_m):
+    (front,) = LARGE.panels
+    back = replace(front, name="back", rows=range(2048, 2112), columns=range(64), corner=(-32, 20))
+    geometry = replace(LARGE, panels=(front, replace(back, offset_m=behind_m)))
+    patterns = []
+    for angle in rng.normal(0.3, 0.02, 60):
+        knots = (np.r_[-10:0, 1:11] * 40 + rng.uniform(-12, 12, 20)) * np.exp(1j * angle)
+        patterns.append(1023.5 + np.column_stack([knots.real, knots.imag]) + rng.normal(0, 0.5, (20, 2)))
+    assert not are_hits(geometry, patterns)[10:].any()
+
+
 def test_a_row_of_the_release_before_keeps_the_finding_that_its_results_rest_on():
     at, rows = np.concatenate([knots(0.3), knots(1.4)]), np.zeros(1, ROW)
     rows["n_peaks"], rows["flags"] = len(at), (RowFlag.HIT | RowFlag.ARTEFACTS).value

@@ -65,7 +65,11 @@ class Screener:
             for column in (panel.columns[0], panel.columns[-1])
         ]
         self._fs, self._ss, self._panel = np.array(corners).T
-        self._middle_offset_mm = float(np.median([_corner_offsets_mm(panel) for panel in geometry.panels]))
+        # The first alone would count panels that lie far behind, and the second fails for a curved detector.
+        self._middle_offsets_mm = (
+            float(np.median([_corner_offsets_mm(panel) for panel in geometry.panels])),
+            _offset_at_beam_mm(geometry.panels[0]),
+        )
         self._views: dict[float | None, tuple[float, bool]] = {}
 
     def screen(
@@ -91,7 +95,7 @@ class Screener:
         if distance_mm not in self._views:
             geometry = self._geometry.supplied(distance_mm)
             first_mm = abs((geometry.distance_mm or 0) + 1000 * geometry.panels[0].offset_m)
-            middle_mm = abs((geometry.distance_mm or 0) + self._middle_offset_mm)
+            middle_mm = min(abs((geometry.distance_mm or 0) + it) for it in self._middle_offsets_mm)
             to_sample_mm = max(first_mm, _LEAST_DEPTH * middle_mm, 1)
             pixel_q = self._pixel_mm / to_sample_mm * (geometry.photon_ev or 0) / EV_ANGSTROM
             self._views = {distance_mm: (pixel_q, self.highest_q(distance_mm) > 1 / SOLVENT_RING_A)}
@@ -110,6 +114,14 @@ def _corner_offsets_mm(panel: Panel) -> list[float]:
         for across in (0, len(panel.columns))
         for down in (0, len(panel.rows))
     ]
+
+
+def _offset_at_beam_mm(panel: Panel) -> float:
+    """How far behind the camera length its plane meets the beam."""
+    x, y, z = map(float, np.cross(panel.fs, panel.ss))
+    if not z:
+        return math.inf
+    return 1000 * (panel.offset_m + (x * panel.corner[0] + y * panel.corner[1]) / z / panel.pixels_per_m)
 
 
 @kernel(nogil=False)
