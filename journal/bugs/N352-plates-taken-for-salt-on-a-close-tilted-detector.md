@@ -9,4 +9,4 @@
 - **Test:** In `science/screens`: `plates_on_a_close_and_steeply_tilted_detector_are_no_salt`, `plates_are_no_salt_on_a_tilted_detector_that_has_moved_very_close` and
   `plates_bring_no_warning_of_salt_but_salt_on_them_does`. The replay now gives 60 of 60, without a warning. Over 12 tilts and distances and 24 kinds of crystal, dropped
   frames fell from 1,088 to 3, which were [N490](N490-weak-patterns-near-the-beam-taken-for-salt.md). No real CPV or LD91 pattern is dropped, and the 11 real geometries keep their widths.
-- **Cost:** `ledger/reading.py` has a new version. Earlier epochs of a detector whose first corner lies over 5% nearer than its middle can get other counts of hits.
+- **Cost:** `ledger/reading.py` has a new version. Earlier experiments keep their counts since [N542](N542-upgrade-changed-final-hits.md).

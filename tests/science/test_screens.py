@@ -1,19 +1,25 @@
 """The screens must let unusual crystals through, and catch artefacts and drift on unusual detectors."""
 
+import asyncio
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from beamloop.config.detector import Thresholds
-from beamloop.model.records import PEAK, ROW, RowFlag
+from beamloop.config.detector import DetectorConfig, Thresholds
+from beamloop.ledger.reading import Reader
+from beamloop.model.entries import Mark
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
 from beamloop.science.history import Artefacts
 from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
 from beamloop.science.screening import Finding, Screener
+from tests.control.bench import Bench
 from tests.science.frames import PHOTON_EV, add_spots, detector, numbered, scattered, water
 
 SMALL = detector(modules=(2, 2))
@@ -192,6 +198,39 @@ def test_a_row_of_the_release_before_keeps_the_finding_that_its_results_rest_on(
     at, rows = np.concatenate([knots(0.3), knots(1.4)]), np.zeros(1, ROW)
     rows["n_peaks"], rows["flags"] = len(at), (RowFlag.HIT | RowFlag.ARTEFACTS).value
     assert not Screener(LARGE).screen(rows, LARGE.q(*at.T), None, 12)[0] & Finding.NOT_A_CRYSTAL
+
+
+@pytest.mark.parametrize("salted", [False, True])
+def test_an_epoch_that_was_stored_before_the_rules_changed_keeps_its_hits(rng, salted):
+    geometry = LARGE if salted else replace(tilted(30), distance_mm=55.0)
+    patterns = [np.concatenate([salt(rng, LARGE), at[:25]]) if salted else at for at in plates(rng, geometry)]
+    rows, peaks = np.zeros(len(patterns), ROW), np.zeros(sum(map(len, patterns)), PEAK)
+    rows["n_peaks"], rows["monitor"] = [*map(len, patterns)], 1
+    rows["flags"] = RowFlag.HIT | RowFlag.ARTEFACTS | RowFlag.FULL_TRIAL | RowFlag.KNOWN_RINGS * salted
+    peaks["fs"], peaks["ss"] = np.concatenate(patterns).T
+    records, reader = Records(Kind.FRAMES, 1, rows, peaks), Reader(geometry, "", DetectorConfig("g", 100.0))
+
+    def hits(epoch):
+        return np.count_nonzero(reader.marks(records, epoch, reader.vectors(records, epoch)) & Mark.HIT.value)
+
+    stored = b'{"number": 0, "kind": "steady", "run": 1, "first_frame": 0, "end_frame": 60, "setting": {}}'
+    assert hits(msgspec.json.decode(stored, type=Epoch)) == (0 if salted else 29)  # As they were published.
+    bench = Bench()
+    bench.run(lambda: asyncio.sleep(0))
+    assert hits(Epoch(0, "steady", 1, 0, 60, {}, screening=bench.map.current.screening)) >= (
+        40 if salted else 60
+    )
+
+
+def test_an_experiment_that_began_before_the_rules_changed_keeps_them_across_a_move(monkeypatch):
+    monkeypatch.setattr("beamloop.control.agent.sequencer.SCREENING", msgspec.UNSET)
+    bench = Bench()
+
+    async def story():
+        monkeypatch.undo()
+        assert (await bench.change(set={"jet_um": 5.0})).screening_rules == 0
+
+    bench.run(story)
 
 
 def test_a_crystal_of_one_pixel_spots_may_stay_for_a_dose_series(rng):

@@ -102,7 +102,9 @@ class Reader:
         if geometry_name(opened := epoch.at_version(0)) != geometry_name(epoch):
             epoch, q = opened, self.vectors(records, opened)
         rows, screener = records.rows, self._screener_for(self.geometry_text(epoch))
-        findings = screener.screen(rows, q, distance_of(epoch), self.min_peaks_of(epoch))
+        findings = screener.screen(
+            rows, q, distance_of(epoch), self.min_peaks_of(epoch), epoch.screening_rules
+        )
         no_beam = rows["monitor"] <= 0
         # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
         findings[no_beam] &= Finding.NOT_A_CRYSTAL.value

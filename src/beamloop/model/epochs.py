@@ -16,6 +16,8 @@ from beamloop.model.tags import Tagging
 
 WITHOUT_A_MOVE = ("restart", "late", "leap")  # These causes of an epoch are the detector's, and move no knob.
 
+SCREENING = 1  # The rules of new experiments. Raise it with any change of what a stored row is found to be.
+
 
 class Epoch(msgspec.Struct, frozen=True):
     number: int
@@ -46,6 +48,12 @@ class Epoch(msgspec.Struct, frozen=True):
     indexing: Indexing = Indexing()  # The newest version, whose cell is `cell`.
     superseded: tuple[tuple[Indexing, str], ...] = ()  # The versions before it, each with its cell.
     tagging: Tagging = Tagging()
+    # The rules by which its frames are screened, so that later ones change no count. Older epochs are stored without.
+    screening: int | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def screening_rules(self) -> int:
+        return 0 if self.screening is msgspec.UNSET else self.screening
 
     @property
     def has_cell(self) -> bool:

@@ -14,6 +14,7 @@ from enum import IntFlag
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.model.epochs import SCREENING
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
 from beamloop.science.geometry.panel import Panel
@@ -46,8 +47,8 @@ _EVIDENCE_OVER_SALT, _EVIDENCE_OVER_ICE = 19.5, 25.0
 _LARGEST_SALT_A = 10.0
 _MOST_SEEDS = 16
 _INNER_PEAKS = 16
-# Stored findings rest on a pixel's width at the first corner. That stands for the detector only if it lies at least
-# this share as deep as the middle. At the near edge of a tilted one, pixels seem too coarse to show a lattice.
+# A pixel's width at the first corner stands for the detector only if that lies at least this share as deep as the
+# middle. At the near edge of a tilted one, pixels seem too coarse to show a lattice.
 _LEAST_DEPTH = 0.95
 _ICE_Q = 1 / np.array(ICE_RINGS_A)
 # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
@@ -70,15 +71,19 @@ class Screener:
             float(np.median([_corner_offsets_mm(panel) for panel in geometry.panels])),
             _offset_at_beam_mm(geometry.panels[0]),
         )
-        self._views: dict[float | None, tuple[float, bool]] = {}
+        self._views: dict[tuple[float | None, int], tuple[float, bool]] = {}
 
     def screen(
-        self, rows: Table, q: Array, distance_mm: float | None, min_peaks: int
+        self, rows: Table, q: Array, distance_mm: float | None, min_peaks: int, rules: int = SCREENING
     ) -> npt.NDArray[np.uint8]:
-        """`Finding` bits for each row. `q` holds the scattering vectors of the rows' stored peaks, in order."""
+        """`Finding` bits for each row. `q` holds the scattering vectors of the rows' stored peaks, in order.
+
+        `rules` are the epoch's. Under 0, a pixel's width is taken at the first corner, and a lattice is looked for only
+        in a frame that would be dropped, among all its peaks.
+        """
         if len(q) != rows["n_peaks"].sum():
             raise ValueError(f"The rows have {rows['n_peaks'].sum()} peaks, but there are {len(q)} vectors")
-        pixel_q, sees_solvent = self.view(distance_mm)
+        pixel_q, sees_solvent = self.view(distance_mm, rules)
         findings = np.zeros(len(rows), np.uint8)
         _screen(
             np.require(rows, requirements=["C", "W"]),
@@ -86,20 +91,21 @@ class Screener:
             pixel_q,
             sees_solvent,
             min_peaks,
+            rules,
             findings,
         )
         return findings
 
-    def view(self, distance_mm: float | None) -> tuple[float, bool]:
+    def view(self, distance_mm: float | None, rules: int = SCREENING) -> tuple[float, bool]:
         """A pixel's width in 1/angstrom, and whether the solvent ring falls on the detector."""
-        if distance_mm not in self._views:
+        if (key := (distance_mm, rules)) not in self._views:
             geometry = self._geometry.supplied(distance_mm)
             first_mm = abs((geometry.distance_mm or 0) + 1000 * geometry.panels[0].offset_m)
             middle_mm = min(abs((geometry.distance_mm or 0) + it) for it in self._middle_offsets_mm)
-            to_sample_mm = max(first_mm, _LEAST_DEPTH * middle_mm, 1)
+            to_sample_mm = max(first_mm, _LEAST_DEPTH * middle_mm if rules else 0, 1)
             pixel_q = self._pixel_mm / to_sample_mm * (geometry.photon_ev or 0) / EV_ANGSTROM
-            self._views = {distance_mm: (pixel_q, self.highest_q(distance_mm) > 1 / SOLVENT_RING_A)}
-        return self._views[distance_mm]
+            self._views = {key: (pixel_q, self.highest_q(distance_mm) > 1 / SOLVENT_RING_A)}
+        return self._views[key]
 
     def highest_q(self, distance_mm: float | None = None) -> float:
         """In 1/angstrom, at the panels' corners."""
@@ -126,7 +132,7 @@ def _offset_at_beam_mm(panel: Panel) -> float:
 
 @kernel(nogil=False)
 def _screen(
-    rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, findings: Array
+    rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, rules: int, findings: Array
 ) -> None:
     first, radii, aside = 0, np.empty(len(q) + _LANES, np.float32), np.empty(len(q), np.bool_)
     room, spare = np.empty((2, MOST_PEAKS), np.float32), np.empty(len(q), np.bool_)
@@ -167,12 +173,12 @@ def _screen(
             enough = _EVIDENCE_OVER_ICE if plainly_ice else _EVIDENCE_OVER_SALT
             # A row is judged by the trials that flagged it, so that a stored result still agrees with it.
             long_edges = full_trial or not row["flags"] & RowFlag.ARTEFACTS.value
-            mostly = nearly_all or on_rings >= max(others, 1)
+            mostly = nearly_all or (rules > 0 and on_rings >= max(others, 1))
             if mostly and not on_line and has_rows(q[first:last], pixel_q, enough, long_edges, room):
                 found &= ~(Finding.ICE.value | Finding.SALT.value)
             elif nearly_all and (plainly_ice or recurs):
                 # With salt in the same frame, a crystal's spots are mostly those that lie nearest the beam.
-                spared = long_edges and not on_line and left > _INNER_PEAKS
+                spared = rules > 0 and long_edges and not on_line and left > _INNER_PEAKS
                 if spared:
                     inner = q[first:last][np.argsort(radii[:left])[:_INNER_PEAKS]]
                     spared = has_rows(inner, pixel_q, enough, long_edges, room)

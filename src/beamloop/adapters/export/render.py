@@ -99,6 +99,7 @@ class Renderer:
         self.format = ChunkFormat(self.geometry_text, subject.cell())
         self._screened = opened.supplied(distance_of(epoch))
         self._screener, self._min_peaks = Screener(self._screened), reader.min_peaks_of(epoch)
+        self._rules = epoch.screening_rules
 
     def render(self, hits: Hits, first_event: int) -> Rendered:
         rows, peaks = hits.rows, hits.peaks
@@ -112,7 +113,7 @@ class Renderer:
             if self._subject.screened_with:
                 each_ev = own_energies(rows["photon_ev"], self._screened_overruled).repeat(rows["n_peaks"])
                 screened = self._screened.q(peaks["fs"], peaks["ss"], None, each_ev)
-            findings = self._screener.screen(rows, screened, None, self._min_peaks)
+            findings = self._screener.screen(rows, screened, None, self._min_peaks, self._rules)
             if self._subject.geometry_known:
                 stream = self.format.text(
                     self._chunks(hits, first_event, photon_ev, findings), first_event + 1, q

@@ -10,7 +10,7 @@ from beamloop.adapters.winners import Winners, crystals_of
 from beamloop.config.cluster import Cluster
 from beamloop.ledger.reading import reader_for
 from beamloop.model.entries import Mark
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import SCREENING, Epoch
 from beamloop.model.records import Kind
 from beamloop.net.access import folder_of
 from beamloop.science.cell import cell_parameters
@@ -40,7 +40,8 @@ def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameRep
     ):
         winners.add(stored.id, stored.records, np.ones(len(stored.records.rows), bool))
         if (records := stored.records).kind == Kind.FRAMES:
-            epoch = Epoch(0, "steady", records.run, 0, None, {})  # It follows the cluster's files.
+            # It follows the cluster's files.
+            epoch = Epoch(0, "steady", records.run, 0, None, {}, screening=SCREENING)
             marks = reader.marks(records, epoch, reader.vectors(records, epoch))
             hits.update(records.rows["frame"][marks & Mark.HIT.value != 0].tolist())
     frames, crystals = winners.tables()

@@ -36,7 +36,7 @@ from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, rev
 from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, KnobReading, Series, Setting, twin_of
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
-from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.epochs import SCREENING, Epoch, Watermark
 from beamloop.model.indexing import Indexer, Reindex
 from beamloop.model.tags import Tagging
 
@@ -516,7 +516,9 @@ class Sequencer:
         epoch = Epoch(
             0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=setup, indexing=indexing
         )
-        self.timeline.begin(epoch := replace(epoch, tagging=head.tagging))
+        # An experiment keeps its rules, or a verdict would put what new ones count down to a move.
+        screening = self.timeline.epoch.screening if self.timeline.epoch else SCREENING
+        self.timeline.begin(epoch := replace(epoch, tagging=head.tagging, screening=screening))
         self.catalogue.note(epoch)
         if head.move and "distance_mm" in head.move.targets:
             self.timeline.doubt_distance()
