@@ -7,5 +7,5 @@
 - **What failed:** If the setting breaks up smoothly, no step is found, and the first setting is still 2.2 times better than itself. Carrying the trend only as long as both epochs lasted cured that.
   But then the wrong setting was the best on two more of eight jets that fade steadily, which is the likelier case. It was undone.
 - **Test:** `verdicts/drift::a_step_in_between_is_not_put_down_to_a_fading_that_both_stays_show`. The smooth case is an expected failure beside it.
-  So is a find of that trial, which is older than the fix: after a jet has faded to a third in 165 s, `compare` calls the same setting worse. No fix was tried for it. None was run on real processes.
+  So is a find of that trial, which is older than the fix: after a jet has faded to a third in 165 s, `compare` calls the same setting worse. [Two fixes of it failed](fading-jet-makes-later-stays-worse.md). None was run on real processes.
 - **Cost:** Across a step of a fading jet, `compare` is more often undecided.
