@@ -6,3 +6,10 @@
 - **Fix:** The agent commits that place before it tells any node.
 - **Test:** `test_an_edit_that_the_agent_cannot_commit_is_not_placed`, in `tests/edge/test_settings_of_capture.py`, and the finder's case.
 - **Cost:** Frames are reduced twice until the store is back.
+
+## N553: that fix kept a lowered threshold from the nodes
+
+- **Found by** the same model.
+- **How it showed:** The store hung, the agent chose the edit's place, and the commit landed seconds later. The new epoch's first 5 s lost their weak hits, 208 of 691.
+- **Fix:** The agent chooses the place only after a commit has gone through.
+- **Test:** `test_no_edit_begins_while_the_store_hangs`, and the finder's case.

@@ -621,3 +621,47 @@ def test_an_edit_that_the_agent_cannot_commit_is_not_placed(it, threads):
         assert await it.reduced() == (True, 0)
 
     hutch.run(story)
+
+
+def test_no_edit_begins_while_the_store_hangs(it):
+    hutch = it.hutch
+    hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        await it.start()
+        await asyncio.sleep(1)
+        old = hutch.map.current
+        hutch.world.pause("store0")
+        hutch.edits = {"min_peaks": 6}
+        await asyncio.gather(*map(hutch.restart, EDGES))
+        await asyncio.sleep(10)
+        resumed_at = hutch.world.now()
+        hutch.world.resume("store0")
+        assert hutch.times(await hutch.settled(old.number))[0] > resumed_at - 0.5
+
+    hutch.run(story)
+
+
+def test_a_node_that_has_missed_the_second_of_two_edits_without_a_frame_between_them_finds_it(it):
+    hutch = it.hutch
+
+    async def story():
+        await asyncio.sleep(1)
+        hutch.instrument.end()
+        await asyncio.sleep(2)
+        for min_peaks, names in (20, EDGES), (6, EDGES[1:]):
+            hutch.edits = {"min_peaks": min_peaks}
+            hutch.world.kill("edge0")
+            await asyncio.gather(*map(hutch.restart, EDGES[1:]))
+            if "edge0" in names:
+                hutch.world.start("edge0")
+            await asyncio.sleep(3)
+        for name in "store0", "agent0", "agent1":
+            hutch.world.kill(name)
+        hutch.edits = {"min_peaks": 20}
+        hutch.world.start("edge0")
+        await asyncio.sleep(5)
+        await it.start()
+        assert (await it.reduced())[1] == 16
+
+    hutch.run(story)

@@ -97,7 +97,8 @@ class InForce:
                         self._learn(told.reduction or self.reduction)
 
     def _learn(self, reduction: Reduction) -> None:
-        if _progress(reduction) > _progress(self.reduction):
+        # Two edits with no frame between them have come equally far.
+        if reduction != self.reduction and _progress(reduction) >= _progress(self.reduction):
             self.reduction, self._learnt_at = reduction, self._host.now()
             self._changed()
 

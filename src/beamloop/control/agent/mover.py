@@ -116,6 +116,7 @@ class Mover:
         if digest and in_use[digest] and (digest != known.digest or known.setup is None):
             stored = await reducers.store(digest, known.setup)
             if known.digest not in (0, digest):
+                await self._committer.prove_office()  # No node would hear of it while the store hangs.
                 await self._catch_up()  # The frames of an agent's absence may be from before the edit.
         if head.reduction is known and not head.retuning:
             self._sequencer.on_reducers(in_use, stored, self._host.now())
