@@ -1,10 +1,13 @@
 """Viewers that outlast a pause of the whole cluster, or the cluster itself."""
 
+import time
+
 import pytest
 from playwright.sync_api import expect
 
 import beamloop
 from beamloop.api.held import StreamClock
+from beamloop.api.known_epochs import KnownEpochs, Mark
 from tests.api.shift import ShiftBeamline
 from tests.api.support import free_address
 
@@ -169,3 +172,16 @@ def test_a_page_that_was_offline_drops_the_epochs_that_a_backup_has_undone(tmp_p
         new.ready()
         expect(page.locator("#reply")).to_contain_text("gone back to a backup", timeout=20_000)
         expect(page.locator("#epochs tbody tr")).to_have_count(3)
+
+
+def test_reading_many_old_epochs_does_not_make_a_client_forget_the_newest():
+    known = KnownEpochs(transport=None)
+    for epoch in 36, *range(0, 36, 2):
+        known.note(Mark(epoch))
+    assert known.highest_unchecked == 36
+
+
+def test_a_result_ages_while_the_client_asks_whether_its_move_was_undone(tmp_path, monkeypatch):
+    with ShiftBeamline(tmp_path, [1]) as beamline, beamloop.connect(beamline.ready().urls) as client:
+        monkeypatch.setattr(KnownEpochs, "highest", lambda _: time.sleep(1.2))
+        assert next(client.follow()).edge.stale

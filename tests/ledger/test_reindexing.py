@@ -182,6 +182,7 @@ def test_the_live_verdict_does_not_wait_for_earlier_epochs():
         await shift.moves(3, 6)
         assert await shift.reindex(geometry=CORRECTED)
         await shift.until(lambda it: newest(it).verdict.indexing_versions == (0, 1))
+        await asyncio.sleep(1)  # A few frames would leave the ratio too wide to be shown.
         await shift.moves(1, 0)
         moved_from = max(await shift.results())
 

@@ -387,6 +387,7 @@ class Client:
         number, move, run = epoch, None, None
         with closing(self._watch(timeout_s)) as results:
             for current in results:
+                aged_s = time.monotonic()  # The questions below may take long.
                 if move and run != current.run and self._sender.moved_from.is_undone(move):
                     number = None
                 run = current.run
@@ -410,7 +411,7 @@ class Client:
                         result = later
                     if result:
                         number = result.epoch
-                        yield result, awaits_frames
+                        yield _aged_since(result, aged_s), awaits_frames
 
     def _first_steady(self, first: int, current: Result) -> Result | None:
         numbers = range(first, current.epoch + 1)

@@ -44,7 +44,9 @@ class KnownEpochs:
         return max((it.epoch for it in self._marks), default=0)
 
     def note(self, mark: Mark) -> None:
-        self._marks = [*(it for it in self._marks if it != mark), mark][-MARKS_KEPT:]
+        marks = [*(it for it in self._marks if it != mark), mark]
+        highest = max(reversed(marks), key=lambda it: it.epoch)
+        self._marks = [it for it in marks if it == highest or it in marks[-MARKS_KEPT:]]
 
     def highest(self) -> Mark | None:
         """Among those that were noted after the last one that is undone."""
