@@ -14,12 +14,14 @@ that was asked for. Only frames within epochs were checked against the results.
 
 **Fix.** The table is read before the results, as the receipts are, and its outcomes count too unless the result is final. Files of a later version than
 the result's are kept only if this map's version of that number means the same. Without a result, a newer version replaces files only if it has as many outcomes.
-A silent edge node also fails the export if hits lie in no epoch, or if no agent renews the watermark.
+A silent edge node also fails the export if hits lie in no epoch.
 
 **What failed.** The first try went by version numbers alone. It refused a folder of the same past beside an old store (N526), and kept a superseded
 version after a finished `reindex` (N527). The same reviewer found both.
+To fail whenever a node is silent and the watermark is not renewed also refused a sound cluster whose counter was off (N572, found by another model), and was undone.
+So N525 remains if no hit beyond the watermark is on a node that answers. It is then a case of [N523](N523-only-a-silent-node-knows-of-later-frames.md).
 
 **Test.** `test_a_slow_task_adds_its_row_to_the_table_of_a_faster_one` and the next four, and `test_it_fails_while_one_edge_node_is_silent_and_hits_lie_in_no_epoch`, in
-`tests/adapters/test_export_whole.py`. The last test of `test_snapshot.py` has the stalled watermark.
+`tests/adapters/test_export_whole.py`.
 
-**Cost.** A receipt has one more field. With a silent node and no agent, an export waits 5 s more.
+**Cost.** A receipt has one more field.

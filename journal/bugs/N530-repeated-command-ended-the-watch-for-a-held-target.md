@@ -5,6 +5,9 @@
 - **Cause:** One sight of a target in `VAL` ended the watch for every write of it.
 - **Fix:** One arrival accounts for one write. A write that has been repeated is accounted for only when `VAL` turns to its target while nothing wants that. Targets are written as they were typed.
 - **Tests:** `test_a_held_target_is_stopped_although_its_command_was_sent_again` and the one after it, in `tests/control/test_stops.py`. Both of the reviewer's cases ran again on real processes, with a relay in place of the gateway program.
-- **Cost:** One more field for each watched write in the agent's head. While a repeated write is watched, a record that brakes with that target gets `STOP` more than once. A move by hand to that target is stopped once for each write that never showed.
+- **Cost:** One more field for each watched write in the agent's head. A move by hand to that target is stopped once for each write that never showed.
 - **What is left:** A held write of the target that `VAL` has already changes no field, so nothing tells it from one that has arrived. To watch for it would stop moves by hand after ordinary commands.
   To leave the write out would change what ordinary commands send. Neither was tried. It is an expected failure in the same file.
+- **N573, caused by this fix:** It also stopped any motion while `VAL` still showed a repeated target, so a jog by hand was stopped without a warning. Another model found that on real processes.
+  Now only an arrival is stopped, and always with a warning. A second held write that comes while the record still brakes for the first changes no field, and is not seen.
+  The test is `test_a_jog_from_a_target_that_had_to_be_sent_again_is_not_stopped`.

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from beamloop.adapters.snapshot import _snapshot, keeps_up
+from beamloop.adapters.snapshot import _snapshot
 from tests.api.support import make_result, writes_for
 from tests.control.bench import Bench
 
@@ -21,19 +21,5 @@ def test_it_waits_a_moment_for_the_first_result_of_a_new_epoch(published_after_s
         host = bench.world.host("client")
         host.spawn(publish())
         assert list((await _snapshot(host, bench.cluster)).results) == seen
-
-    bench.run(story)
-
-
-def test_a_cluster_keeps_up_only_while_an_agent_renews_the_watermark():
-    bench = Bench()
-
-    async def story():
-        host = bench.world.host("client")
-        assert await keeps_up(await _snapshot(host, bench.cluster))
-        for agent in bench.cluster.nodes("agent"):
-            bench.world.kill(agent.name)
-        await asyncio.sleep(1)
-        assert not await keeps_up(await _snapshot(host, bench.cluster))
 
     bench.run(story)

@@ -174,11 +174,13 @@ def test_a_page_that_was_offline_drops_the_epochs_that_a_backup_has_undone(tmp_p
         expect(page.locator("#epochs tbody tr")).to_have_count(3)
 
 
-def test_reading_many_old_epochs_does_not_make_a_client_forget_the_newest():
+@pytest.mark.parametrize("undone", [[], [90]])
+def test_reading_many_old_epochs_does_not_make_a_client_forget_the_newest(monkeypatch, undone):
+    monkeypatch.setattr(KnownEpochs, "is_undone", lambda _, mark: mark.epoch in undone)
     known = KnownEpochs(transport=None)
-    for epoch in 36, *range(0, 36, 2):
+    for epoch in *undone, 36, *range(0, 36, 2):
         known.note(Mark(epoch))
-    assert known.highest_unchecked == 36
+    assert known.highest() == Mark(36)
 
 
 def test_a_result_ages_while_the_client_asks_whether_its_move_was_undone(tmp_path, monkeypatch):

@@ -166,6 +166,19 @@ def test_a_held_target_is_stopped_although_its_command_was_sent_again(bench, the
     bench.run(story)
 
 
+def test_a_jog_from_a_target_that_had_to_be_sent_again_is_not_stopped(bench):
+    async def story():
+        await lose_target_in_a_gateway(bench)
+        await asyncio.sleep(5)
+        await bench.change(set={"x_mm": 1.0})
+        await asyncio.sleep(1)
+        bench.fields |= {"m.RBV": 1.5, "m.DMOV": 0}
+        await asyncio.sleep(2)
+        assert bench.written == [("m.VAL", 1.0)]
+
+    bench.run(story)
+
+
 def test_each_of_two_held_writes_of_one_target_is_stopped(bench):
     async def story():
         for _ in range(2):

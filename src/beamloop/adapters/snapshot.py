@@ -92,15 +92,6 @@ async def caught_up(snapshot: Snapshot, met: Callable[[Snapshot], bool]) -> Snap
     return snapshot
 
 
-async def keeps_up(snapshot: Snapshot) -> bool:
-    """False for a running cluster whose watermark no agent renews, while frames may go on being saved."""
-
-    def renewed(later: Snapshot) -> bool:
-        return not (due := later.due) or bool((mark := later.map.watermark) and mark.beat > due.beat)
-
-    return renewed(await caught_up(snapshot, renewed))
-
-
 def unreached(
     epoch: Epoch, known: epoch_map.EpochMap, result: Result | None, due: Watermark | None
 ) -> range | None:

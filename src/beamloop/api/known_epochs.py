@@ -14,8 +14,6 @@ from beamloop.model.commands import Decision
 from beamloop.model.results import Result
 from beamloop.model.trials import trial_behind
 
-MARKS_KEPT = 16
-
 
 class Mark(NamedTuple):
     epoch: int
@@ -44,9 +42,8 @@ class KnownEpochs:
         return max((it.epoch for it in self._marks), default=0)
 
     def note(self, mark: Mark) -> None:
-        marks = [*(it for it in self._marks if it != mark), mark]
-        highest = max(reversed(marks), key=lambda it: it.epoch)
-        self._marks = [it for it in marks if it == highest or it in marks[-MARKS_KEPT:]]
+        """No earlier mark can be the highest again unless it lies above this one."""
+        self._marks = [*(it for it in self._marks if it.epoch > mark.epoch), mark]
 
     def highest(self) -> Mark | None:
         """Among those that were noted after the last one that is undone."""

@@ -14,7 +14,7 @@ import numpy as np
 import xxhash
 
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs
-from beamloop.adapters.snapshot import Snapshot, caught_up, keeps_up, unreached
+from beamloop.adapters.snapshot import Snapshot, caught_up, unreached
 from beamloop.adapters.unplaced import Stretch, find_unplaced
 from beamloop.adapters.winners import Winners
 from beamloop.config.cluster import machine_of
@@ -143,8 +143,6 @@ class Source:
             return bool((mark := snapshot.map.watermark) and (mark.run, mark.frame) >= newest)
 
         await self.ask_all_nodes()
-        if self.silent and not await keeps_up(self._snapshot):
-            self._unconfirmed = True
         if not (stretches := await look()) or not self._snapshot.due:
             return stretches
         newest = stretches[-1].run, stretches[-1].end_frame

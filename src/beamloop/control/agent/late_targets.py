@@ -83,10 +83,10 @@ class LateTargets(TargetWatch):
         # A target that stays, or that is wanted, may be that of the repeat. The earlier write is then still to come.
         is_new = self._last_target.get(name, target) != target
         arrived = writes[-1] if writes and (not writes[-1].repeated or (is_late and is_new)) else None
-        if is_late and (arrived or not done):
+        if is_late and arrived:
             await self._prove_office()
             if await record.target() == target and not self._is_meant(name, target, position):
-                await self._halt(name, target, warn=arrived is not None)
+                await self._halt(name, target)
         self._last_target[name] = target
         if done or not writes:
             self._heading_for[name] = None if done else target
@@ -102,7 +102,7 @@ class LateTargets(TargetWatch):
             for it in (position, self._heading_for.get(name), asked)
         )
 
-    async def _halt(self, name: str, target: float, *, warn: bool) -> None:
+    async def _halt(self, name: str, target: float) -> None:
         try:
             await self._devices.record(name).stop()
             outcome = "It was told to stop."
@@ -111,9 +111,8 @@ class LateTargets(TargetWatch):
         warning = (
             f"readback: {name} got the target {show(target)} only after its command had ended. {outcome}"
         )
-        if warn:
-            log.warning(warning)
-            self._sequencer.timeline.warn([warning])
+        log.warning(warning)
+        self._sequencer.timeline.warn([warning])
 
     def _watched(self, name: str) -> list[SentTarget]:
         sent, unix_s = self._sequencer.head.unshown_targets, self._host.unix_time()
