@@ -143,8 +143,9 @@ def test_a_long_move_that_is_stopped_shows_where_the_motor_is(colleague, page):
 def test_an_epoch_that_is_slow_to_come_shows_nothing_of_the_last_one(colleague, page):
     older = colleague.current().epoch
     newer = move(colleague, jet_um=12.0).epoch
-    expect(page.locator("#epochs tbody td").first).to_contain_text(str(newer))
+    expect(page.locator("#compare-to")).to_have_value(str(newer))
     page.locator("#detector").scroll_into_view_if_needed()
+    expect(page.locator("#hit-caption")).to_contain_text(f"Epoch {newer},")
     page.locator("#comparison").scroll_into_view_if_needed()
     expect(page.locator("#compared-metrics .metric")).to_have_count(4)
     expect(page.locator("#powder image")).to_be_attached()
