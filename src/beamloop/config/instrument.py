@@ -13,6 +13,7 @@ from beamloop.model.addresses import split_address
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 REDUCTION_KNOBS = ("geometry", "mask", "calibration", "min_peaks", "false_peaks", "lone_pixels")
+ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignment` says otherwise.
 _RECORD = re.compile(r"[^\s.]+")
 
 
@@ -24,6 +25,8 @@ class KnobConfig(Section, frozen=True):
     stall_s: Seconds = 0.8  # A record that rests off its target for this long has stalled.
     manual: bool = False  # It has no motor and no readback: a person sets it, and confirms.
     start: float | str | None = None  # A manual knob's value until it is first set.
+    # Whether frames that were taken at its different values belong to one data set. None: only `ALIGNMENT_KNOBS` do.
+    alignment: bool | None = None
 
     def __post_init__(self) -> None:
         if self.limits is not None and not self.limits[0] <= self.limits[1]:
@@ -57,6 +60,13 @@ class InstrumentConfig(Section, frozen=True):
     def counters(self) -> tuple[str, ...]:
         return self.counter, *self.standby_counters
 
+    @property
+    def alignment_knobs(self) -> frozenset[str]:
+        """The knobs that do not separate data sets. A knob that is no longer declared keeps its default."""
+        declared = {name: knob.alignment for name, knob in self.knobs.items() if knob.alignment is not None}
+        aligning = dict.fromkeys(ALIGNMENT_KNOBS, True) | declared
+        return frozenset(name for name, aligns in aligning.items() if aligns)
+
     def __post_init__(self) -> None:
         for address in filter(None, (*self.counters, self.motors)):
             split_address(address)
@@ -72,6 +82,8 @@ class InstrumentConfig(Section, frozen=True):
         for name, knob in self.knobs.items():
             if name in REDUCTION_KNOBS:
                 raise ValueError(f"{name} is a reduction setting. Give the knob another name")
+            if name == "sample" and knob.alignment:
+                raise ValueError("two samples are never one data set, so `sample` cannot be `alignment`")
             if not (self.motors or knob.pv or knob.manual):
                 raise ValueError(
                     f"nothing moves the knob {name}. Give `motors`, or its `pv`, or manual = true"
