@@ -3,10 +3,13 @@
 import numpy as np
 import pytest
 
+from beamloop.config.file import read_cluster
+from beamloop.deploy.layout import free_addresses
 from beamloop.errors import InputError
 from beamloop.sim.demo import demo_scenario
 from beamloop.sim.physics.truth import Truth
 from beamloop.sim.scenario import parse_scenario, read_scenario
+from beamloop.sim.site import Secrets, scenario_nodes, write_site
 
 RATE_HZ = 50
 
@@ -85,3 +88,22 @@ def test_the_jet_of_the_demo_drifts():
     truth = Truth(demo_scenario(2))
     seconds = truth.frames(0, 200_000)["hit_prob"].reshape(20, -1).mean(axis=1)
     assert np.log(seconds).std() > 0.06
+
+
+def test_every_move_upsets_the_jet_and_a_truth_changes_that_for_its_own_move_alone():
+    moves = """setting = [
+        { at_s = 9.5, move_s = 0.5, knob = "jet_um", value = 1, truth = { upset = 1, upset_tau_s = 2 } },
+        { at_s = 19.5, move_s = 0.5, knob = "jet_um", value = 2 },
+    ]"""
+    first, own, usual = log_factors("upset = -0.7", 30, moves).reshape(3, -1)
+    ages_s = np.arange(10 * RATE_HZ) / RATE_HZ
+    assert first == pytest.approx(0, abs=1e-6)
+    assert own == pytest.approx(np.exp(-ages_s / 2), abs=1e-5)
+    assert usual == pytest.approx(-0.7 * np.exp(-ages_s), abs=1e-5)
+
+
+@pytest.mark.parametrize(("text", "declared_s"), [("", 1.2), ("upset_s = 3", 3), ("upset_s = -1", None)])
+def test_a_drill_declares_its_longest_upset_for_every_knob(tmp_path, text, declared_s):
+    scenario, addresses = parse_scenario(f"[instrument]\n{text}"), free_addresses()
+    file = write_site(tmp_path, Secrets(scenario), scenario_nodes(scenario, addresses), next(addresses))
+    assert [knob.upset_s for knob in read_cluster(file).instrument.knobs.values()] == [declared_s] * 3

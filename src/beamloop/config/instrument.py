@@ -27,6 +27,8 @@ class KnobConfig(Section, frozen=True):
     start: float | str | None = None  # A manual knob's value until it is first set.
     # Whether frames that were taken at its different values belong to one data set. None: only `ALIGNMENT_KNOBS` do.
     alignment: bool | None = None
+    # The longest that a move may upset the jet after `lag_s`. Verdicts wait for this long. None: it is learnt.
+    upset_s: Seconds | None = None
 
     def __post_init__(self) -> None:
         if self.limits is not None and not self.limits[0] <= self.limits[1]:

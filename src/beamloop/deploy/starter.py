@@ -38,6 +38,7 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 # A knob that a scientist may steer. docs/steering.md has the choices.
 # [instrument.knobs.distance_mm]
 # limits = [80.0, 300.0]
+# upset_s = 1.2           # The longest that a move upsets the jet. Without it, the first verdicts wait longer.
 
 [store]
 kind = {store}

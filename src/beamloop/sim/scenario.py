@@ -150,8 +150,12 @@ class Instrument(Part, frozen=True):
     limits: Limits = Limits()
     readback_lag_s: Amount = 0.0
     counter_lag_s: Amount = 0.0
+    upset_s: Annotated[float, Meta(ge=-1, le=3600)] = 1.2  # Declared for every knob. -1 declares none.
 
     def __post_init__(self) -> None:
+        _require(
+            self.upset_s >= 0 or self.upset_s == -1, "upset_s is a time in seconds, or -1 to declare none"
+        )
         for knob, value in self.knobs().items():
             low, high = getattr(self.limits, knob)
             _require(
@@ -171,6 +175,9 @@ class Sample(Part, frozen=True):
     slow_tau_s: Positive = 30.0
     step_gap_s: Amount = 0.0
     step_sigma: Amount = 0.0
+    # After a move, the log of the hit probability starts off by `upset`, and returns with this time constant.
+    upset: Annotated[float, Meta(ge=-50, le=50)] = 0.0
+    upset_tau_s: Positive = 1.0
     trace: str = ""  # A file's path. `parse_scenario` makes it absolute.
     centre_error_px: tuple[Offset, Offset] = (0.0, 0.0)  # The true x and y, less those in the geometry file.
     distance_error: Annotated[float, Meta(ge=-0.5, le=0.5)] = 0.0
@@ -200,12 +207,14 @@ class Sample(Part, frozen=True):
         if self.second_cell:
             Cell(*self.second_cell)
 
-    def overridden(self, truth: dict[str, Any]) -> "Sample":
+    def after_move(self, truth: dict[str, Any], first: "Sample") -> "Sample":
+        """This sample with a setting's `truth`. Unless that gives an upset, the upset is that of `first`."""
         _require(
             "centre_error_px" not in truth,
             "centre_error_px holds for the whole drill, so it goes under [sample]",
         )
-        return msgspec.convert(msgspec.to_builtins(self) | truth, Sample)
+        upset = {"upset": first.upset, "upset_tau_s": first.upset_tau_s}
+        return msgspec.convert(msgspec.to_builtins(self) | upset | truth, Sample)
 
 
 class Expectation(Part, frozen=True):
@@ -396,7 +405,7 @@ class Scenario(Part, frozen=True):
         samples = [self.sample]
         for setting in self.setting:
             try:
-                samples.append(samples[-1].overridden(setting.truth))
+                samples.append(samples[-1].after_move(setting.truth, self.sample))
             except msgspec.ValidationError as error:
                 raise InputError(f"The truth of setting {setting.id} is wrong: {error}") from None
         return samples[1:]

@@ -104,7 +104,11 @@ def write_site(
             gain=sensor.gain,
             photon_energy_ev=sensor.photon_ev,
         )
-    knobs = {knob: KnobConfig(getattr(instrument.limits, knob, None)) for knob in starting_knobs(scenario)}
+    upset_s = instrument.upset_s if instrument.upset_s >= 0 else None
+    knobs = {
+        knob: KnobConfig(getattr(instrument.limits, knob, None), upset_s=upset_s)
+        for knob in starting_knobs(scenario)
+    }
     cluster = Cluster(
         detector=DetectorConfig(
             geometry="detector.geom",

@@ -116,17 +116,15 @@ class Script:
     """
 
     def __init__(self, scenario: Scenario) -> None:
-        self._settings = scenario.setting
+        self._settings, self._first = scenario.setting, scenario.sample
         self._current = 0
 
     def __call__(self, command: str, targets: Knobs, knobs: Knobs, sample: Sample) -> Plan:
         ids = [setting.id for setting in self._settings]
         name = command if command in ids else command.rpartition("/")[0]
         place = ids.index(name) if name in ids else self._current + 1
-        if place == len(ids):
-            return Plan(self._current, sample)
-        setting = self._settings[place]
-        if name not in ids and targets != {setting.knob: setting.value}:
-            return Plan(self._current, sample)
-        self._current = place
-        return Plan(place, sample.overridden(setting.truth), setting.move_s, setting.lag_s, setting.stalls_at)
+        setting = self._settings[place] if place < len(ids) else None
+        if setting is None or (name not in ids and targets != {setting.knob: setting.value}):
+            return Plan(self._current, sample.after_move({}, self._first))
+        self._current, sample = place, sample.after_move(setting.truth, self._first)
+        return Plan(place, sample, setting.move_s, setting.lag_s, setting.stalls_at)

@@ -107,7 +107,7 @@ class Truth:
             for place, part in enumerate(np.split(rows, cuts), first):
                 if len(part):
                     part["phase"] = place
-                    self._fill(part, self.phases[place].sample)
+                    self._fill(part, place)
             parts.append(rows)
         return parts[-1] if len(parts) == 2 else np.concatenate(parts)
 
@@ -125,13 +125,15 @@ class Truth:
         cycle = np.array([tags.names.index(name) for name in tags.pattern or tags.names])
         return np.asarray(cycle[rows["slot" if tags.by == "slot" else "frame"] % len(cycle)])
 
-    def _fill(self, rows: Table, sample: Sample) -> None:
-        t, chance = rows["t"], self.chance
+    def _fill(self, rows: Table, phase: int) -> None:
+        t, chance, sample = rows["t"], self.chance, self.phases[phase].sample
         jet_factor, jet_runs = self._jet.at(t, sample)
         rows["beam"] = ~self.during(t, "beam_off")
         rows["jet"] = jet_runs & ~self.during(t, "jet_off")
         slot_factors = np.array(self.scenario.detector.slot_hit_factor)
         hit_prob = sample.hit_prob * jet_factor
+        if sample.upset and phase:  # No move led to the first phase.
+            hit_prob *= np.exp(sample.upset * np.exp((self.phases[phase].start_s - t) / sample.upset_tau_s))
         if sample.trace:
             trace = read_trace(sample.trace)
             hit_prob *= trace[rows["frame"] % len(trace)]
