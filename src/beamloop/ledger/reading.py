@@ -23,7 +23,7 @@ from beamloop.science.energies import NONE_OVERRULED, Overruled, overruled_by, o
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening import Finding, Screener
 
-VERSION = 6  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
+VERSION = 7  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]
