@@ -15,7 +15,7 @@ _STATES: dict[State, str] = {
 OLD_AFTER_S = 15
 
 
-class Worded(Completeness, frozen=True):
+class Worded(Completeness, frozen=True, kw_only=True):
     """`notes` say what the figures rest on, and what was assumed."""
 
     headline: str
