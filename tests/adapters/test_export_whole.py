@@ -19,7 +19,6 @@ from msgspec.structs import replace
 
 from beamloop.adapters.export.tables import read_csv
 from beamloop.config.file import read_cluster, write_cluster
-from beamloop.control import keeping
 from beamloop.control.epoch_map import (
     INHERITED,
     PREFIX,
@@ -36,6 +35,7 @@ from beamloop.ledger.published import decode_result, result_key
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import PEAK, ROW, VERSION_SHIFT, Kind, Records, RowFlag
 from beamloop.net.access import host_in
+from beamloop.net.checked_file import encode_line
 from beamloop.storage.client import LogClient
 from beamloop.storage.offline import read_folder
 from tests.adapters.test_deflate import blob_of
@@ -483,9 +483,7 @@ def test_a_watermark_that_was_kept_but_never_committed_is_not_held_against_the_r
     still_open = {result_key(4): msgspec.msgpack.encode(replace(result, state="open", end_frame=None))}
     with_store(folder, map_writes([replace(last, end_frame=None)], None) | still_open)
     mark = msgspec.json.decode(stored[WATERMARK_KEY], type=Watermark)
-    text = msgspec.json.encode(
-        replace(mark, frame=mark.frame + 5, captured=mark.frame + 5, beat=mark.beat + 1)
-    )
+    line = encode_line(replace(mark, frame=mark.frame + 5, captured=mark.frame + 5, beat=mark.beat + 1))
     for edge in "edge0", "edge1":
-        (folder / "data" / edge / "watermark").write_bytes(b"%s %s\n" % (keeping._checksum(text), text))
+        (folder / "data" / edge / "watermark").write_bytes(line + b"\n")
     assert "agree with the stored records" in run(folder, "audit")

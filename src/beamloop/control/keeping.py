@@ -15,13 +15,13 @@ from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 import msgspec
-import xxhash
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller, Router
+from beamloop.net.checked_file import decode_lines, encode_line
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.stamps import FOUNDED_SUFFIX, restarted_since
@@ -34,7 +34,6 @@ ASKED_AT_ONCE = 3  # So that one slow or silent node costs no time.
 ASK_MORE_AFTER_S = 0.2
 TIMEOUT_S, ASK_TIMEOUT_S = 5.0, 2.0
 FILE = "watermark"
-FORMAT_VERSION = 1
 FENCE_FILE = "term"
 MAX_LINES = 4096  # Then the file is begun again.
 UNCOMMITTED_BEATS = 8  # For a line that does not say which beat was committed.
@@ -202,10 +201,7 @@ class Keeper:
 
     def _read(self, name: str, kind: type[T]) -> list[T]:
         with suppress(FileNotFoundError):
-            lines = (line.partition(b" ") for line in self._host.disk.read(name).split(b"\n"))
-            return [
-                msgspec.json.decode(it, type=kind) for checksum, _, it in lines if checksum == _checksum(it)
-            ]
+            return decode_lines(self._host.disk.read(name), kind)
         return []
 
     def _write(self, line: bytes, afresh: bool) -> None:
@@ -217,17 +213,12 @@ class Keeper:
             disk.sync(FILE)
 
 
-def _line(content: object) -> bytes:
-    text = msgspec.json.encode(content)
-    return b"%s %s\n" % (_checksum(text), text)
+def _line(content: msgspec.Struct | dict[str, object]) -> bytes:
+    return encode_line(content) + b"\n"
 
 
 def _place(kept: Marked) -> object:
     return kept.watermark and (kept.watermark.run, kept.watermark.frame, kept.follows and kept.follows.opened)
-
-
-def _checksum(text: bytes) -> bytes:
-    return xxhash.xxh3_64_hexdigest(text, seed=FORMAT_VERSION).encode()
 
 
 def _in_line(known: MemberList, edges: Sequence[Node]) -> list[Node]:

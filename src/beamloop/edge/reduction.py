@@ -16,7 +16,6 @@ from typing import Any, NamedTuple, NoReturn
 import msgspec
 import numpy as np
 import numpy.typing as npt
-import xxhash
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
@@ -42,6 +41,7 @@ from beamloop.edge.trial_read import unreadable
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.epochs import Watermark
 from beamloop.model.records import BatchId, Kind, Records, Table, reduction_version
+from beamloop.net.checked_file import decode_file, encode_line
 from beamloop.net.host import Host
 from beamloop.science.energies import usual_energy
 from beamloop.science.geometry import read_geometry
@@ -52,7 +52,6 @@ from beamloop.storage.streams import stream_kind
 log = logging.getLogger(__name__)
 
 FILE = "reduction"
-FORMAT_VERSION = 1
 KEEP_AGAIN_S = 0.5
 EDIT_PLACED_WITHIN_S = 5.0
 FIRST_LOOK_S = 0.5
@@ -262,14 +261,11 @@ class LiveReducer:
 
     def _read_kept(self) -> Reduction:
         with suppress(OSError):
-            checksum, _, text = self._host.disk.read(FILE).partition(b" ")
-            if checksum == _checksum(text):
-                return msgspec.json.decode(text, type=Reduction)
+            return decode_file(self._host.disk.read(FILE), Reduction())
         return Reduction()
 
     def _keep(self, told: Reduction) -> None:
-        text = msgspec.json.encode(told)
-        self._host.disk.replace(FILE, b"%s %s" % (_checksum(text), text))
+        self._host.disk.replace(FILE, encode_line(told))
 
     async def _switch(self, wanted: Reduction) -> _Loaded:
         """It goes on if the caller gives up, so a node that is behind switches as soon as it has loaded."""
@@ -365,10 +361,6 @@ class LiveReducer:
             return unreadable(cluster, error)
         self._files_read = files
         return _Loaded(order, getattr(reducer, "digest", 0), reducer, unused_clen_mm=clen_mm)
-
-
-def _checksum(text: bytes) -> bytes:
-    return xxhash.xxh3_64_hexdigest(text, seed=FORMAT_VERSION).encode()
 
 
 def _is(loaded: _Loaded, wanted: Reduction) -> bool:

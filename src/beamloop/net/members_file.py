@@ -1,4 +1,4 @@
-"""A node's own copy of the list of members: a checksum, a space, and the list as JSON."""
+"""A node's own copy of the list of members."""
 
 import asyncio
 from collections.abc import Iterable
@@ -6,26 +6,21 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-import msgspec
-import xxhash
-
 from beamloop.config.members import MemberList
+from beamloop.net.checked_file import decode_file, encode_line
 from beamloop.net.host import Host
 
 FILE = "members"
-FORMAT_VERSION = 1
 RETRY_S = 0.5
 
 
 def decode_members(data: bytes) -> MemberList:
     """A damaged file reads as an empty list. The other nodes make up for it."""
-    checksum, _, text = data.partition(b" ")
-    return msgspec.json.decode(text, type=MemberList) if checksum == _checksum(text) else MemberList()
+    return decode_file(data, MemberList())
 
 
 def encode_members(members: MemberList) -> bytes:
-    text = msgspec.json.encode(members)
-    return b"%s %s" % (_checksum(text), text)
+    return encode_line(members)
 
 
 def members_in(folders: Iterable[Path]) -> MemberList:
@@ -48,7 +43,3 @@ async def keep_members_saved(host: Host) -> NoReturn:
                 continue
             members.saved = known
         await members.changed_from(known)
-
-
-def _checksum(text: bytes) -> bytes:
-    return xxhash.xxh3_64_hexdigest(text, seed=FORMAT_VERSION).encode()
