@@ -50,6 +50,7 @@ class Epoch(msgspec.Struct, frozen=True):
     tagging: Tagging = Tagging()
     # The rules by which its frames are screened, so that later ones change no count. Older epochs are stored without.
     screening: int | msgspec.UnsetType = msgspec.UNSET
+    rate_hz: float | None = None  # The measured frame rate. None if it is the cluster file's `rate_hz`.
 
     @property
     def screening_rules(self) -> int:

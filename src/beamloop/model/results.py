@@ -235,6 +235,7 @@ class Result(Snapshot, frozen=True):
     indexing: IndexingState = IndexingState()
     advice: Advice | None = None
     tags: tuple[TagResult, ...] = ()
+    rate_hz: float | None = None  # The measured frame rate. None if it is the cluster file's `rate_hz`.
 
     @property
     def figures(self) -> HutchResult | RemoteResult:
