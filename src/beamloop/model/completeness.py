@@ -1,4 +1,4 @@
-"""Have we enough? What the indexed orientations of one sample predict. Nothing is integrated."""
+"""Have we enough? What the indexed orientations of one data set predict. Nothing is integrated."""
 
 from typing import Annotated, Literal
 
@@ -6,8 +6,11 @@ from msgspec import Meta
 
 from beamloop.model.results import Interval, Snapshot
 
+LEAST_AT_A_DISTANCE = 10  # Crystals. Fewer do not show what the detector reaches from where it is.
+
 # `levelled_off`: new crystals bring the same reflections again. `out_of_reach`: none reaches some shell.
-Outlook = Literal["enough", "rising", "levelled_off", "out_of_reach"]
+# `unknown`: it is not enough, and too few crystals have been counted since the detector moved to say more.
+Outlook = Literal["enough", "rising", "levelled_off", "out_of_reach", "unknown"]
 # `working`: a newer prediction is under way. `centre_silent`: one is due, and no broker answers.
 State = Literal["current", "working", "centre_silent", "indexing_again", "no_crystals", "failed"]
 
@@ -46,9 +49,9 @@ class Prediction(Snapshot, frozen=True):
 
 
 class Completeness(Snapshot, frozen=True):
-    """About all steady epochs of one sample, earlier and later ones."""
+    """About all steady epochs of one data set, earlier and later ones."""
 
-    epoch: int  # The sample's newest steady epoch, at whose yield the beam time is reckoned.
+    epoch: int  # The data set's newest epoch, at whose latest rate the beam time is reckoned.
     sample: float | str | None
     aim: Aim
     tags: tuple[str, ...]  # Those that can be asked for.
@@ -56,6 +59,7 @@ class Completeness(Snapshot, frozen=True):
     age_s: float | None  # Since the crystals of `predicted` were known to be all that there are.
     state: State
     reason: str  # Why it has `failed`.
-    # The summary's `target_indexed` that meets the aim: indexed frames of the sample, of all tags.
+    # The summary's `target_indexed` that meets the aim: indexed frames of the data set, of all tags.
     target_indexed: int | None
     beam_time_needed_s: Interval | None  # As the summary gives it for that target.
+    knobs: dict[str, float | str] = {}  # The other knobs that separate data sets, with this one's values.

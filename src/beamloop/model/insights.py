@@ -36,14 +36,13 @@ class Summary(Snapshot, frozen=True):
     multi_lattice_share: float | None  # Of the indexed frames.
     cell: dict[str, Interval]  # The median of each of CELL_PARAMETERS, and the range of the middle 68%.
     second_form_share: float  # Of the crystals.
-    # The rest is about all epochs of this epoch's sample, up to this one.
-    best_epoch: int | None  # The highest yield that can be vouched for.
+    best_epoch: int | None  # The highest yield that can be vouched for, of this sample up to this epoch.
+    # The rest is about all steady epochs of this epoch's data set, up to this one.
     indexed_so_far: int
     indexed_expected: int  # Once the hits that are still shed have been indexed too.
     target_indexed: int
-    beam_time_needed_s: (
-        Interval | None
-    )  # To reach the target at this epoch's yield. None while that may be zero.
+    # To reach the target at this epoch's latest rate of indexed frames. None while that may be zero.
+    beam_time_needed_s: Interval | None
 
 
 class LatestHit(Snapshot, frozen=True):

@@ -58,7 +58,7 @@ class Trial(Snapshot, frozen=True):
 
 
 class Stay(Snapshot, frozen=True):
-    """The counts of one turn at one setting. From `usable` on, they are of frames with beam and jet."""
+    """The counts of one turn at one setting. From `usable` to `resolution_a`, of frames with beam and jet."""
 
     captured: int
     included: int
@@ -69,6 +69,8 @@ class Stay(Snapshot, frozen=True):
     answered: int
     indexed: int
     resolution_a: float | None  # The median.
+    no_jet: int = 0  # Frames with beam, and without jet.
+    no_jet_hits: int = 0  # Those of them that were hits all the same.
 
 
 def command_id(trial_id: str, move: int | str) -> str:
