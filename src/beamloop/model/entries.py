@@ -33,8 +33,10 @@ ENTRY = np.dtype(
         ("reason", "u1"),  # records.Reason.
         ("n_crystals", "u1"),
         ("once_blank", "u1"),  # Some record of it is no hit, though that one may not be the winner.
-        ("version", "u1"),  # The indexing version of its outcome.
         ("once_answered", "u1"),  # It has an outcome of an earlier version, which counts only for coverage.
+        ("facts", "u1"),  # Fact.
+        ("version", "u1"),  # The indexing version of its outcome.
+        ("peaks_code", "u1"),  # With `stamp`: see `ledger.counting_rules.traits_of`.
     ],
     align=True,
 )
@@ -49,6 +51,16 @@ class Mark(IntFlag):
     NO_JET = 32
     OTHER_REDUCTION = 64
     LOST = 128  # No edge node holds its record any more.
+
+
+class Fact(IntFlag):
+    """What follows from all of a frame's records and outcomes, whichever of them count."""
+
+    BLANK_SEEN = 1  # Some record of it is no hit.
+    DISPUTED = 2  # Different frames arrived under its number. It is neither hit nor blank.
+    ONCE_ANSWERED = 4  # It has an outcome of an earlier indexing version, which counts only for coverage.
+    ONCE_INDEXED = 8  # This indexing version or an earlier one found a lattice in it.
+    TO_RECHECK = 16  # Screening took it for salt or ice. It is indexed too, and a lattice makes it a hit.
 
 
 SLICE = np.dtype(
@@ -70,6 +82,10 @@ SLICE = np.dtype(
         ("settled_run", "<i4"),  # How many of its first frames are settled, without a gap.
         ("finished", "<i4"),  # 1 once its sample has taken in all of it.
         ("covered", "<i4"),  # Remote coverage: the settled frames within its sample.
+        ("disputed", "<i4"),
+        ("unchecked", "<i4"),  # Frames with `Fact.TO_RECHECK` that have no outcome.
+        ("recovered", "<i4"),  # Hits that only a lattice has made hits. They are in no sample.
+        ("recovered_refined", "<i4"),
     ]
 )
 

@@ -43,6 +43,8 @@ class EdgeResult(Snapshot, frozen=True):
     stale: bool
     hits: int
     hit_rate: Interval | None
+    # Included numbers under which different frames arrived. They are no hits, even if they were counted as such before.
+    disputed: int = 0
 
 
 class RemoteResult(Snapshot, frozen=True):
@@ -271,6 +273,7 @@ class Window(Snapshot, frozen=True):
     indexed: int
     lost_frames: int = 0  # Without beam or jet.
     indexing_version: int = 0  # That of `hits_refined` and `indexed`.
+    disputed: int = 0  # As in `EdgeResult`.
 
 
 class FrameStory(Snapshot, frozen=True):
