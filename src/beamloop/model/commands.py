@@ -6,7 +6,24 @@ import msgspec
 
 from beamloop.model.indexing import Reindex
 
-NOTHING_MOVES = "Nothing is moving"  # Begins the rejection of a stop that is not worth sending again.
+# Programs decide by these codes, never by the sentences beside them. docs/steering.md says what each one means.
+RejectionCode = Literal[
+    "invalid",
+    "id_reused",
+    "withdrawn",
+    "after_undecided",
+    "no_epoch",
+    "wrong_epoch",
+    "other_experiment",
+    "in_transition",
+    "nothing_moves",
+    "nothing_to_confirm",
+    "overtaken_by_stop",
+    "blocked",
+    "trial_marker",
+    "trial_not_running",
+]
+FailureCode = Literal["stopped", "refused", "missed", "timed_out", "given_up"]
 
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -38,6 +55,7 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
     order: int | None = None
     reason: str | None = None
     epoch: int | None = None  # On a rejection, the current epoch.
+    code: RejectionCode | None = None  # The kind of a rejection. Its `reason` may be reworded.
 
 
 class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -51,3 +69,5 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     targets: dict[str, float | str] = {}  # Absolute, also for a `step`.
     failure: str = ""
     reindexed: dict[int, int] = {}  # By epoch: the new indexing version that it gave.
+    failure_code: FailureCode | None = None  # The kind of `failure`, which is for people and may be reworded.
+    too_late: bool = False  # Of a stop: the move that it was to halt has reached its targets all the same.

@@ -51,6 +51,7 @@ class Epoch(msgspec.Struct, frozen=True):
     # The rules by which its frames are screened, so that later ones change no count. Older epochs are stored without.
     screening: int | msgspec.UnsetType = msgspec.UNSET
     rate_hz: float | None = None  # The measured frame rate. None if it is the cluster file's `rate_hz`.
+    by_hand: tuple[str, ...] = ()  # The knobs that had changed without a command when its setting settled.
 
     @property
     def screening_rules(self) -> int:
