@@ -41,7 +41,7 @@ class Epoch(msgspec.Struct, frozen=True):
     header_knob_mm: float | None = None  # Where the knob `distance_mm` stood when that header was written.
     frame_times: FrameTimes = ()
     setup: Setup | None = None  # None if a release before 0.3 opened it.
-    # A transition in which the detector may have stood elsewhere than at the `distance_mm` of its setting.
+    # A transition in which `distance_mm` or `photon_ev` may have differed from its setting.
     distance_unknown: bool = False
     # A transition in which the counter leapt. It may span any number of frames, most of which never existed.
     leap: bool = False
@@ -52,6 +52,7 @@ class Epoch(msgspec.Struct, frozen=True):
     screening: int | msgspec.UnsetType = msgspec.UNSET
     rate_hz: float | None = None  # The measured frame rate. None if it is the cluster file's `rate_hz`.
     by_hand: tuple[str, ...] = ()  # The knobs that had changed without a command when its setting settled.
+    header_knob_ev: float | msgspec.UnsetType = msgspec.UNSET  # Like `header_knob_mm`, for `photon_ev`.
 
     @property
     def screening_rules(self) -> int:

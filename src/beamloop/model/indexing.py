@@ -4,12 +4,15 @@ An epoch opens under version 0, and each time that it is indexed again it gets t
 version that made it, and only the outcomes of one version are ever counted together.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
 NO_CELL = "none"  # In place of the text of a cell file: the cell is not known yet.
 MOST_STRETCHES = 200
+
+# Which photon energy counts for a frame that has one of its own. A knob `photon_ev` replaces the geometry's.
+EnergySource = Literal["frames", "geometry"]
 
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
@@ -32,8 +35,9 @@ class Indexing(msgspec.Struct, frozen=True, omit_defaults=True):
     geometry: str = ""  # The name of a corrected geometry. Empty: the one that the frames were reduced with.
     # Names where the panels lie. Geometries that share it differ only by moves: of the distance, or the photon energy.
     layout: str = ""
-    # The sender's photon energy that a correction has replaced by the geometry's. 0: none.
+    # Only without `energy_from`: the sender's photon energy that a correction has replaced by the geometry's, or 0.
     replaced_ev: float = 0.0
+    energy_from: EnergySource | None = None  # None: it was stored by 0.4.0 or earlier, whose rule applies.
 
 
 class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -49,6 +53,7 @@ class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     )
     # Of an offer that reaches more than it lists in `epochs`: the first and last of each run of older steady epochs.
     stretches: Annotated[tuple[tuple[_Number, _Number], ...], msgspec.Meta(max_length=MOST_STRETCHES)] = ()
+    energy_from: EnergySource | None = None  # Needed if `geometry` changes the photon energy.
 
 
 class Revision(msgspec.Struct, frozen=True):
