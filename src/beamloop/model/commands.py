@@ -19,6 +19,7 @@ RejectionCode = Literal[
     "other_experiment",
     "in_transition",
     "nothing_moves",
+    "no_separate_stop",
     "nothing_to_confirm",
     "overtaken_by_stop",
     "blocked",
@@ -49,6 +50,9 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     )
     # How many commands had been decided when it was issued. A move is rejected if a stop has come since.
     decisions: int | None = None
+    only: str | None = (
+        None  # With `stop`: the id of a move. Only its knobs halt, and only while it is under way.
+    )
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
