@@ -10,7 +10,7 @@ import numba
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.model.entries import ENTRY, Grid, Mark
+from beamloop.model.entries import ENTRY, SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
 from beamloop.refine.long_epochs import KeptSlices
@@ -45,6 +45,11 @@ class Stay:
         )
         self._shown, self._settled = self._unanswered.copy(), 0
         self._sums = {name: [0, *self._answered[name].cumsum().tolist()] for name in ("frames", "answered")}
+        self._slices = np.zeros(len(self._answered), SLICE)
+        self._slices["usable"] = self._answered["frames"]
+        self._slices["hits"] = self._slices["usable_hits"] = self._answered["hits"]
+        firsts = np.arange(len(self._slices)) * self._size
+        self._slices["no_jet"] = np.add.reduceat(columns[0] & ~frames.jet, firsts, dtype=int)
         self.advance(0)
 
     def advance(self, slices: int) -> None:
@@ -55,6 +60,7 @@ class Stay:
             self._shown[:slices],
             min(slices * self._size, self._frames),
         )
+        self.slices = self._slices[:slices]
         self.totals = {
             "usable": self._sums["frames"][slices],
             "usable_refined": self._sums["answered"][settled],

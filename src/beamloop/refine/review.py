@@ -22,6 +22,7 @@ from beamloop.refine.sample import Book, Sample, compile_kernels
 from beamloop.refine.tag_review import TagReview
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
+from beamloop.verdicts.dropouts import dropouts_at_ends
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.history import History, Span
 from beamloop.verdicts.likeness import Indexed
@@ -263,7 +264,10 @@ class Review:
                 past = history.lessons_before(each), history.evidence(each).steps
                 steady = history.is_steady(each)
                 tables = sample.kept, sample.tallies, sample.sent
-                history.record(each, weigh_kept(*tables, *past, self.grid.slice_s, steady=steady))
+                evidence = weigh_kept(*tables, *past, self.grid.slice_s, steady=steady)
+                before = history.evidence(history.reference_of(each)).end.dropouts
+                dropouts = dropouts_at_ends(sample.book.slices, self.grid.slice_s, before)
+                history.record(each, evidence.with_dropouts(*dropouts))
                 self._tags.outdate(each)
 
     def _enter(self, number: int, span: Span) -> None:

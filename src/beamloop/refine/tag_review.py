@@ -141,7 +141,8 @@ class TagReview:
         known = self._of(number) or _Weighed(tagging, [Evidence()] * len(tallies), [{}] * len(tallies))
         self._weighed[number] = weighed = _Weighed(tagging, list(known.evidence), list(known.ratios))
         earlier, steady = self._of(history.reference_of(number)), history.is_steady(number)
-        shared_steps = history.evidence(number).steps
+        of_all = history.evidence(number)
+        shared_steps, dropouts = of_all.steps, (of_all.start.dropouts, of_all.end.dropouts)
         is_open = sample.book.epoch.end_frame is None
         for tag in list(outdated)[: TAGS_A_LOOK if is_open and not whole else None]:
             del outdated[tag]
@@ -155,7 +156,8 @@ class TagReview:
             lossy = with_own_loss(tallies[tag], sample.tallies)
             tables = sample.kept, lossy, sent_with(sample.sent, tag)
             steps = sorted([*shared_steps, *own], key=lambda step: step.place)
-            weighed.evidence[tag] = weigh_kept(*tables, lessons, steps, self._slice_s, steady=steady)
+            evidence = weigh_kept(*tables, lessons, steps, self._slice_s, steady=steady)
+            weighed.evidence[tag] = evidence.with_dropouts(*dropouts)
             if steady and 0 < tag < len(tagging.names):
                 weighed.ratios[tag] = tag_ratios(lossy, with_own_loss(tallies[0], sample.tallies))
 

@@ -25,7 +25,7 @@ class _End(NamedTuple):
     """What a comparison straight across a gap starts from, at one end of an epoch. NaN where nothing is known."""
 
     log_yield: float
-    slack: float  # A comparison corrects the yield for frames that went missing, by less than this.
+    slack: float  # A comparison corrects the yield for missing frames and for drop-outs, by less than this.
     variance_below: float  # Of counting, for the yield.
     variance_above: float
     log_resolution: float
@@ -36,7 +36,8 @@ class _End(NamedTuple):
         yield_, resolution = levels.estimates.get("yield"), levels.estimates.get("resolution")
         return cls(
             yield_.log_value if yield_ else math.nan,
-            -3 * math.log1p(-levels.delivery.blocked - levels.delivery.scattered),
+            -3 * math.log1p(-levels.delivery.blocked - levels.delivery.scattered)
+            - levels.dropouts.log_factor,
             yield_.below.variance if yield_ else math.nan,
             yield_.above.variance if yield_ else math.nan,
             resolution.log_value if resolution else math.nan,
@@ -56,7 +57,8 @@ def merit_of(evidence: Evidence) -> Merit | None:
     if not ((yield_ := evidence.interval("yield")) and yield_.low):
         return None
     walk = JET.median_walk(evidence.lessons.jet.belief)
-    return Merit(yield_.low, _End.of(evidence.start), _End.of(evidence.end), walk)
+    certain = yield_.low * (1 - evidence.end.dropouts.share)
+    return Merit(certain, _End.of(evidence.start), _End.of(evidence.end), walk)
 
 
 class Shift(Protocol):

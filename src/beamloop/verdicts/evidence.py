@@ -16,6 +16,7 @@ import zstandard
 
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
+from beamloop.verdicts.dropouts import Dropouts
 from beamloop.verdicts.estimate import Standard
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.moves import Memory, priors, remember
@@ -82,6 +83,9 @@ class Evidence:
     start: Levels = field(default_factory=Levels)
     end: Levels = field(default_factory=Levels)
     steps: tuple[Step, ...] = ()
+
+    def with_dropouts(self, start: Dropouts, end: Dropouts) -> "Evidence":
+        return replace(self, start=replace(self.start, dropouts=start), end=replace(self.end, dropouts=end))
 
     def interval(self, metric: str) -> Interval | None:
         if (estimate := self.mean.estimates.get(metric)) is None:

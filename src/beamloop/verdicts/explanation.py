@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 from beamloop.model.results import Call, Interval
+from beamloop.verdicts import dropouts
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.headline import TOO_EARLY, headline
 from beamloop.verdicts.study import Levels
@@ -31,6 +32,14 @@ class Question(NamedTuple):
 
 def explain(question: Question) -> tuple[str, str]:
     """The headline, and a few sentences to go under it."""
+    short, detail = _on_the_rates(question)
+    later, earlier = question.later.dropouts, question.earlier.dropouts
+    shares = {"later": later.share, "earlier": earlier.share}
+    on_dropouts = dropouts.sentence(shares, counted=dropouts.surely_differ(later, earlier))
+    return short, f"{on_dropouts} {detail}".strip()
+
+
+def _on_the_rates(question: Question) -> tuple[str, str]:
     calls, limits = question.calls, question.limits.get("yield")
     short = headline(calls["hit_rate"], calls["yield"], calls["resolution"])
     if limits is None:
@@ -86,6 +95,8 @@ def _waiting_helps(question: Question) -> bool:
         return True  # Hits are still being indexed.
     if not question.is_open:
         return False
+    if dropouts.may_come_to_count(later.dropouts, question.earlier.dropouts):
+        return True
     early = later.seconds < EARLY_S and not later.ends_at_step
     return early or (ratio.reducible > WORTH_WAITING * ratio.variance and not _loss_hides(ratio))
 

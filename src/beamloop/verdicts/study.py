@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.model.records import Table
+from beamloop.verdicts.dropouts import Dropouts
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.loss import Delivery
 from beamloop.verdicts.mixture import Errors, Floats
@@ -81,6 +82,7 @@ class Levels:
     frames: int = 0
     seconds: float = 0.0  # With beam and jet.
     ends_at_step: bool = False
+    dropouts: Dropouts = field(default_factory=Dropouts)  # The estimates leave them out.
 
 
 @dataclass(frozen=True)
