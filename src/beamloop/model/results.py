@@ -86,6 +86,9 @@ class Verdict(Snapshot, frozen=True):
     confidence: float = 0.95  # The least share of moves without effect that never get a direction.
     indexer: Site = "centre"  # Both epochs' figures are this one's.
     indexing_versions: tuple[int, int] = (0, 0)  # That it rests on: of this epoch, and of the other.
+    # How long the later of the two settings has been watched, or how long a called change held before it went back.
+    held_s: float = 0.0
+    wait_s: float = 0.0  # No call comes sooner after the move, since it may have upset the jet.
 
 
 class Contrast(Snapshot, frozen=True):
