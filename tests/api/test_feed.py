@@ -203,14 +203,16 @@ def test_clocks_that_drift_for_a_whole_shift_do_not_make_a_stream_look_old(drift
     clock = StreamClock(requested_s=0.0)
     for second in range(12 * 3600):
         sent_s = clock.sent_s(server_s=second * (1 + drift), received_s=second + 0.002)
-    assert sent_s == pytest.approx(second, abs=0.003)
+        assert second - 0.041 <= sent_s <= second + 0.003
+        if second > clock.reopen_at_s:
+            clock.reopen(second + 1)
 
 
-@pytest.mark.xfail(strict=True, reason="One stream cannot tell a short delay from the drift of clocks.")
-def test_no_part_of_a_lasting_delay_is_left_out_of_an_age():
+@pytest.mark.parametrize("drift", [-500e-6, 0, 500e-6])
+def test_no_part_of_a_lasting_delay_is_left_out_of_an_age(drift):
     clock = StreamClock(requested_s=0.0)
     for second in range(15):
-        assert clock.sent_s(server_s=second, received_s=second + (0.9 if second else 0.0)) <= second
+        assert clock.sent_s(second * (1 + drift), received_s=second + (0.9 if second else 0.0)) <= second
 
 
 def test_a_viewer_that_stays_behind_its_stream_never_takes_that_for_the_drift_of_clocks():

@@ -61,6 +61,9 @@ class StreamClock:
     A stream's first event may have been sent at any time since the request, so the wait for it counts in every later
     age. A stream that was slow to open must therefore be opened again, at `reopen_at_s`. So must one
     whose events stay late.
+
+    Events that fall slowly behind may be late, or the clocks may drift. What is allowed for drift therefore counts
+    as age too. It counts twice, since the clocks may as well have drifted the other way meanwhile.
     """
 
     def __init__(self, requested_s: float) -> None:
@@ -74,6 +77,7 @@ class StreamClock:
         self._last: tuple[float, float] | None = None  # The last event's sending time: server's, viewer's.
 
     def sent_s(self, server_s: float, received_s: float) -> float:
+        """The earliest, by the viewer's clock, that an event can have been sent. Call it for each event in turn."""
         if self._last is not None:
             passed_s = server_s - self._last[0]
             sent_s = min(received_s, self._last[1] + passed_s * (1 + MAX_CLOCK_DRIFT))
@@ -86,4 +90,4 @@ class StreamClock:
         else:
             self._patience_s = FIRST_REOPENING_S
         self._last = server_s, sent_s
-        return sent_s
+        return sent_s - 2 * self._drifted_s

@@ -82,7 +82,8 @@ async function* oneStream(ousted) {
         sentAt = Math.min(now(), undrifted + passed * MAX_CLOCK_DRIFT);
         driftedS = Math.max(driftedS + sentAt - undrifted, 0);
         serverClock = +fields.clock;
-        newest = { result: JSON.parse(fields.data), headline: JSON.parse(fields.headline), sentAt };
+        // What is allowed for drift counts as age: twice, since the clocks may as well have drifted the other way.
+        newest = { result: JSON.parse(fields.data), headline: JSON.parse(fields.headline), sentAt: sentAt - 2 * driftedS };
       }
       if (newest) yield newest;
       if (now() > endAt || driftedS > MAX_DRIFTED_S) return;
