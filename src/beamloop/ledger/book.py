@@ -152,6 +152,16 @@ class Book:
         return self._open
 
     @property
+    def rate_hz(self) -> float:
+        """The rate at which this epoch's frames were taken. The grid's rate only says how they are cut up."""
+        return self.epoch.rate_hz or self.grid.rate_hz
+
+    @property
+    def slice_s(self) -> float:
+        """How long one slice of this epoch lasts."""
+        return self.grid.slice_frames / self.rate_hz
+
+    @property
     def sparse(self) -> bool:
         return self._order is not None
 

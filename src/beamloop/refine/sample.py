@@ -64,6 +64,14 @@ class Book(Protocol):
     def included(self) -> int: ...
 
     @property
+    def rate_hz(self) -> float:
+        """The rate at which this epoch's frames were taken."""
+
+    @property
+    def slice_s(self) -> float:
+        """How long one slice of this epoch lasts."""
+
+    @property
     def sparse(self) -> bool:
         """It holds a leap of the counter, so `captured` says nothing about its length in time."""
 
