@@ -51,6 +51,8 @@ class Series(msgspec.Struct, frozen=True):
     remembered: bool = False  # Its counter has only an old note of it, so it may have ended long ago.
     # Its frames come from files, at any pace. So no rise is doubted, and they are dated by the declared rate alone.
     recorded: bool = False
+    # A recent frame's number, and how many seconds ago it was taken. It improves clock times and the rate.
+    frame_age: tuple[int, float] | None = None
 
 
 def series_id(name: str, start: int) -> str:
