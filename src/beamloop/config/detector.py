@@ -31,6 +31,8 @@ class DetectorConfig(Section, frozen=True):
     false_peaks: float = 0.05
     lone_pixels: bool = False
     resend_window_s: Positive = 5.0
+    # For a DECTRIS stream that cannot be dated: the longest from the start of an exposure to a waiting gateway.
+    stream_delay_s: Positive | None = None
 
     @property
     def thresholds(self) -> Thresholds:
