@@ -5,8 +5,9 @@ It has a move's epoch as soon as that move has settled. It needs no ledger, and 
 
 import msgspec
 
-from beamloop.control.agent.state import HEAD_KEY, Head
+from beamloop.control.agent.state import HEAD_KEY, Head, decode_head
 from beamloop.control.epoch_map import WATERMARK_KEY, epoch_key
+from beamloop.control.old_reasons import coded_epoch
 from beamloop.control.store import Store
 from beamloop.model.epochs import Epoch
 
@@ -14,7 +15,7 @@ EPOCHS_A_READ = 16
 
 
 async def read_head(store: Store) -> Head:
-    return msgspec.json.decode(await store.get(HEAD_KEY) or b"{}", type=Head)
+    return decode_head(await store.get(HEAD_KEY))
 
 
 class AgentRecord:
@@ -33,10 +34,10 @@ class AgentRecord:
             keys = [epoch_key(number) for number in range(first, first + EPOCHS_A_READ)]
             entries = await self._store.read(keys=[HEAD_KEY, WATERMARK_KEY, *keys])
             found = [msgspec.json.decode(entries[key], type=Epoch) for key in keys if key in entries]
-            self.epochs = kept + found
+            self.epochs = kept + [coded_epoch(epoch) for epoch in found]
             if len(found) < EPOCHS_A_READ:
                 break
-        self.head = msgspec.json.decode(entries.get(HEAD_KEY, b"{}"), type=Head)
+        self.head = decode_head(entries.get(HEAD_KEY))
         self.is_live, self._watermark = (
             entries.get(WATERMARK_KEY) != self._watermark,
             entries.get(WATERMARK_KEY),

@@ -10,12 +10,14 @@ from starlette.requests import ClientDisconnect
 from beamloop.api.completeness import add_completeness_routes
 from beamloop.api.dashboard import add_dashboard
 from beamloop.api.display import add_display_routes, add_insight_routes
+from beamloop.api.documents import Problem
 from beamloop.api.metrics import add_metrics
 from beamloop.api.routes import add_command_routes, add_result_routes
-from beamloop.api.schema import Routes, problem
+from beamloop.api.schema import Routes, as_json, problem
 from beamloop.api.services import Services
 from beamloop.api.trials import Trials, add_trial_routes
 from beamloop.api.user_metrics import add_user_metric_routes
+from beamloop.control.reasons import Rejected
 from beamloop.errors import BeamloopError, InputError, WrongRequest
 
 
@@ -36,6 +38,10 @@ def make_app(services: Services, trials: Trials) -> FastAPI:
     @app.exception_handler(BeamloopError)
     async def failed(_: Request, error: BeamloopError) -> Response:
         return problem(400 if isinstance(error, InputError | WrongRequest) else 503, str(error))
+
+    @app.exception_handler(Rejected)
+    async def rejected(_: Request, error: Rejected) -> Response:
+        return as_json(Problem(str(error), error.code), 400)
 
     @app.exception_handler(404)
     async def absent(request: Request, error: HTTPException) -> Response:

@@ -26,7 +26,7 @@ from beamloop.api.known_epochs import KnownEpochs, Mark, mark_of
 from beamloop.api.transport import Transport, decoded, refusal
 from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model import trials
-from beamloop.model.commands import NOTHING_MOVES, Command, Decision, Reply
+from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.results import Result
 from beamloop.model.trials import TrialRequest
 
@@ -294,7 +294,7 @@ class CommandSender:
             aimed = replace(command, epoch=reply.epoch or 0, across_series=True)
             return self._stop(_Stop(aimed, False, False), deadline_s)
         reply = self._send(command, self.stops, deadline_s)
-        is_needless = (reply.reason or "").startswith(NOTHING_MOVES)
+        is_needless = reply.code == "nothing_moves"
         if stop.any_epoch and reply.epoch not in (None, command.epoch) and not is_needless:
             anew = replace(command, id=secrets.token_hex(8), epoch=reply.epoch, across_series=True)
             self._sent_anew[command.id] = anew.id

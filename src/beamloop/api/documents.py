@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from beamloop.api.wording import Headline
+from beamloop.model.commands import RejectionCode
 from beamloop.model.results import Interval, Result
 from beamloop.net.restarts import Restart
 
@@ -15,10 +16,11 @@ NodeState = Literal[
 ]
 
 
-class Problem(msgspec.Struct, frozen=True):
+class Problem(msgspec.Struct, frozen=True, omit_defaults=True):
     """The body of every HTTP error, except for the reply to a command."""
 
     detail: str
+    code: RejectionCode | None = None  # Of a refused trial.
 
 
 class NodeReport(msgspec.Struct, frozen=True):

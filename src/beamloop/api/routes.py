@@ -139,7 +139,7 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         if not command.withdraw:
             _check_id(command.id)
         if command.experiment and not command.stop and command.experiment != services.feed.experiment:
-            reply = Reply("rejected", command.id, reason=ANOTHER_EXPERIMENT)
+            reply = Reply("rejected", command.id, reason=ANOTHER_EXPERIMENT, code="other_experiment")
         else:
             # The log is all of one experiment, and a retry that does not name it is still the same command.
             command = msgspec.structs.replace(command, experiment="")

@@ -21,6 +21,6 @@ async def sequel(store: Store, shown: int, own: Collection[str]) -> int:
 
 def _is_news(before: Epoch, epoch: Epoch, own: Collection[str]) -> bool:
     if epoch.cause in own:
-        return any(warning.endswith(" by hand.") for warning in epoch.warnings)
+        return bool(epoch.by_hand)
     goes_on = before.kind == "transition" and epoch.cause == before.cause
     return not ((goes_on or epoch.cause in WITHOUT_A_MOVE) and epoch.setting == before.setting)

@@ -38,8 +38,7 @@ class Course(AgentRecord):
     @property
     def expects_stop(self) -> bool:
         """A stop has ended the trial by being rejected as outdated, so its sender is about to send it again."""
-        was_stopped = self.head.permit.interruption.endswith(" sent Stop.")
-        return was_stopped and self._is_own(self.epochs[-1].cause)
+        return self.head.permit.stopped and self._is_own(self.epochs[-1].cause)
 
     @property
     def interference(self) -> str:

@@ -13,8 +13,11 @@ from contextlib import aclosing, asynccontextmanager, suppress
 import msgspec
 import xxhash
 
+from beamloop.control.old_reasons import rejection_code
+from beamloop.control.reasons import Rejected
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
+from beamloop.model.commands import RejectionCode
 from beamloop.model.trials import Ending, Trial, TrialRequest
 from beamloop.net.host import Host
 
@@ -126,13 +129,19 @@ class TrialStore:
             with suppress(Unreachable):
                 await self._store.commit({_TURN: word}, {_TURN: None})
 
-    async def refuse(self, request: TrialRequest, reason: str) -> None:
+    async def refuse(self, request: TrialRequest, code: RejectionCode, reason: str) -> None:
         """No copy of the request can begin after this. One may be waiting in a process that is paused."""
-        await self._store.commit({_refusal_key(request): None}, {_refusal_key(request): reason.encode()})
+        key = _refusal_key(request)
+        await self._store.commit({key: None}, {key: msgspec.json.encode((code, reason))})
 
-    async def refusal(self, request: TrialRequest) -> str | None:
-        reason = await self._store.get(_refusal_key(request))
-        return reason.decode() if reason else None
+    async def refusal(self, request: TrialRequest) -> Rejected | None:
+        """The answer that this request has had, if it was refused."""
+        if not (entry := await self._store.get(_refusal_key(request))):
+            return None
+        try:
+            return Rejected(*msgspec.json.decode(entry, type=tuple[RejectionCode, str]))
+        except msgspec.DecodeError:  # Releases up to 0.4.0 stored the sentence alone.
+            return Rejected(rejection_code(entry.decode()), entry.decode())
 
     async def begin(self, trial: Trial) -> bytes | None:
         """Returns the owner's name, or None if a trial is running or has had this id, or this one was refused."""

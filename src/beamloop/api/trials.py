@@ -22,6 +22,7 @@ from beamloop.api.wording import setting_text
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control.agent import rules
+from beamloop.control.reasons import Rejected, code_of
 from beamloop.errors import InputError, Unreachable
 from beamloop.model.commands import Command
 from beamloop.model.results import Result, Verdict
@@ -63,12 +64,13 @@ class Trials:
 
     async def _start(self, request: TrialRequest) -> Trial:
         if (known := await self._store.read(request.id)) is None:
-            if reason := await self._store.refusal(request):
-                raise InputError(f"{reason} That was the first answer to this request. Ask with a new id.")
+            if first := await self._store.refusal(request):
+                reason = f"{first} That was the first answer to this request. Ask with a new id."
+                raise Rejected(first.code, reason)
             try:
                 return await self._begin(request)
             except InputError as error:
-                await self._store.refuse(request, str(error)[:MAX_REASON_CHARS])
+                await self._store.refuse(request, code_of(error), str(error)[:MAX_REASON_CHARS])
                 if (known := await self._store.read(request.id)) is None:  # Or a copy of it has just begun.
                     raise
         if known.request != request:
@@ -137,15 +139,18 @@ def _is_counting(earlier: Result, later: Result) -> bool:
 def planned(request: TrialRequest, current: Result, cluster: Cluster, *, counting: bool) -> Trial:
     """Raises `InputError`, before anything has moved, unless both settings can be reached and judged."""
     if request.experiment not in ("", current.experiment):
-        raise InputError(ANOTHER_EXPERIMENT)
+        raise Rejected("other_experiment", ANOTHER_EXPERIMENT)
     if bool(request.set) == bool(request.step):
         raise InputError("Give the setting to try, with exactly one of `set` and `step`.")
     if current.kind != "steady":
-        raise InputError(f"Epoch {current.epoch} is a transition. Wait until the setting has settled.")
+        raise Rejected(
+            "in_transition", f"Epoch {current.epoch} is a transition. Wait until the setting has settled."
+        )
     if current.epoch != request.epoch:
-        raise InputError(
+        raise Rejected(
+            "wrong_epoch",
             f"Epoch {request.epoch} is not the current one, which is {current.epoch}. "
-            "Look at its setting, then ask again."
+            "Look at its setting, then ask again.",
         )
     if not counting or current.state != "open":
         raise InputError(

@@ -33,7 +33,6 @@ EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
 INTERRUPTED = 130
 STOP_WITHIN_S, STOP_POLL_S = 3.0, 0.02
 RECENT_EPOCHS = 32
-_STOPPED_BY = "It was stopped by"  # Another stop has then taken its place.
 _FILE_KNOBS = ("geometry", "mask", "calibration")
 _MINUS_SIGNS = re.compile(
     "[\u2010-\u2013\u2212\ufe63\uff0d]"
@@ -202,7 +201,8 @@ def _see_stop_arrive(client: "Client", reply: Reply) -> None:
     except Unreachable as error:
         print(f"The stop stands, but a motor may still be moving. {error}", file=sys.stderr)
         raise typer.Exit(EXIT_CODES["unknown"]) from None
-    if decision and decision.failure and not decision.failure.startswith(_STOPPED_BY):
+    # A stop that is `stopped` has had its place taken by another.
+    if decision and decision.failure and decision.failure_code != "stopped":
         raise Refused(f"The stop failed. {decision.failure}")
 
 

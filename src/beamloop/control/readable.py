@@ -8,6 +8,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
+from beamloop.control.old_reasons import coded_epoch
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL
@@ -69,4 +70,4 @@ def readable_epoch(epoch: Epoch) -> Epoch:
     if distance_in(epoch.setting.get("distance_mm", 0.0)) is None:
         warnings = tuple(dict.fromkeys((*epoch.warnings, UNKNOWN_DISTANCE)))
         epoch = replace(epoch, kind="transition", distance_unknown=True, warnings=warnings)
-    return replace(epoch, setting=short_values(epoch.setting))
+    return replace(coded_epoch(epoch), setting=short_values(epoch.setting))

@@ -7,6 +7,7 @@ from contextlib import suppress
 import msgspec
 
 from beamloop.config.cluster import Cluster
+from beamloop.control.old_reasons import coded_decision
 from beamloop.control.store import Store
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
@@ -36,7 +37,7 @@ def command_key(command_id: str) -> str:
 
 async def read_decision(store: Store, command_id: str) -> Decision | None:
     entry = await store.get(command_key(command_id))
-    return msgspec.json.decode(entry, type=Decision) if entry else None
+    return coded_decision(msgspec.json.decode(entry, type=Decision)) if entry else None
 
 
 class Steering:

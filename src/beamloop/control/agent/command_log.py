@@ -17,6 +17,7 @@ from beamloop.control.agent.recent_changes import command_words, with_change
 from beamloop.control.agent.state import Head, LastStop, Order
 from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import Setting
+from beamloop.control.reasons import Failure, Rejected, code_of, failure_of, with_failure
 from beamloop.control.steering import command_key
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision, Reply
@@ -36,13 +37,12 @@ class CommandLog:
         self._unwritten: list[Decision] = []
         self._timed_from = now
         self._first_rest_at: float | None = None
-        self._too_long = f"{rules.TOO_LONG}{self._config.move_timeout_s:g} s, and "
         if (move := head.move) and move.state == "accepted":
             may_be_written = bool(move.targets) and head.told_records[0] == move.reply.order
             if may_be_written:
                 head.blocked_by = head.agent
-            if may_be_written or move.failure:
-                self._start(move.failure)
+            if may_be_written or move.failure_code:
+                self._start(failure_of(move))
         head.agent = agent
         if head.blocked_by == agent:
             head.blocked_by = ""
@@ -77,21 +77,24 @@ class CommandLog:
             if earlier:
                 if rules.same_content(earlier.command, command):
                     return earlier.reply
-                raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
+                raise Rejected(
+                    "id_reused", f"The id {command.id!r} was used for another command. Choose a new id."
+                )
             if command.withdraw:
-                raise InputError("Its sender withdrew it before it was decided.")
+                raise Rejected("withdrawn", "Its sender withdrew it before it was decided.")
             self._head.permit.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
             if (command.set or command.step) and (stop := self._head.last_stop).has_overtaken(command):
-                raise InputError(
+                raise Rejected(
+                    "overtaken_by_stop",
                     f"{stop.by or 'Somebody'} sent Stop while this command may have been on its way. "
-                    "If it is still wanted, send a new one."
+                    "If it is still wanted, send a new one.",
                 )
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
         except InputError as error:
             current = turn.epoch.number if turn.epoch else None
-            reply = Reply("rejected", stored.id, reason=str(error), epoch=current)
+            reply = Reply("rejected", stored.id, reason=str(error), epoch=current, code=code_of(error))
             if earlier is None and stored.id == command.id:
                 if self._head.permit.is_interrupted_by(stored):
                     reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
@@ -101,9 +104,8 @@ class CommandLog:
         if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.
             head.cell_asked = cell
         if head.move:
-            self.conclude(
-                "" if command.confirm else head.move.failure or f"It was stopped by {command.id!r}."
-            )
+            stopped = Failure("stopped", f"It was stopped by {command.id!r}.")
+            self.conclude(None if command.confirm else failure_of(head.move) or stopped)
         if command.confirm and targets:
             head.held = head.held | targets
         elif command.confirm:
@@ -128,7 +130,7 @@ class CommandLog:
         unsent = move.state == "accepted"
         limit_s = rules.send_within_s(self._config, move) if unsent else self._config.move_timeout_s
         overdue = moving and now - self._timed_from > limit_s
-        if unsent or (overdue and not move.failure.startswith(self._too_long)):
+        if unsent or (overdue and move.failure_code != "timed_out"):
             targets = {} if overdue else move.targets
             return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)
         return None
@@ -142,17 +144,20 @@ class CommandLog:
         return self._head.move is not None and self._head.move.reply.order == order.order
 
     def on_ordered(self, order: Order, refusal: str) -> None:
+        failure = Failure("refused", refusal) if refusal else None
         if (move := self._head.move) and (order.targets != move.targets or move.state == "started"):
             is_early = move.state == "accepted" and trial_behind(move.command.id)
             outcome = f"could not be stopped. {refusal}" if refusal else "was stopped."
-            refusal = rules.given_up(self._config, move) if is_early else self._too_long + outcome
-        self._start(refusal)
+            too_long = f"It took more than {self._config.move_timeout_s:g} s, and {outcome}"
+            failure = rules.given_up(self._config, move) if is_early else Failure("timed_out", too_long)
+        self._start(failure)
 
-    def conclude(self, failure: str) -> None:
+    def conclude(self, failure: Failure | None) -> None:
         if move := self._head.move:
             if move.reply.order == self._head.reduction.order:  # It is committed, and so is made in full.
-                failure = ""
-            self._unwritten.append(replace(move, state="failed" if failure else "settled", failure=failure))
+                failure = None
+            move = replace(move, state="failed" if failure else "settled")
+            self._unwritten.append(with_failure(move, failure))
         self._head.move = None
 
     def take_writes(self) -> dict[str, bytes]:
@@ -165,15 +170,15 @@ class CommandLog:
             if head.move and self.waits_for_person:
                 return head.move.targets
             if not head.blocked_by or epoch.kind != "steady":
-                raise InputError("Nothing is waiting to be confirmed.")
+                raise Rejected("nothing_to_confirm", "Nothing is waiting to be confirmed.")
         targets = rules.targets_of(command, self._cluster, epoch.setting)
         if head.blocked_by and "record" in rules.kinds(self._config, targets):
-            raise InputError(blocked_notice(head.blocked_by))
+            raise Rejected("blocked", blocked_notice(head.blocked_by))
         return targets
 
-    def _start(self, failure: str) -> None:
+    def _start(self, failure: Failure | None) -> None:
         if move := self._head.move:
-            self._head.move = replace(move, state="started", failure=failure)
+            self._head.move = with_failure(replace(move, state="started"), failure)
             self._unwritten.append(self._head.move)
 
     def _log(

@@ -11,8 +11,9 @@ from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, KnobCo
 from beamloop.control import reduction
 from beamloop.control.instrument import Setting
 from beamloop.control.readable import MAX_CELL_BYTES, distance_in, storable_cell
+from beamloop.control.reasons import Failure, Rejected
 from beamloop.errors import InputError
-from beamloop.model.commands import NOTHING_MOVES, Command, Decision
+from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Reindex
 from beamloop.model.trials import trial_behind
@@ -20,7 +21,6 @@ from beamloop.model.trials import trial_behind
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
 MAX_KNOBS = 32
 LATEST_RETURN_S = 60.0  # After a trial's last turn. By then people have got used to the setting.
-TOO_LONG = "It took more than "  # Begins a failure that does not hold if the knobs have arrived after all.
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
 
@@ -61,39 +61,45 @@ def same_content(first: Command, second: Command) -> bool:
 def check_turn(command: Command, turn: Turn) -> Epoch:
     """Returns the epoch that the command ends."""
     if command.after is not None and not turn.predecessor_decided:
-        raise InputError(
+        raise Rejected(
+            "after_undecided",
             f"The earlier command {command.after!r} has not been decided. "
-            "Send that one again, then this one under a new id."
+            "Send that one again, then this one under a new id.",
         )
     if bool(command.set) + bool(command.step) + command.stop + command.confirm + bool(command.reindex) != 1:
         raise InputError("Give exactly one of `set`, `step`, `stop`, `confirm` and `reindex`.")
     if (epoch := turn.epoch) is None:
-        raise InputError("There is no epoch yet. Arm the detector first.")
+        raise Rejected("no_epoch", "There is no epoch yet. Arm the detector first.")
     # A detector that is armed again and again could outdate each stop before its sender had heard of the last.
     carried_over = (
         command.stop and command.across_series and command.epoch < epoch.number and not turn.changes
     )
     if command.epoch != epoch.number and not carried_over:
         problem = "is outdated" if command.epoch < epoch.number else "has not begun"
-        raise InputError(
+        raise Rejected(
+            "wrong_epoch",
             f"Epoch {command.epoch} {problem}: the current epoch is {epoch.number}. {turn.changes}"
             f"{'A knob is being moved by hand. ' * (epoch.kind == 'transition' and epoch.cause == 'hand')}"
-            "Look at its setting, then send a new command against it."
+            "Look at its setting, then send a new command against it.",
         )
     if epoch.kind == "transition" and not (command.stop or command.confirm):
-        raise InputError(
-            f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it."
+        raise Rejected(
+            "in_transition",
+            f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it.",
         )
     if turn.halted and not (command.stop or command.confirm):
-        raise InputError(turn.halted)
+        raise Rejected("blocked", turn.halted)
     if epoch.kind == "steady" and turn.move:
-        raise InputError(
+        raise Rejected(
+            "wrong_epoch",
             f"Epoch {epoch.number} is outdated: command {turn.move.command.id!r} has been accepted against it. "
-            f"{turn.changes}Wait for the next steady epoch, then send a new command against it."
+            f"{turn.changes}Wait for the next steady epoch, then send a new command against it.",
         )
     # Between two moves of a trial, a stop has the next one to prevent.
     if epoch.kind == "steady" and command.stop and turn.still and not trial_behind(epoch.cause):
-        raise InputError(f"{NOTHING_MOVES} in epoch {epoch.number}, so there is nothing to stop.")
+        raise Rejected(
+            "nothing_moves", f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop."
+        )
     return epoch
 
 
@@ -102,8 +108,9 @@ def send_within_s(config: InstrumentConfig, move: Decision) -> float:
     return min(config.move_timeout_s, LATEST_RETURN_S if trial_behind(move.command.id) else math.inf)
 
 
-def given_up(config: InstrumentConfig, move: Decision) -> str:
-    return f"{TOO_LONG}{send_within_s(config, move):g} s to send, and was given up."
+def given_up(config: InstrumentConfig, move: Decision) -> Failure:
+    limit_s = send_within_s(config, move)
+    return Failure("given_up", f"It took more than {limit_s:g} s to send, and was given up.")
 
 
 def kinds(config: InstrumentConfig, names: Iterable[str]) -> set[Kind]:

@@ -487,7 +487,7 @@ class Sequencer:
             settlement.warnings.append(EDITED_GEOMETRY)
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
-        self._begin("steady", cause, head.setting, *settlement.warnings)
+        self._begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand))
         self._rests = Rests(self._config, head.stamp)
 
     def _vouch(self, span: Span) -> None:
@@ -508,7 +508,12 @@ class Sequencer:
             self._begin("transition", cause, self.head.setting, *warnings)
 
     def _begin(
-        self, kind: Literal["steady", "transition"], cause: str, setting: Setting, *warnings: str
+        self,
+        kind: Literal["steady", "transition"],
+        cause: str,
+        setting: Setting,
+        *warnings: str,
+        by_hand: tuple[str, ...] = (),
     ) -> None:
         head, version = self.head, self.head.reduction.version_of(self.head.reduction.digest)
         setup = head.reduction.setup
@@ -518,7 +523,8 @@ class Sequencer:
         )
         # An experiment keeps its rules, or a verdict would put what new ones count down to a move.
         screening = self.timeline.epoch.screening if self.timeline.epoch else SCREENING
-        self.timeline.begin(epoch := replace(epoch, tagging=head.tagging, screening=screening))
+        epoch = replace(epoch, tagging=head.tagging, screening=screening, by_hand=by_hand)
+        self.timeline.begin(epoch)
         self.catalogue.note(epoch)
         if head.move and "distance_mm" in head.move.targets:
             self.timeline.doubt_distance()

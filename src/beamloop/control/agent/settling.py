@@ -6,10 +6,10 @@ from typing import NamedTuple
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import show
-from beamloop.control.agent.rules import TOO_LONG
 from beamloop.control.agent.state import Head
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import storable_cell
+from beamloop.control.reasons import Failure, failure_of
 from beamloop.errors import InputError
 from beamloop.model.indexing import NO_CELL
 
@@ -17,7 +17,7 @@ from beamloop.model.indexing import NO_CELL
 class Settlement(NamedTuple):
     setting: Setting
     cell: str
-    failure: str  # Of the command, if there is one.
+    failure: Failure | None  # Of the command, if there is one.
     warnings: list[str]
     by_hand: list[str]  # The knobs that have changed without a command.
 
@@ -29,9 +29,13 @@ def settle(
     move, values = head.move, reading.values
     targets = move.targets if move else {}
     notes = _misses(config, targets, values)
-    if move and move.failure and (notes or not targets or not move.failure.startswith(TOO_LONG)):
-        notes = [move.failure]
-    failure = " ".join(notes)
+    failure = failure_of(move) if move else None
+    if failure and failure.code in ("timed_out", "given_up") and targets and not notes:
+        failure = None  # The knobs have arrived after all.
+    if failure:
+        notes = [failure.reason]
+    elif notes:
+        failure = Failure("missed", " ".join(notes))
     if not targets:
         motors = [name for name, knob in config.knobs.items() if not knob.manual]
         notes += _misses(config, {name: it for name, it in head.commanded.items() if name in motors}, values)

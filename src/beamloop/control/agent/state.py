@@ -10,8 +10,10 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
+from beamloop.control import old_reasons
 from beamloop.control.agent.recent_changes import RecentChange
 from beamloop.control.agent.trial_permit import Permit
 from beamloop.control.instrument import Setting
@@ -118,6 +120,15 @@ class Head(msgspec.Struct):
                 with suppress(ValueError):
                     if math.isfinite(float(value)):
                         self.held[name] = float(value)
+
+
+def decode_head(entry: bytes | None) -> Head:
+    """The head that an agent of any release has stored, or that of a new experiment if there is no entry."""
+    head = msgspec.json.decode(entry or b"{}", type=Head)
+    head.move = head.move and old_reasons.coded_decision(head.move)
+    if old_reasons.tells_of_a_stop(head.permit.interruption):
+        head.permit = replace(head.permit, stopped=True)
+    return head
 
 
 class Change(NamedTuple):

@@ -9,8 +9,6 @@ import logging
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
-import msgspec
-
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control import epoch_map
@@ -24,9 +22,10 @@ from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.agent.state import HEAD_KEY, Head
+from beamloop.control.agent.state import HEAD_KEY, Head, decode_head
 from beamloop.control.agent.testimony import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.agent.timeline import Timeline
+from beamloop.control.reasons import with_failure
 from beamloop.control.steering import SubmitCommand, read_decision
 from beamloop.control.store import Store
 from beamloop.errors import BeamloopError, Refused, Unreachable
@@ -50,7 +49,7 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
     """Also returns the sequence number of the last witnessed entry that the store holds, and the store's opening."""
     numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
     entries = await store.read(keys=[HEAD_KEY, *numbers], prefixes=[epoch_map.PREFIX])
-    head = msgspec.json.decode(entries.pop(HEAD_KEY, b"{}"), type=Head)
+    head = decode_head(entries.pop(HEAD_KEY, None))
     sequence, opened, run_floor = (int(entries.pop(key, 0)) for key in numbers)
     known = epoch_map.EpochMap(cluster.detector.rate_hz)
     known.apply(entries, None)
@@ -76,7 +75,7 @@ def _give_up_if_stale(head: Head, config: InstrumentConfig, unix_s: float) -> No
         and abs(unix_s - head.move_unix_s) > rules.send_within_s(config, move)
         and rules.kinds(config, move.targets) <= {"gateway", "record"}
     ):
-        head.move = msgspec.structs.replace(move, failure=rules.given_up(config, move))
+        head.move = with_failure(move, rules.given_up(config, move))
 
 
 class Tenure:

@@ -7,7 +7,7 @@ after anybody else's command or after the trial's own end, however late it arriv
 import msgspec
 from msgspec.structs import replace
 
-from beamloop.errors import InputError
+from beamloop.control.reasons import Rejected
 from beamloop.model.commands import Command
 from beamloop.model.trials import BEGIN, END, command_id, trial_behind
 
@@ -21,14 +21,17 @@ class Permit(msgspec.Struct, frozen=True):
     valid: bool = False
     interruption: str = ""  # Whose command has ended it, as a sentence. Empty if it has ended by itself.
     decision: int = 0  # The number of the one that gave it.
+    stopped: bool = False  # The command that has ended it was a stop.
 
     def check(self, command: Command) -> None:
         if (trial_id := trial_behind(command.id)) is None:
             return
         if command.id in (command_id(trial_id, BEGIN), command_id(trial_id, END)):
-            raise InputError("It only marks the beginning or the end of a trial.")
+            raise Rejected("trial_marker", "It only marks the beginning or the end of a trial.")
         if not self.allows(trial_id):
-            raise InputError(f"The trial {trial_id!r} is not running, so it may move nothing.")
+            raise Rejected(
+                "trial_not_running", f"The trial {trial_id!r} is not running, so it may move nothing."
+            )
 
     def allows(self, trial_id: str) -> bool:
         return self.valid and self.trial_id == trial_id
@@ -40,7 +43,7 @@ class Permit(msgspec.Struct, frozen=True):
         """Once this command has been decided, either way, under that number."""
         if self.is_interrupted_by(command):
             words = f"{command.by or 'Somebody'} sent {'Stop' if command.stop else 'a command'}."
-            return replace(self, valid=False, interruption=words)
+            return replace(self, valid=False, interruption=words, stopped=command.stop)
         if (trial_id := trial_behind(command.id)) is None or command.withdraw:
             return self
         if is_beginning(command):

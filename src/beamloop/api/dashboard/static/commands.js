@@ -80,7 +80,7 @@ export async function stop() {
   clearTimeout(slow);
   let reply;
   // The epoch on show may be an old one, or another cluster's, and a stop is meant for whatever moves now.
-  while (((reply = await decide(command, line)).epoch ?? command.epoch) !== command.epoch && !reply.reason?.startsWith("Nothing is moving")) {
+  while (((reply = await decide(command, line)).epoch ?? command.epoch) !== command.epoch && reply.code !== "nothing_moves") {
     forget(command);
     command = newCommand({ epoch: reply.epoch, stop: true, across_series: true });
   }
@@ -157,7 +157,7 @@ async function follow({ id, epoch, stop }, line) {
     decision = await get(`commands/${id}`).catch(() => ({}));
   }
   if (failed()) {
-    const stopped = decision.failure.startsWith("It was stopped by");
+    const stopped = decision.failure_code === "stopped";
     return ["worse", stopped ? `✕ The ${stop ? "stop was overtaken by another" : "move was accepted, and then stopped"}.` : `✕ The ${stop ? "stop" : "move"} failed. ${decision.failure}`];
   }
   // The next move is sent against the new epoch, so the page should have that first.

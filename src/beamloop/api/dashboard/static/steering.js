@@ -9,7 +9,6 @@ import { beginTrial } from "./trial.js";
 
 const READ_S = 2; // A button rests for so long after a colleague has changed what it would do.
 const OWN_MOVE_SHOWN_WITHIN_S = 10;
-const REQUEST = /^manual: Set (.*), then confirm\.$/s;
 
 const rows = new Map();
 let manual = [];
@@ -85,11 +84,18 @@ export function showSetting({ result, headline }) {
   noteShown((shown = result));
   runningTrial = headline.of_trial && headline.tone === "moving" ? `${headline.title.replace(/^T/, "t")} ${headline.detail}` : "";
   if (filled().length) seenEpoch ??= result.epoch;
-  const words = result.warnings.map((warning) => REQUEST.exec(warning)?.[1]).find(Boolean);
+  const words = requestIn(result);
   if (words && words !== request.words) request = { words, readAt: request.words && askedAgainst === null ? now() + READ_S : request.readAt };
   setText("confirm", `I have set ${request.words}`);
   Object.assign(byId("confirm"), { hidden: !words, disabled: now() < request.readAt });
   for (const [knob, { readback }] of rows) readback.textContent = positionText(result, knob);
+}
+
+// What a person is asked to set, such as "nozzle_um to 75". Empty unless the epoch waits for one.
+function requestIn({ warnings, setting, readback }) {
+  if (!warnings.some((warning) => warning.startsWith("manual: "))) return "";
+  const changed = manual.filter((knob) => setting[knob] !== readback[knob]);
+  return (changed.length ? changed : manual).map((knob) => `${knob} to ${knobValue(setting[knob])}`).join(", ");
 }
 
 // Fills in every knob, so that Move leads to that setting whatever is changed meanwhile. Nothing moves until then.

@@ -32,7 +32,7 @@ export async function beginTrial(fields) {
     return "begun";
   } catch (error) {
     refused(error);
-    if (error.message.includes("is not the current one")) return "outdated";
+    if (error.cause === "wrong_epoch") return "outdated";
   }
 }
 
@@ -46,7 +46,7 @@ async function ask(path, body) {
     const [status, answer] = await post(path, body);
     if (status === 200) return answer;
     if (status === 403) askForToken(answer.detail);
-    if (status < 500) throw new Error(`The trial was refused. ${answer.detail}`);
+    if (status < 500) throw new Error(`The trial was refused. ${answer.detail}`, { cause: answer.code });
     await pause(0.25);
   }
   throw new Error("The API does not answer. A trial that hears nothing from its page goes back to the old setting.");
