@@ -39,7 +39,16 @@ def test_nothing_is_trimmed_while_both_archive_copies_lie_in_one_rack(racks):
 
 
 @pytest.mark.parametrize(
-    ("devices", "edge_copies"), [("aa", 2), ("ab", 0), ("aab", 0), ("aba", 0), ("baa", 0)]
+    ("devices", "edge_copies"),
+    [
+        ("aa", 2),
+        ("ab", 0),
+        ("aab", 0),
+        ("aba", 0),
+        ("baa", 0),
+        (["1@a", "2@a"], 2),
+        (["1@a", "2@a", "3@b"], 0),
+    ],
 )
 def test_an_archive_on_one_machine_needs_two_disks(devices, edge_copies):
     site = Site(archives=len(devices), disk_gib=QUOTA_BYTES / 2**30, hit_bytes=16_000)
@@ -56,7 +65,7 @@ def test_an_archive_on_one_machine_needs_two_disks(devices, edge_copies):
 
     health = site.world.run(story())
     assert site.fewest_copies() == edge_copies and health.gauges["backlog_batches"] == 0
-    assert any("file system a of centre" in alarm for alarm in health.alarms) == bool(edge_copies)
+    assert any("disk a of centre" in alarm for alarm in health.alarms) == bool(edge_copies)
 
 
 def test_a_starter_file_spreads_the_archive_or_says_that_it_cannot():

@@ -52,14 +52,12 @@ def write_cluster(cluster: Cluster, path: Path) -> None:
 
 
 def replace_file(path: Path, content: bytes) -> None:
-    """Neither a full disk nor a loss of power leaves it cut short."""
+    """Neither a full disk nor a loss of power leaves it cut short, or brings the old content back."""
     target = path.resolve()
     draft = target.with_name(f".{target.name}.{os.getpid()}.new")
     try:
-        with draft.open("wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
+        draft.touch(0o600 if target.exists() else 0o666)  # The file may be a secret.
+        draft.write_bytes(content)
         if target.exists():
             old = target.stat()
             # A user may keep a group that they are in, and only root may keep another's ownership.
@@ -67,9 +65,25 @@ def replace_file(path: Path, content: bytes) -> None:
                 os.chown(draft, -1, old.st_gid)
                 os.chown(draft, old.st_uid, -1)
             shutil.copymode(target, draft)
-        draft.replace(target)
+        rename_durably(draft, target)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def rename_durably(draft: Path, target: Path) -> None:
+    """Give a finished file its name in the same folder. Afterwards, both content and name outlast a loss of power."""
+    sync_path(draft)
+    draft.replace(target)
+    sync_path(target.parent)
+
+
+def sync_path(path: Path) -> None:
+    """Make a file's content, or a folder's names, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def write_nodes(nodes: Sequence[Node], path: Path) -> None:

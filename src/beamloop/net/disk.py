@@ -7,6 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 from shutil import disk_usage
 
+from beamloop.config.file import sync_path
+from beamloop.net.devices import device_of
 from beamloop.net.wire import Buffer, as_bytes
 
 _LARGEST_PAGE_BYTES = 2 << 20
@@ -22,6 +24,7 @@ class FolderDisk:
         self._named: set[str] = set()  # Files whose directory entry is known to be durable.
         # Open from an append until its sync. A descriptor that is opened later can miss a write-back error.
         self._unsynced: dict[str, int] = {}
+        self._devices: dict[int, str] = {}
         self._prepared, self._preparing = False, threading.Lock()
         folder.mkdir(parents=True, exist_ok=True)
 
@@ -82,9 +85,9 @@ class FolderDisk:
             finally:
                 self._close(name)
         else:
-            _sync(self.folder / name)
+            sync_path(self.folder / name)
         if name not in self._named:
-            _sync((self.folder / name).parent)
+            sync_path((self.folder / name).parent)
             self._named.add(name)
 
     def replace(self, name: str, *parts: Buffer) -> None:
@@ -100,7 +103,7 @@ class FolderDisk:
             partial.unlink(missing_ok=True)  # Or a disk that is nearly full would be filled by the tries.
             raise
         self._close(name)
-        _sync((self.folder / name).parent)
+        sync_path((self.folder / name).parent)
 
     def remove(self, name: str) -> None:
         self._close(name)
@@ -111,7 +114,10 @@ class FolderDisk:
         return disk_usage(self.folder).free
 
     def device(self) -> str:
-        return str(self.folder.stat().st_dev)
+        # It is asked for often, and the mounts are read again only when the file system is another.
+        if (number := self.folder.stat().st_dev) not in self._devices:
+            self._devices[number] = device_of(self.folder)
+        return self._devices[number]
 
     def _path(self, name: str) -> str:
         return f"{self.folder}/{name}"
@@ -119,7 +125,7 @@ class FolderDisk:
     def _make_folder_of(self, name: str) -> None:
         if "/" in name:
             (self.folder / name).parent.mkdir(exist_ok=True)
-            _sync(self.folder)
+            sync_path(self.folder)
 
     def _close(self, name: str) -> None:
         if (descriptor := self._unsynced.pop(name, None)) is not None:
@@ -135,7 +141,7 @@ class FolderDisk:
                 for parent in folder.parents:
                     with suppress(PermissionError):  # Then it was not made by us.
                         if parent.stat().st_dev == folder.stat().st_dev:
-                            _sync(parent)
+                            sync_path(parent)
                 self._prepared = True
 
 
@@ -157,11 +163,3 @@ def _write(descriptor: int, parts: Sequence[Buffer]) -> None:
             first += 1
         if written:
             pieces[first] = pieces[first][written:]
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

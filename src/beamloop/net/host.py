@@ -73,7 +73,7 @@ class Disk(Protocol):
     def free_bytes(self) -> int: ...
 
     def device(self) -> str:
-        """The same for the folders of one machine that share a file system. Empty if it is not known."""
+        """The name of its file system and disks, as `net/devices.py` gives it. Empty if it is not known."""
 
 
 Handler = Callable[[Connection], Awaitable[None]]

@@ -10,6 +10,7 @@ from beamloop.config.cluster import Node, machine_of
 from beamloop.config.members import MemberList, Stage
 from beamloop.errors import BeamloopError, NotListening, Refused
 from beamloop.net.calls import Caller, Done
+from beamloop.net.devices import disks_of
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Buffer
@@ -124,11 +125,15 @@ class Peers:
     def separation(self, peer: Peer) -> tuple[bool, ...]:
         """The greater it is, the less likely the peer is to fail together with this node.
 
-        Archive nodes on one machine also go by their file systems, since trimming does.
+        Archive nodes on one machine also go by their disks, since trimming does.
         """
         racks_differ, machines_differ = self._separations[peer.node.name]
         device = peer.holdings.device if peer.holdings and peer.node.role == "archive" else ""
-        return racks_differ, machines_differ, machines_differ or not device or device != self._space.device
+        return (
+            racks_differ,
+            machines_differ,
+            machines_differ or not disks_of(device) & disks_of(self._space.device),
+        )
 
     def answering(self) -> list[tuple[Node, Holdings]]:
         return [

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from beamloop.config.cluster import Node, machine_of
+from beamloop.net.devices import disk_groups
 
 
 def separation(one: Node, other: Node) -> tuple[bool, bool]:
@@ -19,8 +20,8 @@ def racks_of(nodes: Sequence[Node], devices: Mapping[str, str] | None = None) ->
     """
     declared = {machine_of(node): node.rack for node in nodes if node.rack}
     if not declared and len({*map(machine_of, nodes)}) == 1:
-        known = {node.name: (devices or {}).get(node.name) for node in nodes if node.role == "archive"}
-        disks = {name: f"the file system {device}" for name, device in known.items() if device}
+        known = {node.name: (devices or {}).get(node.name, "") for node in nodes if node.role == "archive"}
+        disks = {name: f"the disk {group}" for name, group in disk_groups(known).items()}
         by_disk = {node.name: disks.get(node.name, node.name) for node in nodes}
         return by_disk if len({*by_disk.values()}) > 1 else {node.name: node.name for node in nodes}
     return {node.name: node.rack or declared.get(machine_of(node), machine_of(node)) for node in nodes}
@@ -36,7 +37,8 @@ def archive_racks(tier: Sequence[Node], edges: Sequence[Node], devices: Mapping[
         return {name: f"the rack {rack}" for name, rack in racks.items()}
     if machines == {*map(machine_of, edges)}:
         return racks
-    return {name: f"the file system {devices.get(name) or name} of {min(machines)}" for name in racks}
+    groups = disk_groups(devices)
+    return {name: f"the disk {groups.get(name, name)} of {min(machines)}" for name in racks}
 
 
 def in_order_of_preference(node: Node, nodes: Sequence[Node]) -> list[Node]:

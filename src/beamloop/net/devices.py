@@ -1,0 +1,68 @@
+"""Which disks a folder lies on. Partitions, volumes and subvolumes of one disk are lost together.
+
+A device is named `FILE_SYSTEM@DISK+DISK`. The name means something only on its own machine.
+"""
+
+import os
+import re
+from collections.abc import Mapping
+from pathlib import Path
+
+BLOCK_DEVICES = Path("/sys/dev/block")
+MOUNTS = Path("/proc/self/mountinfo")
+
+
+def device_of(folder: Path) -> str:
+    """The name of the folder's file system and of the disks below it. A pool or a file server counts as one disk."""
+    number, source = folder.stat().st_dev, _mount_source(folder.resolve())
+    block = _block_device(number)
+    if (
+        not block.exists() and Path(source).is_block_device()
+    ):  # Each subvolume of btrfs has a number of its own.
+        block = _block_device(Path(source).stat().st_rdev)
+    if block.exists():
+        return f"{number}@{'+'.join(sorted(_disks_below(block)))}"
+    pool_or_server = re.match(r"(?://)?([^/]+?):?(/|$)", source)
+    if pool_or_server and source not in ("tmpfs", "shm", "overlay", "none"):
+        return f"{number}@{pool_or_server[1]}"
+    return str(number)
+
+
+def disks_of(device: str) -> set[str]:
+    """The disks in a device's name. A file system whose disks are not known stands for itself."""
+    return set(device.split("@", 1)[-1].split("+")) - {""}
+
+
+def disk_groups(devices: Mapping[str, str]) -> dict[str, str]:
+    """A name for each node's disks, which is the same for nodes that share any. Unknown devices are left out."""
+    groups: list[set[str]] = []
+    for disks in map(disks_of, devices.values()):
+        apart = [group for group in groups if not group & disks]
+        groups = [*apart, disks.union(*(group for group in groups if group & disks))]
+    return {
+        node: "+".join(sorted(group))
+        for node, device in devices.items()
+        for group in groups
+        if group & disks_of(device)
+    }
+
+
+def _block_device(number: int) -> Path:
+    return BLOCK_DEVICES / f"{os.major(number)}:{os.minor(number)}"
+
+
+def _disks_below(block: Path) -> set[str]:
+    block = block.resolve()
+    if (block / "partition").exists():
+        return _disks_below(block.parent)
+    below = {disk for part in block.glob("slaves/*") for disk in _disks_below(part)}
+    return below or {re.sub(r"^(nvme\d+)n\d+$", r"\1", block.name)}  # The namespaces of one NVMe drive.
+
+
+def _mount_source(folder: Path) -> str:
+    """What is mounted where the folder lies, such as `/dev/sda1`, `pool/data` or `server:/data`."""
+    sources = {}
+    for line in MOUNTS.read_text(errors="surrogateescape").splitlines():
+        fields = line.split(" ")
+        sources[Path(fields[4].replace(r"\040", " "))] = fields[fields.index("-") + 2]
+    return next((sources[it] for it in (folder, *folder.parents) if it in sources), "none")

@@ -1,0 +1,62 @@
+"""Folders count as on different disks only if no disk lies below both."""
+
+import os
+
+import pytest
+
+from beamloop.net import devices
+from beamloop.net.devices import device_of, disk_groups, disks_of
+from beamloop.net.disk import FolderDisk
+
+
+@pytest.fixture
+def mounted(tmp_path, monkeypatch):
+    """Makes `tmp_path` seem to lie on this block device of a made-up sysfs, or to be mounted from this source."""
+    blocks, numbers = tmp_path / "block", tmp_path / "numbers"
+    for partition in "sda/sda1", "sda/sda2", "sdb/sdb1", "nvme0n2/nvme0n2p1":
+        (blocks / partition).mkdir(parents=True)
+        (blocks / partition / "partition").touch()
+    for volume, parts in {"dm-0": ["sda/sda2"], "md0": ["sda/sda1", "sdb/sdb1"], "dm-1": ["md0"]}.items():
+        (blocks / volume / "slaves").mkdir(parents=True)
+        for part in parts:
+            (blocks / volume / "slaves" / part.split("/")[-1]).symlink_to(blocks / part)
+    numbers.mkdir()
+    monkeypatch.setattr(devices, "BLOCK_DEVICES", numbers)
+    monkeypatch.setattr(devices, "MOUNTS", tmp_path / "mountinfo")
+
+    def mount(source):
+        number = "{}:{}".format(*(part(tmp_path.stat().st_dev) for part in (os.major, os.minor)))
+        if not source.startswith("/") and (blocks / source).exists():
+            (numbers / number).symlink_to(blocks / source)
+        devices.MOUNTS.write_text(
+            f"1 0 8:1 / / rw - ext4 /dev/root rw\n2 1 {number} / {tmp_path} rw shared:1 - any {source} rw\n"
+        )
+        return tmp_path
+
+    return mount
+
+
+@pytest.mark.parametrize(
+    ("source", "disks"),
+    [
+        ("sda", {"sda"}),
+        ("sda/sda2", {"sda"}),
+        ("dm-0", {"sda"}),
+        ("dm-1", {"sda", "sdb"}),
+        ("nvme0n2/nvme0n2p1", {"nvme0"}),
+        ("tank/archive/one", {"tank"}),
+        ("files.example:/export/one", {"files.example"}),
+        ("//files.example/one", {"files.example"}),
+    ],
+)
+def test_a_folder_is_traced_to_its_disks(mounted, source, disks):
+    assert disks_of(FolderDisk(mounted(source)).device()) == disks
+
+
+def test_a_file_system_in_memory_stands_for_itself(mounted, tmp_path):
+    assert disks_of(device_of(mounted("tmpfs"))) == {str(tmp_path.stat().st_dev)}
+
+
+def test_nodes_that_share_any_disk_form_one_group():
+    named = {"a": "1@sda", "b": "2@sdb", "c": "3@sda+sdb", "d": "4@sdc", "unknown": ""}
+    assert disk_groups(named) == {"a": "sda+sdb", "b": "sda+sdb", "c": "sda+sdb", "d": "sdc"}
