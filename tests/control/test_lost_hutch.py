@@ -1,7 +1,11 @@
 """A hutch that has lost its records, but has its identity, begins nothing anew. A new experiment needs no link."""
 
 import asyncio
+import errno
+import fcntl
+import os
 import shutil
+import stat
 from functools import partial
 from types import SimpleNamespace
 
@@ -206,6 +210,26 @@ def test_whoever_founds_a_hutch_of_one_machine_says_so_in_the_first_edge_nodes_f
     found_if_alone(cluster, cluster.named("agent0"))
     mark = membership_of(cluster, "edge0").experiment + FOUNDED_SUFFIX
     assert list(tmp_path.glob(f"*/*/*{FOUNDED_SUFFIX}")) == [folder_of(cluster, "edge0") / mark]
+
+
+def test_a_hutch_is_founded_on_a_file_system_that_locks_as_nfs_does(tmp_path, monkeypatch):
+    def flock(file, operation, real=fcntl.flock):
+        is_file = stat.S_ISREG(os.fstat(file if isinstance(file, int) else file.fileno()).st_mode)
+        read_only = fcntl.fcntl(file, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
+        if is_file and read_only and operation & fcntl.LOCK_EX:
+            raise OSError(errno.EBADF, "Bad file descriptor")
+        real(file, operation)
+
+    monkeypatch.setattr(fcntl, "flock", flock)
+    cluster = Site().cluster
+    nodes = tuple(replace(it, machine="one") for it in cluster.node)
+    cluster = replace(cluster, node=nodes, folder=str(tmp_path / "hutch"))
+    found_if_alone(cluster, cluster.named("store0"))
+    backup = replace(cluster, folder=str(shutil.copytree(tmp_path / "hutch", tmp_path / "backup")))
+    for started in cluster, backup:
+        found_if_alone(started, cluster.named("edge0"))
+        [founded] = folder_of(started, "edge0").glob(f"*{FOUNDED_SUFFIX}")
+        assert bool(founded.read_bytes()) == (started is backup)
 
 
 def test_a_backup_is_not_opened_before_the_agent_has_read_what_a_late_edge_node_got_back(monkeypatch):

@@ -99,7 +99,8 @@ def found_if_alone(cluster: Cluster, node: Node) -> None:
                 identity = new_identity(cluster.experiment_path, secrets.token_bytes(6))
                 for founder in founders:
                     founder.replace(drawn := identity + DRAWN_SUFFIX, b"%d\n" % time.time())
-                    fcntl.flock(os.open(founder.folder / drawn, os.O_RDONLY), fcntl.LOCK_EX)
+                    # NFS gives an exclusive lock only on a file that is open for writing.
+                    fcntl.flock(os.open(founder.folder / drawn, os.O_RDWR), fcntl.LOCK_EX)
                     founder.replace(identity + FOUNDED_SUFFIX)
                 disk.replace(identity + STAMP_SUFFIX)
             elif [node] == cluster.nodes("edge")[:1]:
@@ -110,9 +111,12 @@ def found_if_alone(cluster: Cluster, node: Node) -> None:
 
 def _note_ended_drawer(disk: FolderDisk, identity: str) -> None:
     """Nobody holds the lock of a copy, so a backup from before this node's first start does not pass for new."""
-    drawn_at = b"0\n"  # Not known, if there is no such file.
-    with suppress(FileNotFoundError), (disk.folder / (identity + DRAWN_SUFFIX)).open("rb") as drawn:
-        fcntl.flock(drawn, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    drawn_at = b"0\n"  # Not known, if there is no such file or it cannot be locked.
+    with suppress(OSError), (disk.folder / (identity + DRAWN_SUFFIX)).open("rb") as drawn:
+        try:
+            fcntl.flock(drawn, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return  # The process that drew the identity is still running.
         drawn_at = drawn.read()
     if not disk.read(identity + FOUNDED_SUFFIX):
         disk.replace(identity + FOUNDED_SUFFIX, drawn_at)
