@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from beamloop.control.store.etcd import housekeeping
-from beamloop.control.store.etcd.gateway import Gateway
+from beamloop.control.store.etcd.gateway import Gateway, TooLarge, read_range
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
@@ -106,6 +106,31 @@ def expect_alarm_at_the_start(stores, words):
             await stores.stop("store0")
 
     asyncio.run(story())
+
+
+def test_a_range_of_more_than_four_mebibytes_is_read_whole_and_of_one_revision(tmp_path):
+    class BeforeRelease3417(Gateway):
+        async def call(self, path, request, reply):
+            answer = await super().call(path, request, reply)
+            if sum(len(pair.value) for pair in answer.kvs) > 4 << 20:
+                raise TooLarge
+            await super().call("kv/put", {"key": b"p/9", "value": b"written between two pages"}, dict)
+            return answer
+
+    stored = {b"p/%d" % number: bytes([number]) * 1_000_000 for number in range(10)}
+
+    async def story(url):
+        await put_once_up(url, b"other")
+        for key, value in stored.items():
+            await directly(url, "kv/put", key=key, value=value)
+        gateway = BeforeRelease3417([url])
+        try:
+            return await read_range(gateway, {"key": b"p/", "range_end": b"p0"})
+        finally:
+            await gateway.close()
+
+    with etcd(tmp_path) as url:
+        assert {pair.key: pair.value for pair in asyncio.run(story(url)).kvs} == stored
 
 
 def test_a_gateway_that_is_off_is_named(tmp_path):

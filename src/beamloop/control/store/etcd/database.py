@@ -24,7 +24,7 @@ from typing import Any, NoReturn
 import msgspec
 import xxhash
 
-from beamloop.control.store.etcd.gateway import TIMEOUT_S, Gateway, Range, Status, Transaction
+from beamloop.control.store.etcd.gateway import TIMEOUT_S, Gateway, Range, Status, Transaction, read_range
 from beamloop.control.store.etcd.values import checked, with_checksum
 from beamloop.control.store.protocol import Writes
 from beamloop.control.store.table import Table
@@ -111,7 +111,7 @@ class EtcdDatabase:
         """By default at the present revision. Its value is empty for one that the member has not reached."""
         request = self._whole | {"keys_only": True, "revision": revision}
         try:
-            held = await self._gateway.call("kv/range", request, Range)
+            held = await read_range(self._gateway, request)
         except Unreachable as error:
             if "future revision" not in str(error):
                 raise
@@ -249,7 +249,7 @@ class EtcdDatabase:
         self._reload.set()
 
     async def _load_and_follow(self) -> None:
-        loaded = await self._gateway.call("kv/range", self._whole, Range)
+        loaded = await read_range(self._gateway, self._whole)
         gone: dict[bytes, bytes | None] = dict.fromkeys(map(self._key, self.table.entries))
         revision = max((pair.mod_revision for pair in loaded.kvs), default=0)
         gone[self._key(_FORMAT)] = None

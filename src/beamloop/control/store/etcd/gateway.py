@@ -13,6 +13,11 @@ from beamloop.errors import Refused, Unreachable
 T = TypeVar("T")
 
 TIMEOUT_S = 4.0
+PAGE_KEYS = 16384
+
+
+class TooLarge(Unreachable):
+    """The reply is over the 4 MiB that the gateway of etcd before 3.4.17 passes."""
 
 
 class Header(msgspec.Struct):
@@ -31,6 +36,7 @@ class Pair(msgspec.Struct):
 class Range(msgspec.Struct):
     header: Header
     kvs: list[Pair] = []
+    more: bool = False  # The request's limit has cut it short.
 
 
 class Transaction(msgspec.Struct):
@@ -97,6 +103,8 @@ class Gateway:
                 f"etcd did not answer: {str(error) or 'it timed out'}.{_tls_advice(error)}"
             ) from None
         if not response.ok:
+            if path == "kv/range" and b"message larger than max" in body:
+                raise TooLarge(f"A value in etcd at {url} is too large for its JSON gateway. Upgrade etcd.")
             self._leave(url)
             raise Unreachable(_failure(url, response.status, body[:200].decode(errors="replace").strip()))
         try:
@@ -131,6 +139,25 @@ class Gateway:
     def _leave(self, url: str) -> None:
         if self._urls[0] == url:
             self._urls.append(self._urls.pop(0))
+
+
+async def read_range(gateway: Gateway, request: dict[str, Any]) -> Range:
+    """All pairs of a range at one revision, read in pages that are small enough for any etcd."""
+    pages: list[Range] = []
+    limit = PAGE_KEYS
+    while True:
+        try:
+            pages.append(await gateway.call("kv/range", request | {"limit": limit}, Range))
+        except TooLarge:
+            if limit == 1:
+                raise
+            limit = max(limit // 8, 1)
+            continue
+        if not pages[-1].more:
+            return Range(pages[0].header, [pair for page in pages for pair in page.kvs])
+        revision = request.get("revision") or pages[0].header.revision
+        request = request | {"key": pages[-1].kvs[-1].key + b"\0", "revision": revision}
+        limit = min(2 * limit, PAGE_KEYS)
 
 
 def _failure(url: str, status: int, body: str) -> str:
