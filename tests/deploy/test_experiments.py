@@ -10,11 +10,14 @@ import shutil
 import subprocess
 import sys
 from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from beamloop.adapters.export.ownership import claim_folder
+from beamloop.api.guard import Tokens
+from beamloop.api.node import _tokens
 from beamloop.cli.main import main
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.instrument import StoreConfig
@@ -70,6 +73,26 @@ def test_the_next_experiment_begins_empty_and_the_file_keeps_its_comments(run, t
         ("team-b", second, True),
     ]
     assert "team-b" in run("experiment", "list")[1]
+
+
+def tokens_in(folder):
+    return {path.name: path.read_text().strip() for path in folder.glob("credentials/*.token")}
+
+
+def test_the_last_teams_tokens_end_with_its_experiment_on_every_machine(run, tmp_path, tmp_path_factory):
+    other_machine = shutil.copytree(tmp_path, tmp_path_factory.mktemp("other") / "site")
+    seen = [*tokens_in(tmp_path).values()]
+    for name in "team-b", "team-c":
+        assert "steer.token are new" in run("experiment", "new", name)[1]
+        seen += tokens_in(tmp_path).values()
+    assert len(set(seen)) == 6
+    assert {path.stat().st_mode & 0o077 for path in tmp_path.glob("credentials/*.token")} == {0}
+
+    copied = read_cluster(Path(shutil.copy(tmp_path / "cluster.toml", other_machine)))
+    wanted = tokens_in(tmp_path)
+    assert _tokens(copied, loopback=False) == Tokens(wanted["view.token"], wanted["steer.token"])
+    (other_machine / "credentials/steer.token").write_text("changed after a leak")
+    assert _tokens(copied, loopback=False) == Tokens(wanted["view.token"], "changed after a leak")
 
 
 @pytest.mark.parametrize("name", ["default", "../up", "two words", ""])

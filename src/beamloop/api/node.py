@@ -17,6 +17,7 @@ from beamloop.net.health import answer_health
 from beamloop.net.host import Host
 from beamloop.net.local_user import kernel_tells_users
 from beamloop.net.sockets import is_loopback, listening_socket
+from beamloop.net.tokens import renew_tokens
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +56,7 @@ def _tokens(cluster: Cluster, loopback: bool) -> Tokens | None:
         return None
     if loopback and not (credentials.folder / "steer.token").exists():
         return None
+    renew_tokens(cluster)  # On a machine to which the next experiment's cluster file was only copied.
     if credentials.view_token == credentials.steer_token:
         raise InputError(
             f"The two tokens in {credentials.folder} are the same. Viewers could steer: change one."

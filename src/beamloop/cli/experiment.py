@@ -22,6 +22,7 @@ def new(name: str, cluster_file: ClusterFile = _USUAL) -> None:
     from beamloop.config.cluster import machine_of
     from beamloop.config.file import read_cluster
     from beamloop.deploy.experiments import start_next
+    from beamloop.net.tokens import renew_tokens
 
     before, cluster = read_cluster(cluster_file), start_next(cluster_file, name)
     print(f"{cluster_file} now names the experiment {name}. Its data will be in {cluster.experiment_folder}.")
@@ -31,6 +32,10 @@ def new(name: str, cluster_file: ClusterFile = _USUAL) -> None:
         )
     elif len(set(map(machine_of, cluster.node))) > 1:
         print("Run this command on every machine, or copy the file there.")
+    if renew_tokens(cluster):
+        print(
+            "view.token and steer.token are new. Give them to the new team, and to your own scripts and monitoring."
+        )
     up = f"beamloop up {shlex.quote(str(cluster_file))}"
     print(f"Then run `{up}`, and start any gateway, sender and worker of your own again.")
 
