@@ -183,7 +183,6 @@ def test_it_fails_while_one_edge_node_may_hide_what_the_results_do_not_know_of(f
     assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
 
 
-@pytest.mark.xfail(strict=True, reason="The disks that answer are those of a cluster that stopped earlier.")
 def test_it_fails_if_only_a_silent_node_knows_that_the_cluster_ran_on(folder):
     with served(folder):
         save(folder, hits(1, [5000]))
@@ -205,11 +204,15 @@ def test_it_fails_while_one_edge_node_is_silent_and_hits_lie_in_no_epoch(folder)
     assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
 
 
-def test_one_silent_edge_node_of_three_hides_nothing_that_the_results_account_for(folder, expected):
+def test_it_succeeds_without_a_silent_edge_node_only_if_the_user_names_that_node(folder, expected):
     add_an_empty_edge_node(folder)
     shutil.rmtree(folder / "data/edge1")
     with served(folder):
-        run(folder, "export")
+        with pytest.raises(AssertionError, match="add --without edge1"):
+            run(folder, "export", "--without", "edge2")
+        with pytest.raises(AssertionError, match="in service are edge0, edge1, edge2"):
+            run(folder, "export", "--without", "egde1")
+        assert "edge1 did not answer" in run(folder, "export", "--without", "edge1")
     assert exported_hits(folder / "export") == expected["hits"]
 
 

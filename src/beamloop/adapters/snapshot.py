@@ -39,8 +39,7 @@ class Snapshot(NamedTuple):
     results: dict[int, Result]
     # Of a running cluster: the watermark when the tool began, which the results have had time to reach.
     due: Watermark | None = None
-    # The store is old, or could be: fewer than two edge nodes bear it out, and one disk may have gone back with it.
-    unconfirmed: bool = False
+    silent: frozenset[str] = frozenset()  # The edge nodes that may know of later epochs, and did not answer.
 
     @property
     def holders(self) -> list[Node]:
@@ -143,9 +142,8 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
             lacking, mark = testimony.noted_after(sequence) if silent else (lacking, testimony.watermark)
             for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
                 snapshot.map.apply(_of_the_map(writes), None)
-        elif len(cluster.nodes("edge")) - bool(silent) > 1:
-            return snapshot
-    return snapshot._replace(unconfirmed=True)
+        snapshot = snapshot._replace(silent=frozenset([silent] if silent else ()))
+    return snapshot
 
 
 async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S) -> dict[str, bytes]:

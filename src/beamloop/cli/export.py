@@ -16,6 +16,10 @@ def export(
     run: Annotated[int | None, typer.Option(help="Only the epochs of this run.")] = None,
     pixels: Annotated[bool, typer.Option(help="Whether to write the CXI files.")] = True,
     experiment: Experiment = None,
+    without: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NODE", help="Succeed though this edge node is silent. May be repeated."),
+    ] = None,
 ) -> None:
     """Write CXI, geometry and stream files for CrystFEL, a table of the epochs, and a shift report.
 
@@ -32,13 +36,19 @@ def export(
 
     keep_freed_memory()
     with Console(stderr=True).status("") as status:
-        hits, transitions, unplaced, without_geometry, unpublished, by_others, tables_kept = run_to_end(
-            "export",
-            lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update, experiment),
+        hits, transitions, unplaced, without_geometry, unpublished, by_others, tables_kept, not_read = (
+            run_to_end(
+                "export",
+                lambda: export_all(
+                    cluster_file, out, epoch or (), run, pixels, status.update, experiment, without or ()
+                ),
+            )
         )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
     tables = "" if tables_kept else ", epochs.csv and report.html"
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}{tables} into {out}")
+    for name in not_read:
+        print(f"{name} did not answer, so the files lack any hits that only it holds.")
     if tables_kept:
         print(
             "Kept epochs.csv and report.html as they were, since they have figures that the results now lack."

@@ -1,6 +1,7 @@
 """A whole export. It ends in an error unless the files hold every hit that was acknowledged before it began.
 
-That is judged by what the logs hold, and by whether enough of them answered. The published counts can only add doubt.
+That is judged by what the logs hold, and every edge node must answer unless the user does without it. The published
+counts can only add doubt.
 
 Any number of exports may run into one folder. Each takes the next part that nobody has taken, and at the end waits for
 the parts of the others, or takes over those whose process has died.
@@ -50,6 +51,7 @@ class Exported(NamedTuple):
     unpublished: list[int]  # Epochs without a result.
     by_others: int  # So many hits were written by an earlier export, or by one that ran beside this.
     tables_kept: bool  # The folder's tables are further than the results are now.
+    not_read: list[str]  # The silent edge nodes that the user does without.
 
 
 async def export(
@@ -60,8 +62,9 @@ async def export(
     pixels: bool,
     progress: Callable[[str], None],
     experiment: str | None = None,
+    without: Sequence[str] = (),
 ) -> Exported:
-    """Write the epochs with these `numbers`, or those of `run`, or all."""
+    """Write the epochs with these `numbers`, or those of `run`, or all. The edge nodes in `without` may be silent."""
     if pixels:
         for module in "h5py", "isal":
             require(module, "files")
@@ -69,6 +72,11 @@ async def export(
     # Before the map is read, so that neither can be ahead of it because of a faster export.
     earlier, table = list(receipts.receipts_in(folder)), read_csv(folder / "epochs.csv")
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
+        edges = [node.name for node in snapshot.cluster.nodes("edge")]
+        if others := sorted({*without} - {*edges}):
+            raise InputError(
+                f"--without names {others[0]}, but the edge nodes in service are {', '.join(edges)}."
+            )
         with ExitStack() as stack:
             source = stack.enter_context(closing(Source(snapshot)))
             stretches = await source.unplaced(PART_FRAMES)
@@ -93,7 +101,7 @@ async def export(
                 raise InputError(
                     f"Cannot write into {folder}: {error.strerror or error}. Check the disk."
                 ) from None
-    _require_whole(source, folder, done, failures, exporter.setups.lacking)
+    _require_whole(source, folder, done, failures, exporter.setups.lacking, without)
     written = {number: sum(receipt.written for receipt in its) for number, its in done.items()}
     with_hits = {result.epoch for result in source.results.values() if result.edge.hits}
     unknown = {
@@ -111,6 +119,7 @@ async def export(
         [it.number for it in listed if it.number not in source.results],
         max(sum(written.values()) - exporter.written_here, 0),
         tables_kept,
+        sorted(source.silent_edges),
     )
 
 
@@ -146,7 +155,12 @@ async def _export_parts(
 
 
 def _require_whole(
-    source: Source, folder: Path, done: dict[int, list[Receipt]], failures: dict[int, str], files: list[str]
+    source: Source,
+    folder: Path,
+    done: dict[int, list[Receipt]],
+    failures: dict[int, str],
+    files: list[str],
+    without: Sequence[str],
 ) -> None:
     short = [
         lack
@@ -154,9 +168,9 @@ def _require_whole(
         if number not in failures
         for lack in _lacks(number, its, source.results.get(number))
     ]
-    if unheard := source.unheard({number: sum(it.frames for it in its) for number, its in done.items()}):
+    if unheard := sorted(source.silent_edges - {*without}):
         hold = "hold" if len(unheard) > 1 else "holds"
-        short.append(f"any hits that only {' and '.join(sorted(unheard))} {hold}, which did not answer")
+        short.append(f"any hits that only {' and '.join(unheard)} {hold}, which did not answer")
     if source.unread:
         short.append(f"{len(source.unread):,} batches could not be read")
     problems = [f"Nothing new was written of {_name(number)}: {why}" for number, why in failures.items()]
@@ -167,6 +181,8 @@ def _require_whole(
             " Bring back the edge and archive nodes that `beamloop status` calls silent, and export again. "
             "If none is silent, they are lost: see the epoch's `lost` warning."
         )
+        if unheard:
+            advice += f" To do without what is gone for good, add --without {' --without '.join(unheard)}."
         problems[-1:] = [problem + advice for problem in problems[-1:]]
     if problems:
         raise BeamloopError("\n".join(problems))

@@ -5,7 +5,7 @@ import heapq
 import math
 import tempfile
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator, Mapping
+from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, closing, suppress
 from itertools import pairwise
 from typing import NamedTuple
@@ -13,8 +13,8 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
-from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs
-from beamloop.adapters.snapshot import Snapshot, caught_up, unreached
+from beamloop.adapters.parts import Part, ended_epochs
+from beamloop.adapters.snapshot import Snapshot, caught_up
 from beamloop.adapters.unplaced import Stretch, find_unplaced
 from beamloop.adapters.winners import Winners
 from beamloop.config.cluster import machine_of
@@ -99,31 +99,13 @@ class Source:
         self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
         self._ranges = RangeReader(self._host, self._nodes)
         self._asked_all_at = -math.inf
-        self._silences = set[frozenset[str]]()  # Each has the edge nodes that were silent together.
-        self._unconfirmed = snapshot.unconfirmed  # Frames may have been taken that the map does not know of.
+        # The edge nodes that were ever silent. Even one may hide a batch, if its partner's disk is old or empty.
+        self.silent_edges = set(snapshot.silent)
         self.unread = BatchSet()  # Those that a node listed, and none gave.
 
     @property
     def silent(self) -> frozenset[str]:
         return frozenset(self._ranges.silent)
-
-    def unheard(self, found_frames: Mapping[int, int]) -> set[str]:
-        """The silent edge nodes that may hide a batch, given how many frames were found of each epoch.
-
-        Two may hide both copies. One may hide the only copy, if the other's disk is old or empty. Results would
-        show that lack, but only as far as they have come.
-        """
-        unaccounted = (
-            self._unconfirmed
-            or NO_EPOCH in found_frames
-            or any(
-                found_frames[it.number] < (it.end_frame or 0) - it.first_frame
-                and unreached(it, self.map, self.results.get(it.number), self._snapshot.due) is not None
-                for it in ended_epochs(self.map, self.results)
-                if it.number in found_frames
-            )
-        )
-        return {name for names in self._silences if unaccounted or len(names) > 1 for name in names}
 
     async def ask_all_nodes(self) -> None:
         await self._ranges.probe()
@@ -233,7 +215,7 @@ class Source:
         self._ranges.close()
 
     def _note_silence(self) -> None:
-        self._silences.add(self.silent & {node.name for node in self.cluster.nodes("edge")})
+        self.silent_edges |= self.silent & {node.name for node in self.cluster.nodes("edge")}
 
     async def _in_order(self, found: Found, sizes: Array) -> AsyncGenerator[tuple[int, memoryview], None]:
         """Each hit's place and pixels. Batches interleave, so a hit waits until no earlier one can follow."""
