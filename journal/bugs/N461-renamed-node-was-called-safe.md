@@ -9,3 +9,10 @@
 - **What is left:** Repair and its gauge do not see those folders either. A node whose address changed too is not recognised. After a change of `data`, nothing names the old folder at all,
   so no node can find it. That case of the test is an expected failure.
 - **Not tried:** A list of all data folders, kept outside them. That would be a new stored file, in a folder that may be read-only or shared, and would know nothing of changes that were made before.
+
+## The rest: name the folders
+
+`retire`, `status` and `/nodes` now name the folders that a hand-over covers, and say that no other was copied. The manual no longer calls a disk safe to wipe.
+The `data` case of the test wanted `retire` to wait for a folder that nothing names, which no node can do. In its place,
+`test_status_and_a_repeated_retire_say_whether_to_keep_the_disk` requires that exactly the covered folders are named. Searching the disk for stamps was
+rejected: it would take hours on a facility's file system, and find every backup too.

@@ -295,26 +295,12 @@ def test_a_node_that_was_retired_here_is_not_called_safe_while_it_holds_another_
     site.world.run(story())
 
 
-@pytest.mark.parametrize(
-    "changed",
-    [
-        "name",
-        pytest.param(
-            "data", marks=pytest.mark.xfail(strict=True, reason="Nothing names the old data folder.")
-        ),
-    ],
-)
-def test_a_node_is_not_called_safe_if_its_earlier_records_lie_under_another_name(
-    tmp_path, monkeypatch, changed
-):
+def test_a_node_is_not_called_safe_if_its_earlier_records_lie_under_another_name(tmp_path, monkeypatch):
     site, leaving = SecondBeamTime(tmp_path, monkeypatch), "edge0"
-    if changed == "data":
-        site.cluster = replace(site.cluster, data="elsewhere")
-    else:
-        site.folder("edge0").rename(site.folder("edge0").with_name("old0"))
-        first = read_cluster(kept := site.folder("edge0").parent / KEPT_FILE)
-        nodes = (replace(it, name="old0") if it.name == leaving else it for it in first.node)
-        write_cluster(replace(first, node=tuple(nodes)), kept)
+    site.folder("edge0").rename(site.folder("edge0").with_name("old0"))
+    first = read_cluster(kept := site.folder("edge0").parent / KEPT_FILE)
+    nodes = (replace(it, name="old0") if it.name == leaving else it for it in first.node)
+    write_cluster(replace(first, node=tuple(nodes)), kept)
 
     async def story():
         await site.start()

@@ -1,4 +1,4 @@
-"""A retired node's disk is called safe only if the node has handed over all that is on it."""
+"""A retired node is called safe only if it has handed over its folders, and those are named."""
 
 import asyncio
 
@@ -77,5 +77,9 @@ def test_status_and_a_repeated_retire_say_whether_to_keep_the_disk(monkeypatch, 
     with (console := Console(width=200)).capture() as status:
         console.print(node_view(reports))
     monkeypatch.setattr(command, "_change", lambda *_: begun)
+    monkeypatch.setattr("beamloop.config.file.read_cluster", lambda _: site.cluster)
     for said in status.get(), CliRunner().invoke(command.cluster, ["retire", name]).output:
         assert ("safe to switch off" in said, "Keep" in said) == (safe, not safe), said
+        # After a change of `data`, the disk has folders that nobody has looked at.
+        covered = f"records in {site.cluster.data}/{name}, {site.cluster.data}/experiments/*/{name}. No other folder"
+        assert (covered in said) == safe, said

@@ -40,6 +40,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     count: int = 1
     waits_for: str = ""  # What a node that is joining or draining waits for.
     keep_disk: bool = False  # The disk of this retired node may hold the only copies of some records.
+    handed_over: tuple[str, ...] = ()  # Otherwise: the folders whose records other nodes now hold.
 
 
 class Instrument(msgspec.Struct, frozen=True):

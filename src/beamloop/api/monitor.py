@@ -11,6 +11,7 @@ from beamloop.api.documents import NodeReport, NodeState
 from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster
 from beamloop.config.members import Member, Stage
+from beamloop.control.members.earlier_folders import handed_over_folders
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.experiment import OtherExperiment
@@ -53,7 +54,10 @@ class Monitor:
             progress = {name: it for health in healths for name, it in health.progress.items()}
             reports = map(_report, answers, answers.values())
             self._reports = [
-                *(_staged(it, self._members.known.entry(it.name), progress.get(it.name)) for it in reports),
+                *(
+                    _staged(self._cluster, it, self._members.known.entry(it.name), progress.get(it.name))
+                    for it in reports
+                ),
                 *worker_reports(self._listed_workers, workers),
             ]
             self._asked_s = self._host.now()
@@ -86,12 +90,17 @@ class Monitor:
         return health
 
 
-def _staged(report: NodeReport, entry: Member | None, progress: Progress | None) -> NodeReport:
+def _staged(
+    cluster: Cluster, report: NodeReport, entry: Member | None, progress: Progress | None
+) -> NodeReport:
     if not entry or (stage := entry.stage) == Stage.ACTIVE:
         return report
     if stage == Stage.RETIRED:
         alarms = tuple(alarm for alarm in report.alarms if alarm.startswith("retired:"))
-        return NodeReport(report.name, report.role, "retired", alarms=alarms, keep_disk=entry.keep_disk)
+        folders = () if entry.keep_disk else handed_over_folders(cluster, report.name)
+        return NodeReport(
+            report.name, report.role, "retired", alarms=alarms, keep_disk=entry.keep_disk, handed_over=folders
+        )
     progress = progress or Progress()
     left = {} if progress.left_batches is None else {"drain_left_batches": progress.left_batches}
     state: NodeState = "draining" if stage.is_leaving else "joining"

@@ -41,14 +41,23 @@ def _worker_line(nodes: Sequence[NodeReport]) -> Text:
     return plain(words)
 
 
+def handed_over_line(folders: Sequence[str]) -> str:
+    """Which folders of retired nodes are no longer needed. No whole disk is called that."""
+    return (
+        f"Other nodes now hold the records in {', '.join(folders)}. No other folder was copied, so look for any "
+        "under an earlier `data` or node name before you wipe a disk."
+    )
+
+
 def _change_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
     for node in nodes:
         if node.state in _CHANGING:
             waiting = f", and waits for {node.waits_for}" if node.waits_for else ""
             yield plain(f"{node.name} is {node.state}{waiting}.", "yellow")
     retired = [node for node in nodes if node.state == "retired"]
-    if safe := [node.name for node in retired if not node.alarms and not node.keep_disk]:
-        yield plain(f"Retired, and safe to switch off: {', '.join(safe)}.")
+    if safe := [node for node in retired if not node.alarms and not node.keep_disk]:
+        yield plain(f"Retired, and safe to switch off: {', '.join(node.name for node in safe)}.")
+        yield plain(handed_over_line([folder for node in safe for folder in node.handed_over]))
     if kept := [node.name for node in retired if node.keep_disk]:
         yield plain(
             f"Retired: {', '.join(kept)}. Keep each disk, which may hold records that no other node has."

@@ -64,6 +64,9 @@ def retire(
     wait: Wait = True,
 ) -> None:
     """Give a node nothing new, and copy all that it holds until two other nodes have it."""
+    from beamloop.cli._nodes import handed_over_line
+    from beamloop.config.file import read_cluster
+    from beamloop.control.members.earlier_folders import handed_over_folders
     from beamloop.control.members.protocol import RetireNode
 
     begun = _change(cluster_file, RetireNode(name, dead, powered_off, one_rack, keep_disk), wait)
@@ -76,6 +79,7 @@ def retire(
         print(f"{name} is retired from this experiment.")
     elif wait:
         print(f"{name} is retired, and safe to switch off.")
+        print(handed_over_line(handed_over_folders(read_cluster(cluster_file), name)))
     else:
         print(f"Leave {name} as it is until `beamloop status` says that it is retired.")
     if begun.earlier_experiments:

@@ -28,6 +28,11 @@ def folders_of_earlier(cluster: Cluster, name: str) -> dict[str, Path]:
     return {it: folder / name for it, folder in folders.items() if it != cluster.experiment}
 
 
+def handed_over_folders(cluster: Cluster, name: str) -> tuple[str, ...]:
+    """Patterns for the folders that a node's hand-over covers. It sees nothing else on the node's disk."""
+    return str(Path(cluster.data, name)), str(Path(cluster.data, EXPERIMENTS_FOLDER, "*", name))
+
+
 class RealEarlierFolders:
     """See `EarlierFolders`."""
 
