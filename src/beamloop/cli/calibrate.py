@@ -28,6 +28,7 @@ def calibrate(
         Path | None, typer.Option(help="A geometry that says where the darks' frames lie.")
     ] = None,
     out: Annotated[Path, typer.Option("--out", "-o")] = Path("calibration.npz"),
+    ignore_field: Annotated[list[str] | None, typer.Option(help="As for `replay`.")] = None,
 ) -> None:
     """Make a calibration file from dark frames or pedestal files, and the detector's gain."""
     from functools import partial
@@ -56,7 +57,10 @@ def calibrate(
     geometry = read_geometry(geom) if geom else None
     # A geometry's maps are for frames that have been corrected.
     files = [
-        open_frames(path, geometry and geometry.without_maps(), corrections="none") for path in darks or ()
+        open_frames(
+            path, geometry and geometry.without_maps(), corrections="none", ignored=ignore_field or ()
+        )
+        for path in darks or ()
     ]
     show_notes(files)
     high_gain = mode_of_darks(files, None if gain_mode is None else gain_mode == "high")

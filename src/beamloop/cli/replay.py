@@ -36,6 +36,9 @@ def replay(
     ] = False,
     out: Out = None,
     as_json: Json = False,
+    ignore_field: Annotated[
+        list[str] | None, typer.Option(help="Do without the files' field of this name, such as flatfield.")
+    ] = None,
 ) -> None:
     """Send recorded frames through a whole cluster on this machine, and show what became of them."""
     from rich.console import Console
@@ -48,7 +51,17 @@ def replay(
 
     thresholds = Thresholds(min_peaks, min(0.05, min_peaks / 4), lone_pixels)
     request = setup.Request(
-        files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds, skip_absent, adu_per_photon
+        files,
+        cell,
+        geom,
+        distance_mm,
+        photon_ev,
+        calibration,
+        mask,
+        thresholds,
+        skip_absent,
+        adu_per_photon,
+        ignore_field or (),
     )
 
     async def play() -> "Result":

@@ -3,6 +3,7 @@
 Here a mask is always true for the bad pixels.
 """
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -11,12 +12,13 @@ import numpy.typing as npt
 
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
-from beamloop.science.geometry.panel import MapSource, MaskSource
+from beamloop.science.geometry.panel import MapSource, MaskSource, Panel
 
 Mask = npt.NDArray[np.bool_]
 
 CHECK_THE_BITS = "Check the geometry's `mask_good` and `mask_bad`."
-_MOST_HIDDEN = 0.8
+MOST_HIDDEN = 0.8
+_LOWEST_COUNTER_FLAG = -2  # A PILATUS writes -1 in its gaps, and -2 in its bad pixels.
 
 
 def read_mask(path: str | Path, shape: tuple[int, int]) -> Mask:
@@ -42,7 +44,7 @@ def panel_pixels(geometry: Geometry) -> Mask:
 
 def require_enough(bad: Mask, source: str, remedy: str) -> None:
     """No raw frame is kept, so whatever hides nearly everything would cost every crystal for good."""
-    if (share := bad.mean() if bad.size else 1.0) > _MOST_HIDDEN:
+    if (share := bad.mean() if bad.size else 1.0) > MOST_HIDDEN:
         raise InputError(f"{source} hides {share:.0%} of the pixels. {remedy}")
 
 
@@ -73,6 +75,16 @@ def geometry_mask(geometry: Geometry) -> Mask:
     return bad | masked
 
 
+def allows_negatives(limits: Iterable[float]) -> bool:
+    """Whether these lower limits or flag values show that small negative integers are counts, and not flags."""
+    return any(-np.inf < limit < _LOWEST_COUNTER_FLAG for limit in limits)
+
+
+def counts_are_signed(geometry: Geometry) -> bool:
+    """Whether the geometry's value flags show that."""
+    return allows_negatives(it for panel in geometry.panels for it in (panel.lowest_value, *panel.bad_values))
+
+
 class ValueLimits:
     """The geometry's value flags and saturation maps.
 
@@ -82,6 +94,7 @@ class ValueLimits:
 
     def __init__(self, geometry: Geometry, saturation: npt.NDArray[np.float32] | None = None) -> None:
         panels = [panel for panel in geometry.panels if not panel.ignored] or geometry.panels
+        self._panels, self._shape = panels, geometry.shape
         self.lowest = min(panel.lowest_value for panel in panels)
         self.highest = max(panel.highest_value for panel in panels)
         self.bad_values = set.intersection(*(set(panel.bad_values) for panel in panels))
@@ -104,20 +117,28 @@ class ValueLimits:
         """(n, rows, columns), with a value that is never a count where a pixel is beyond limits of its own."""
         if not self.uneven:
             return frames
+        bad = self._beyond(frames, self._stricter)
+        return np.where(bad, np.nan if frames.dtype.kind == "f" else np.iinfo(frames.dtype).max, frames)
+
+    def failing(self, frame: npt.NDArray[Any]) -> Mask | None:
+        """The pixels of one frame that are beyond any of the limits. None if it is not of the geometry's shape."""
+        return self._beyond(frame[np.newaxis], self._panels)[0] if frame.shape == self._shape else None
+
+    def _beyond(self, frames: npt.NDArray[Any], panels: Iterable[Panel]) -> Mask:
         bad = np.zeros(frames.shape, bool) if self.saturation is None else frames > self.saturation
-        for panel in self._stricter:
+        for panel in panels:
             values = frames[:, *panel.area]
             bad[:, *panel.area] |= (values < panel.lowest_value) | (values > panel.highest_value)
             for value in panel.bad_values:
                 bad[:, *panel.area] |= values == value
-        return np.where(bad, np.nan if frames.dtype.kind == "f" else np.iinfo(frames.dtype).max, frames)
+        return bad
 
 
 def _read_map(source: MapSource, shape: tuple[int, int], kind: str) -> npt.NDArray[Any]:
     h5py = require("h5py", "files")
     require("hdf5plugin", "files")
     try:
-        with h5py.File(source.file, "r") as file:
+        with h5py.File(source.file, "r", swmr=True) as file:
             values = np.asarray(file[source.dataset][()] + 0)  # Text cannot be added to.
     except (OSError, KeyError, ValueError, TypeError):
         raise InputError(

@@ -16,7 +16,7 @@ from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
-from beamloop.science.masks import ValueLimits, panel_pixels, require_enough
+from beamloop.science.masks import ValueLimits, counts_are_signed, panel_pixels, require_enough
 from beamloop.science.planes import Planes, bring
 from beamloop.science.rough import rough_constants
 from beamloop.science.simd import WIDTH, Lanes, bits, load_clipped, prefetch, where
@@ -81,6 +81,7 @@ class Converter:
         self, geometry: Geometry, calibration: Calibration | None, bad: Array, saturation: Array | None = None
     ) -> None:
         self.limits = ValueLimits(geometry, saturation)
+        self._is_signed = counts_are_signed(geometry)
         if calibration is None:
             self.pedestal = np.empty((0, bad.size), np.float32)
             self.scale = np.ones((1, bad.size), np.float32)
@@ -147,7 +148,7 @@ class Converter:
         else:
             # The two largest values are flags, and a photon counter's negative ones too.
             limits = np.iinfo(dtype)
-            signed = dtype.kind == "i" and len(self.pedestal) > 0
+            signed = dtype.kind == "i" and (len(self.pedestal) > 0 or self._is_signed)
             lowest, highest = (
                 max(limits.min + 2.0, -(2.0**30)) if signed else 0.0,
                 min(limits.max - 2.0, 2.0**30),

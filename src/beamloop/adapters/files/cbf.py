@@ -4,7 +4,7 @@ import bz2
 import gzip
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any
@@ -12,7 +12,7 @@ from typing import IO, Any
 import numpy as np
 
 from beamloop.adapters.files.cbf_pixels import BOUNDARY, START, Section, read_arrays
-from beamloop.adapters.files.frame_file import FrameFile, flagged
+from beamloop.adapters.files.frame_file import FrameFile, as_real, flagged
 from beamloop.adapters.files.headers import (
     MILLIMETRES,
     Module,
@@ -27,6 +27,7 @@ from beamloop.adapters.files.headers import (
 from beamloop.adapters.files.imgcif import ImgCif
 from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
+from beamloop.science.masks import allows_negatives
 from beamloop.science.photons import Array
 
 _PIECE_BYTES, _MOST_HEADER_BYTES = 1 << 14, 1 << 24
@@ -42,6 +43,7 @@ class _Header:
     def __init__(self, text: str) -> None:
         self._text, _, section = text.rpartition(BOUNDARY.decode())
         self._shape, self.items = Section(section).shape, ImgCif(self._text)
+        self.stores_integers = Section(section).dtype.kind != "f"
 
     @property
     def adu_per_photon(self) -> float:
@@ -63,11 +65,26 @@ class _Header:
         limits = (*self.numbers("Count_cutoff"), *self.items.numbers("_array_intensities.overload"))
         bad: Array = frame > min((limit for limit in limits if limit > 0), default=np.inf)
         undefined = self.items.numbers("_array_intensities.undefined_value")
-        if not self._integrates:
+        underloads = self.items.numbers("_array_intensities.underload")
+        bad |= frame < min(underloads[np.isfinite(underloads)], default=-np.inf)
+        bad |= np.isin(frame, undefined[undefined > 0])  # Writers that have no such value give 0.
+        if not (self._integrates or allows_negatives(underloads)):
             bad |= frame < 0  # A photon counter's flags. Another detector's noise may be negative.
         for value in set(undefined[undefined < 0]):
             bad |= frame <= value
         return bad
+
+    def require_linear(self, ignored: Collection[str]) -> None:
+        """Refuses values that imgCIF says are not proportional to the photons."""
+        scaling, offset = (self.items.numbers(f"_array_intensities.{it}") for it in ("scaling", "offset"))
+        is_neutral = not ((abs(scaling - 1) > 0).any() or (abs(offset) > 0).any())
+        linear = {"", "linear", "raw"} | ({"offset", "scaling", "scaling_offset"} if is_neutral else set())
+        others = {it.lower() for it in self.items.texts("_array_intensities.linearity")} - linear
+        if others and "linearity" not in ignored:
+            raise InputError(
+                f"its _array_intensities.linearity is {min(others)}, so its values are not counts. Convert them, or "
+                "add --ignore-field linearity with a --calibration that undoes the scaling and offset."
+            )
 
     def distance_mm(self) -> Array | float:
         self._require_flat()
@@ -112,7 +129,7 @@ class _Header:
         return line[1] if line else ""
 
 
-def open_cbf(path: Path, geometry: Geometry | None) -> FrameFile:
+def open_cbf(path: Path, geometry: Geometry | None, ignored: Collection[str] = ()) -> FrameFile:
     with _opened(path) as file:
         if (start := file.read(_PIECE_BYTES))[:6].upper() != b"###CBF":
             raise InputError("it does not begin with ###CBF, so it is not a CBF file.")
@@ -121,6 +138,7 @@ def open_cbf(path: Path, geometry: Geometry | None) -> FrameFile:
         if START not in start:
             raise InputError("it holds no binary image. Copy the file again.")
         header = _Header(start.partition(START)[0].decode("latin-1"))
+        header.require_linear(ignored)
 
     def frames() -> Iterator[Array]:
         with _opened(path) as file:
@@ -128,7 +146,8 @@ def open_cbf(path: Path, geometry: Geometry | None) -> FrameFile:
         # A CSPAD's geometry may have its four quadrants side by side.
         beside = geometry and geometry.shape == (len(arrays[0]), sum(array.shape[1] for array in arrays))
         frame = arrays[0] if len(arrays) == 1 else np.concatenate(arrays, axis=1 if beside else 0)
-        yield flagged(frame, header.invalid(frame))
+        frame = flagged(frame, header.invalid(frame))
+        yield as_real(frame) if frame.min() < 0 else frame  # Among integers, they would be taken for flags.
 
     def photon_ev() -> Array:
         stated = header.lengths_mm("Wavelength", 1, {"": 1e-7})
@@ -157,6 +176,8 @@ def open_cbf(path: Path, geometry: Geometry | None) -> FrameFile:
         frames,
         own_geometry,
         adu_per_photon=header.adu_per_photon,
+        sign_of_other_units="_array_intensities.gain is unset" * bool(np.isnan(header.adu_per_photon)),
+        stores_integers=header.stores_integers,
         counts_photons=header.counts_photons,
     )
 

@@ -29,6 +29,11 @@ class FrameFile:
     notes: tuple[str, ...] = ()  # For the user: what was left out, and why.
     high_gain: Array | None = None  # JUNGFRAU only: 1 or 0 for each frame, or NaN in a forced gain stage.
     adu_per_photon: float = 1.0  # NaN if the file shows that its values are not photons, but not their scale.
+    sign_of_other_units: str = ""  # What shows that.
+    sign_of_stages: str = ""  # The field, if any, which shows that the frames are raw words with gain bits.
+    # The values are not those stored, so the geometry's value flags and saturation maps have been applied already.
+    is_rescaled: bool = False
+    stores_integers: bool = True  # Its frames may be given as floats all the same.
     counts_photons: bool = False  # Its header says so.
     storage_cells: frozenset[int] = frozenset()  # JUNGFRAU only: those that its frames come from.
 
@@ -43,6 +48,17 @@ class FrameFile:
     @property
     def photon_ev(self) -> Array:
         return np.broadcast_to(self.photon_energy.values, len(self))
+
+
+def as_real(frame: Array) -> Array:
+    """The frame as float32, whose negative values are counts. The two values at each end of a signed type's range, and
+    at the top of an unsigned one's, are flags and become NaN.
+    """
+    if frame.dtype.kind == "f":
+        return frame
+    limits = np.iinfo(frame.dtype)
+    is_flag = (frame >= limits.max - 1) | ((frame <= limits.min + 1) & (limits.min < 0))
+    return flagged(frame.astype(np.float32), is_flag)
 
 
 def flagged(frame: Array, bad: Array | None = None) -> Array:

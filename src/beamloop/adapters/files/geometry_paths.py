@@ -46,6 +46,14 @@ def header_values(file: Any, geometry: Geometry, header: HeaderValue, series: Se
     return np.concatenate(parts)
 
 
+def named_masks(file: Any, geometry: Geometry | None, stack: Stack) -> list[Any]:
+    """The datasets of this file that the geometry names as masks of a stack."""
+    if geometry is None:
+        return []
+    paths = {source.dataset for panel in geometry.panels for source in panel.masks}
+    return [file.get(_for_shot(path, geometry, stack)) for path in paths]
+
+
 def _for_shot(path: str, geometry: Geometry, stack: Stack) -> str:
     for wanted, found in zip((geometry.dataset or "").split("/"), stack.name.split("/"), strict=False):
         if wanted == "%":

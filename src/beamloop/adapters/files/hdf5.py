@@ -1,7 +1,7 @@
 """Frames in HDF5 files: CXI, NXmx masters, and any layout that a geometry's `data` line points to."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import reduce
@@ -10,18 +10,22 @@ from typing import Any
 
 import numpy as np
 
-from beamloop.adapters.files import nexus, nxmx, nxmx_geometry
-from beamloop.adapters.files.frame_file import Corrections, FrameFile, flagged
-from beamloop.adapters.files.geometry_paths import DataFileMaps, header_values, matching
+from beamloop.adapters.files import nxmx, nxmx_geometry
+from beamloop.adapters.files.companions import Companions, groups_beside
+from beamloop.adapters.files.fields import Fields, detector_groups
+from beamloop.adapters.files.frame_file import Corrections, FrameFile, as_real, flagged
+from beamloop.adapters.files.geometry_paths import DataFileMaps, header_values, matching, named_masks
 from beamloop.adapters.files.headers import Module, believed_distance, believed_energy, geometry_of
 from beamloop.adapters.files.jungfrau import high_gain_of, storage_cells_of
-from beamloop.adapters.files.series import Axes, Series
+from beamloop.adapters.files.scaling import Scaling
+from beamloop.adapters.files.series import Axes, Series, Stack
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
+from beamloop.science.masks import ValueLimits, counts_are_signed
 from beamloop.science.photons import Array
 
 _USUAL_PLACES = ("/entry_1/data_1/data", "/data/data")
-_NOT_PHOTONS = ("adu", "ev", "kev")
+_MASKS_TRIED = 16  # Of a mask for each frame, to see which way round it is.
 
 
 @dataclass(frozen=True)
@@ -31,30 +35,78 @@ class _Part:
     series: Series
     detector: str | None
     channel: str | None
-    offset: str | None  # With `scale`: the datasets of those corrections that apply.
-    scale: str | None
+    data: str | None  # The NXdata group.
+    corrections: Corrections
+    ignored: Collection[str]
 
-    def validity(self, file: Any) -> nxmx.Validity:
-        detector, offset, scale = (
-            file[name] if name else None for name in (self.detector, self.offset, self.scale)
+
+class _PartReader:
+    """A part in an open file, with all the fields that say what its pixels mean."""
+
+    def __init__(self, file: Any, part: _Part, geometry: Geometry | None) -> None:
+        self._file, self._part, self._geometry = file, part, geometry
+        self.shape, stack = part.series.shape, part.series.stacks[0]
+        detector = Fields(detector_groups(part.detector and file[part.detector], part.channel), part.ignored)
+        data = Fields([part.data and file[part.data], *groups_beside(file, stack.name)], part.ignored)
+        self._validity = nxmx.Validity(detector, self.shape)
+        self.scaling = Scaling(file[stack.name], data, detector, part.corrections)
+        self.companions = self._companions_of(stack)
+        self.absent = list(dict.fromkeys(detector.absent + data.absent + self.companions.absent))
+        # A file with a mask beside its frames needs no negative flags. A calibration keeps negative values anyway.
+        self._is_signed = part.corrections != "none" and (
+            self._validity.allows_negatives or (self.companions.has_mask and not self._validity.masks)
         )
-        return nxmx.Validity(detector, self.channel, self.series.shape, offset, scale)
 
-    def read(self, file: Any, events: Array) -> Iterator[Array]:
-        validity = self.validity(file)
-        for event, (frame, unwritten) in zip(events.tolist(), self.series.read(file, events), strict=True):
-            yield validity.apply(frame, event, unwritten)
+    def stored(self, events: Array) -> Iterator[Array]:
+        """The frames in their stored units, with the pixels that the file rejects flagged."""
+        series = self._part.series
+        each = zip(events.tolist(), series.places(events), series.read(self._file, events), strict=True)
+        for event, (stack, number), (frame, unwritten) in each:
+            if stack is not self.companions.stack:
+                self.companions = self._companions_of(stack)
+            yield self.companions.apply(self._validity.apply(frame, event, unwritten), number)
+
+    def corrected(self, frame: Array, event: int) -> Array:
+        return self.scaling.apply(
+            as_real(frame) if self._is_signed and frame.dtype.kind == "i" else frame, event
+        )
+
+    def try_out(self, events: Array) -> Iterator[str]:
+        """Reads the first frame, so that a refusal comes early. Yields notes for the user."""
+        frame, stack = next(self.stored(events[:1])), self.companions.stack
+        numbers = events[events < stack.first + stack.written.count] - stack.first
+        self.companions.require_usable_masks(numbers[:: -(-len(numbers) // _MASKS_TRIED)].tolist())
+        yield from self.scaling.notes
+        geometry = self._geometry
+        if frame.dtype.kind != "i" or self._is_signed or self._part.corrections != "all":
+            return
+        if geometry and (geometry.scales_files or counts_are_signed(geometry)):
+            return
+        if not self.scaling.changes_values and (as_real(frame) < 0).any():
+            yield (
+                f"The negative values in {self._file.filename} are masked, as a photon counter's flags. If they are "
+                "counts, give --geom with a line such as `flag_lessthan = -30000`."
+            )
+
+    def _companions_of(self, stack: Stack) -> Companions:
+        handled = self._validity.masks + named_masks(self._file, self._geometry, stack)
+        return Companions(self._file, self._part.series, stack, self._part.ignored, handled)
 
 
 def open_hdf5(
-    path: Path, geometry: Geometry | None, skip_absent: bool, corrections: Corrections
+    path: Path,
+    geometry: Geometry | None,
+    skip_absent: bool,
+    corrections: Corrections,
+    ignored: Collection[str],
 ) -> FrameFile:
     if geometry:
         geometry.require_usual_axes()
     with _opened(path) as file:
         entry = nxmx.Entry(file, geometry.dataset if geometry else None)
         parts = [
-            _part(file, entry, *found, geometry, corrections) for found in _find_frames(file, entry, geometry)
+            _part(file, entry, *found, geometry, corrections, ignored)
+            for found in _find_frames(file, entry, geometry)
         ]
         notes = tuple(note for part in parts for note in _account_for(file, part, skip_absent))
         notes += tuple(_other_place(file, geometry, parts[0].series))
@@ -83,17 +135,27 @@ def open_hdf5(
         # What `adu_per_eV` makes of a photon shows only once the energy is known.
         known_ev = np.ravel(energy.values)[np.isfinite(np.ravel(energy.values))]
         if geometry and geometry.supplied(photon_ev=next(iter(known_ev), None)).scales_files:
-            parts = [replace(part, scale=None) for part in parts]
+            parts = [replace(it, corrections="offset") if corrections == "all" else it for it in parts]
+        readers = [_PartReader(file, part, geometry) for part in parts]
+        for reader in readers:
+            notes += (*_absent_fields(file, reader.absent, skip_absent), *reader.try_out(events))
         daq_rec = series.beside_frames(file, "daq_rec", events)
-        unit = nexus.attribute(file[series.stacks[0].name], "units").lower()
-        adu_per_photon = np.nan if unit in _NOT_PHOTONS and not parts[0].scale else 1.0
+        other_units = readers[0].scaling.sign_of_other_units()
+        sign_of_stages = getattr(readers[0].companions.sign_of_stages, "name", "")
+        is_rescaled = any(reader.scaling.changes_values for reader in readers)
+        cells = storage_cells_of(daq_rec) | _listed_cells(file, series, events, ignored)
 
     def frames() -> Iterator[Array]:
         with _opened(path) as file:
+            readers = [_PartReader(file, part, geometry) for part in parts]
             maps = DataFileMaps(file, geometry, series) if geometry else None
-            pieces = zip(*(part.read(file, events) for part in parts), strict=True)
-            for place, frame in zip(series.places(events), map(_joined, pieces), strict=True):
-                yield flagged(frame, maps.failing(*place, frame) if maps else None)
+            limits = ValueLimits(geometry) if geometry and is_rescaled else None
+            stored = map(_joined, zip(*(reader.stored(events) for reader in readers), strict=True))
+            for event, place, frame in zip(events.tolist(), series.places(events), stored, strict=True):
+                frame = flagged(frame, maps.failing(*place, frame) if maps else None)
+                if limits:
+                    frame = flagged(frame, limits.failing(frame))
+                yield flagged(_corrected(frame, event, readers))
 
     def own_geometry() -> Geometry:
         with _opened(path) as file:
@@ -108,8 +170,12 @@ def open_hdf5(
         own_geometry,
         notes,
         high_gain_of(daq_rec),
-        adu_per_photon,
-        storage_cells=storage_cells_of(daq_rec),
+        np.nan if other_units else 1.0,
+        other_units,
+        sign_of_stages,
+        is_rescaled,
+        stores_integers=series.stacks[0].written.dtype.kind != "f",
+        storage_cells=cells,
     )
 
 
@@ -118,7 +184,7 @@ def _opened(path: Path) -> Iterator[Any]:
     h5py = require("h5py", "files")
     require("hdf5plugin", "files")
     try:
-        with h5py.File(path, "r") as file:
+        with h5py.File(path, "r", swmr=True) as file:
             yield file
     except InputError:
         raise
@@ -168,6 +234,7 @@ def _part(
     detector: Any,
     geometry: Geometry | None,
     corrections: Corrections,
+    ignored: Collection[str],
 ) -> _Part:
     shape = next((dataset.shape for dataset in map(file.get, names) if dataset is not None), ())
     channels, channel = entry.channels(detector)
@@ -188,7 +255,9 @@ def _part(
         series,
         detector.name if detector else None,
         channels[channel] if channels else None,
-        *nxmx.corrections_of(entry.data, corrections),
+        entry.data.name if entry.data else None,
+        corrections,
+        ignored,
     )
 
 
@@ -209,8 +278,13 @@ def _account_for(file: Any, part: _Part, skip_absent: bool) -> Iterator[str]:
             f"{file.filename} holds only {len(series.events):,} of the frames that it lists. The others were never "
             f"written, or not whole, and are left out.{f' {named} is absent.' if absent else ''}"
         )
-    for name in part.validity(file).absent:
-        lack = f"{file.filename} keeps its pixel mask or count limits in {name}, which is absent."
+
+
+def _absent_fields(file: Any, absent: list[str], skip_absent: bool) -> Iterator[str]:
+    for name in absent:
+        lack = (
+            f"{file.filename} keeps its pixel mask, count limits or corrections in {name}, which is absent."
+        )
         if not skip_absent:
             raise InputError(f"{lack} Put it beside it, or add --skip-absent to do without.")
         yield lack
@@ -232,6 +306,28 @@ def _modules(file: Any, parts: list[_Part], events: Array) -> list[Module]:
         )
         first_row += part.series.shape[0]
     return modules
+
+
+def _listed_cells(file: Any, series: Series, events: Array, ignored: Collection[str]) -> frozenset[int]:
+    """The storage cells as European XFEL lists them: a row for each frame, with 0 for a module that is absent."""
+    fields = Fields([*groups_beside(file, series.stacks[0].name), file.get("entry_1")], ignored)
+    if (cells := fields.first("memoryCell|cellId")) is None or cells.shape[:1] != (series.count,):
+        return frozenset()
+    return frozenset(cells[()].reshape(series.count, -1)[events].max(axis=1).tolist())
+
+
+def _corrected(frame: Array, event: int, readers: list[_PartReader]) -> Array:
+    pieces = np.split(frame, np.cumsum([reader.shape[0] for reader in readers[:-1]], dtype=int))
+    return (
+        _joined(
+            tuple(
+                it.corrected(piece[:, : it.shape[1]], event)
+                for it, piece in zip(readers, pieces, strict=True)
+            )
+        )
+        if len(readers) > 1
+        else readers[0].corrected(frame, event)
+    )
 
 
 def _joined(pieces: tuple[Array, ...]) -> Array:

@@ -39,6 +39,9 @@ class ImgCif:
     def numbers(self, tag: str) -> Array:
         return np.array([gemmi.cif.as_number(value) for value in self._block.find_values(tag)])
 
+    def texts(self, tag: str) -> list[str]:
+        return [gemmi.cif.as_string(value) for value in self._block.find_values(tag)]
+
     def modules(self, shape: tuple[int, int]) -> list[Module]:
         """For arrays of this shape, stacked along the rows."""
         try:

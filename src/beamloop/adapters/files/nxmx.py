@@ -10,13 +10,13 @@ from typing import Any
 import numpy as np
 
 from beamloop.adapters.files import nexus
-from beamloop.adapters.files.frame_file import Corrections, flagged
+from beamloop.adapters.files.fields import Fields
+from beamloop.adapters.files.frame_file import flagged
 from beamloop.adapters.files.headers import ELECTRONVOLTS, MILLIMETRES, energy_ev
 from beamloop.adapters.files.series import Axes
-from beamloop.adapters.files.written import linked_file
 from beamloop.errors import InputError
 from beamloop.science.geometry.layout import PHOTON_EV
-from beamloop.science.masks import require_enough
+from beamloop.science.masks import allows_negatives, require_enough
 from beamloop.science.photons import Array
 
 _SIGNS_OF_PIXELS = ("pixel_mask", "x_pixel_size", "saturation_value", "detectorSpecific")
@@ -89,15 +89,6 @@ def modules_of(detector: Any) -> list[Any]:
     )
 
 
-def corrections_of(data: Any, wanted: Corrections) -> tuple[str | None, str | None]:
-    """The paths of an NXdata group's offset and scale. The scale's second name is from before NXmx had one."""
-    offset, scale = (
-        next((f"{data.name}/{name}" for name in names if data is not None and name in data), None)
-        for names in (["data_offset"], ["data_scaling_factor", "data_scale_factor"])
-    )
-    return offset if wanted != "none" else None, scale if wanted == "all" else None
-
-
 def planned_frames(detector: Any) -> int:
     """As DECTRIS states it, or 0."""
     counts = (nexus.numbers(detector.get(f"detectorSpecific/{name}"))[0] for name in ("nimages", "ntrigger"))
@@ -105,29 +96,24 @@ def planned_frames(detector: Any) -> int:
 
 
 class Validity:
-    """Flags the pixels that a detector's masks and limits reject, and applies the data's scale."""
+    """Flags the pixels that a detector's masks and limits reject."""
 
-    def __init__(
-        self, detector: Any, channel: str | None, shape: tuple[int, int], offset: Any, scale: Any
-    ) -> None:
-        holders = [] if detector is None else [detector, detector.get("detectorSpecific")]
-        holders += [detector.get(f"{channel}_channel")] if channel and holders else []
-        self._holders = [holder for holder in holders if holder is not None]
-        self.absent: list[str] = []  # Files that hold a mask or a limit.
+    def __init__(self, fields: Fields, shape: tuple[int, int]) -> None:
+        self.masks = list(fields.all(r"pixel_mask(_\d+)?"))
         self._always_bad, self._masks_by_frame = np.zeros(shape, bool), list[Any]()
-        for mask in self._fields(r"pixel_mask(_\d+)?"):
+        for mask in self.masks:
             self._add_mask(mask, shape)
-        highest = self._limits("|".join(_HIGHEST_COUNTS))
+        highest = fields.highest("|".join(_HIGHEST_COUNTS))
         self._highest = min((value for value in highest if value > 0), default=np.inf)
         self._lowest = max(
-            (value for value in self._limits("underload_value") if value < self._highest), default=-np.inf
+            (value for value in fields.highest("underload_value") if value < self._highest), default=-np.inf
         )
         # The readout's depth is the image's only where frames are not summed, so it counts only if it is 16.
-        depths = self._limits("bit_depth_image") or [
-            it for it in self._limits("bit_depth_readout") if it == 16
+        depths = fields.highest("bit_depth_image") or [
+            it for it in fields.highest("bit_depth_readout") if it == 16
         ]
         self._depth = next((int(depth) for depth in depths if depth in (8, 16, 32)), 64)
-        self._offset, self._scale = offset, scale
+        self.allows_negatives = allows_negatives([self._lowest])
 
     def apply(self, frame: Array, event: int, unwritten: Array) -> Array:
         bad = unwritten | self._always_bad
@@ -140,24 +126,7 @@ class Validity:
             bad |= frame < self._lowest
         if whole and self._depth < 8 * frame.itemsize:  # The narrower type's two flags.
             bad |= (frame == 2**self._depth - 1) | (frame == 2**self._depth - 2)
-        offset, scale = _for_frame(self._offset, event, frame, 0), _for_frame(self._scale, event, frame, 1)
-        if np.any(offset != 0) or np.any(scale != 1):
-            if whole:
-                limits = np.iinfo(frame.dtype)
-                bad |= (frame >= limits.max - 1) | ((frame <= limits.min + 1) & (limits.min < 0))
-            frame = (frame + offset) * scale
         return flagged(frame, bad)
-
-    def _fields(self, pattern: str) -> Iterator[Any]:
-        for holder in self._holders:
-            for name in filter(re.compile(pattern).fullmatch, holder):
-                if (dataset := holder.get(name)) is not None:
-                    yield dataset
-                elif (file := linked_file(holder, name)) and file not in self.absent:
-                    self.absent.append(file)
-
-    def _limits(self, pattern: str) -> list[float]:
-        return [float(nexus.numbers(dataset).max()) for dataset in self._fields(pattern)]
 
     def _add_mask(self, mask: Any, shape: tuple[int, int]) -> None:
         if (mask.size or 0) <= 1:
@@ -218,14 +187,3 @@ def _energies(beams: list[Any], events: Array) -> Iterator[Array]:
 
 def _rejected(mask: Array) -> Array:
     return np.asarray(mask.astype(np.uint16) & _REJECTING_BITS != 0)
-
-
-def _for_frame(dataset: Any, event: int, frame: Array, neutral: float) -> Array:
-    """Of a correction that holds for all frames or for each, and for all pixels or for each."""
-    if dataset is None or not dataset.size:
-        return np.asarray(neutral)
-    whole = dataset.size == 1 or (dataset.size == frame.size and dataset.ndim > 1)
-    values = np.asarray(dataset[()] if whole else dataset[event], np.float32)
-    if values.size > 1:
-        return values.reshape(frame.shape)
-    return values.reshape(()) if np.isfinite(values) and values != 0 else np.asarray(neutral)

@@ -11,6 +11,7 @@ from beamloop.errors import InputError
 from beamloop.science.geometry.layout import DISTANCE_MM
 from beamloop.science.photons import Array
 
+_CENTRE = "beam_center_x", "beam_center_y"
 _FACING_THE_SAMPLE = (-1.0, 0.0, 0.0, 0.0, -1.0, 0.0)  # The steps of a column and a row.
 
 
@@ -32,6 +33,8 @@ def place_modules(
         modules = [
             Module(*area, *_place(detector, it, events)) for it, area in zip(groups, areas, strict=True)
         ]
+        if len(modules) == 1:
+            modules = [_centred(detector, modules[0])]
     elif len(stored_shape) == 2:
         modules = [_from_beam_centre(detector, (stored_shape[0], stored_shape[1]))]
     else:
@@ -104,7 +107,7 @@ def _on_support(support: list[Any], corner: Array, steps: Array, events: Array) 
 
 def _from_beam_centre(detector: Any, shape: tuple[int, int]) -> Module:
     """Early EIGER firmware describes no module."""
-    names = "x_pixel_size", "y_pixel_size", "beam_center_x", "beam_center_y"
+    names = "x_pixel_size", "y_pixel_size", *_CENTRE
     if missing := [name for name in names if detector.get(name) is None]:
         raise InputError(f"It describes no detector module, and lacks {', '.join(missing)}.")
     stated = nexus.numbers(detector.get("geometry/orientation/value"))
@@ -113,8 +116,23 @@ def _from_beam_centre(detector: Any, shape: tuple[int, int]) -> Module:
     if (abs(directions[:, 2]) > 1e-4).any() or any((abs(nexus.numbers(arm)) > 0.01).any() for arm in arms):
         raise InputError("It describes no detector module, and the detector is swung out or tilted.")
     pixel_mm = [nexus.quantity(detector[name], MILLIMETRES)[0] for name in names[:2]]
+    return flat_module(shape, _stated_centre(detector, pixel_mm), pixel_mm, directions)
+
+
+def _centred(detector: Any, module: Module) -> Module:
+    """Some chains give only the distance, and leave the corner in the beam. Then the stated centre counts."""
+    if abs(module.corner[:2]).max() > 1e-6 or any(detector.get(name) is None for name in _CENTRE):
+        return module
+    column, row = _stated_centre(detector, np.linalg.norm([module.fs, module.ss], axis=1).tolist())
+    if not np.isfinite([column, row]).all():
+        return module
+    return module._replace(corner=module.corner - column * module.fs - row * module.ss)
+
+
+def _stated_centre(detector: Any, pixel_mm: list[float]) -> list[float]:
+    """The beam's column and row, from the frame's corner."""
     beam = []
-    for name, size_mm in zip(names[2:], pixel_mm, strict=True):
+    for name, size_mm in zip(_CENTRE, pixel_mm, strict=True):
         units = dict.fromkeys(("pixel", "px", ""), size_mm) | MILLIMETRES
         beam.append(nexus.quantity(detector[name], units)[0] / size_mm if size_mm else np.nan)
-    return flat_module(shape, beam, pixel_mm, directions)
+    return beam

@@ -180,7 +180,7 @@ def _source_file(master: Any, name: str) -> Iterator[Any]:
         yield None
     else:
         try:
-            file = require("h5py", "files").File(path, "r")
+            file = require("h5py", "files").File(path, "r", swmr=True)
         except OSError as error:
             raise InputError(f"Cannot read the data file {path}: {error}. Check that it is whole.") from None
         with file:

@@ -5,12 +5,15 @@ from dataclasses import replace
 import numpy as np
 
 from beamloop.adapters.files import FrameFile
+from beamloop.adapters.files.frame_file import flagged
 from beamloop.adapters.files.headers import Header
 from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry, parse_geometry
+from beamloop.science.masks import ValueLimits, counts_are_signed
 from beamloop.science.photons import Array
 
 _SAME_PLACE_MM = 0.1
+_BELOW_ANY_COUNT = -(2.0**30)
 
 
 def own_geometry(files: list[FrameFile]) -> Geometry:
@@ -57,11 +60,29 @@ def _own_scale(files: list[FrameFile]) -> float:
     """The value of one photon. Taken for photons, the noise of an integrating detector would make hits."""
     # NaN differs even from itself.
     if doubted := next((file for file in files if file.adu_per_photon != files[0].adu_per_photon), None):
+        sign = f" ({doubted.sign_of_other_units})" if doubted.sign_of_other_units else ""
         raise InputError(
-            f"The pixels of {doubted.path} are not photon counts, and the headers give no single scale. "
+            f"The pixels of {doubted.path} are not photon counts{sign}, and the headers give no single scale. "
             "Give --adu-per-photon, --calibration, or --geom with `adu_per_photon`."
         )
     return files[0].adu_per_photon
+
+
+def with_limits_applied(geometry: Geometry, files: list[FrameFile]) -> tuple[Geometry, list[FrameFile]]:
+    """A geometry's value flags and saturation maps speak of stored values, so rescaled ones must not meet them."""
+    if not any(file.is_rescaled for file in files):
+        return geometry, files
+    limits = ValueLimits(geometry)
+
+    def limited(file: FrameFile) -> FrameFile:
+        return replace(file, frames=lambda: (flagged(it, limits.failing(it)) for it in file.frames()))
+
+    lowest = _BELOW_ANY_COUNT if counts_are_signed(geometry) else -np.inf
+    panels = tuple(
+        replace(it, bad_values=(), lowest_value=lowest, highest_value=np.inf, saturation=None)
+        for it in geometry.panels
+    )
+    return replace(geometry, panels=panels), [it if it.is_rescaled else limited(it) for it in files]
 
 
 def cropped(file: FrameFile, shape: tuple[int, int]) -> FrameFile:

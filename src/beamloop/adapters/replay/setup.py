@@ -16,6 +16,7 @@ from beamloop.adapters.replay.headers import (
     cropped,
     own_geometry,
     with_distance,
+    with_limits_applied,
     with_photon_energy,
     with_scale,
 )
@@ -47,6 +48,7 @@ class Request:
     thresholds: Thresholds | None = None
     skip_absent: bool = False
     adu_per_photon: float | None = None
+    ignored_fields: Sequence[str] = ()
 
 
 def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
@@ -58,12 +60,20 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     corrections: Corrections = (
         "none" if request.calibration else "offset" if request.adu_per_photon else "all"
     )
-    read = partial(open_frames, geometry=given, skip_absent=request.skip_absent, corrections=corrections)
+    read = partial(
+        open_frames,
+        geometry=given,
+        skip_absent=request.skip_absent,
+        corrections=corrections,
+        ignored=request.ignored_fields,
+    )
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         files = list(threads.map(read, request.files))
     if (geometry := given) is None:
         geometry = own_geometry(files).supplied(request.distance_mm, request.photon_ev)
         files = [cropped(file, geometry.shape) for file in files]
+    _require_stages(files, request.calibration)
+    geometry, files = with_limits_applied(geometry, files)
     if not request.calibration:
         geometry, files = with_scale(geometry, files, request.adu_per_photon, stated=bool(given))
     elif request.adu_per_photon:
@@ -104,17 +114,25 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     return folder / "cluster.toml", files
 
 
+def _require_stages(files: list[FrameFile], calibration: Path | None) -> None:
+    raw = next((file for file in files if file.sign_of_stages), None)
+    if raw and not (calibration and read_calibration(calibration).stages == 3):
+        raise InputError(
+            f"{raw.sign_of_stages} in {raw.path} shows that its frames are raw values of three gain stages. Give a "
+            f"--calibration of three stages, or --ignore-field {raw.sign_of_stages.rpartition('/')[2]} if they are "
+            "corrected already."
+        )
+
+
 def _scale_from(geometry: Geometry, files: list[FrameFile], folder: Path) -> Path | None:
     """A calibration for frames that are corrected already, but not in photons, as the geometry says."""
     if not geometry.scales_files:
         return None
-    if any(panel.adu_per_ev == 1 for panel in geometry.panels):
-        first = next(frame for file in files for frame in file.frames())
-        if first.dtype.kind != "f":
-            raise InputError(
-                "The geometry says `adu_per_eV = 1`, the placeholder of CrystFEL's example, which would divide these "
-                "whole numbers by thousands. Write `adu_per_photon = 1` for counts, or the true value for a photon."
-            )
+    if any(panel.adu_per_ev == 1 for panel in geometry.panels) and files[0].stores_integers:
+        raise InputError(
+            "The geometry says `adu_per_eV = 1`, the placeholder of CrystFEL's example, which would divide these "
+            "whole numbers by thousands. Write `adu_per_photon = 1` for counts, or the true value for a photon."
+        )
     photon_ev = geometry.photon_ev or 0.0
     adu_per_photon = np.ones(geometry.shape, np.float32)
     for panel in geometry.panels:

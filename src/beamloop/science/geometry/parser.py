@@ -181,7 +181,7 @@ def _check_keys(sections: Sections) -> None:
 
 
 def _refuse_what_is_not_modelled(sections: Sections) -> None:
-    """Keys that would move every peak."""
+    """Keys that would move every peak, or change every pixel."""
     for entry in sections.file_wide.get("scanv_beamxy", [])[-1:]:
         raise entry.error(
             "the beam centre cannot follow a scan. Correct the frames for it, and remove the line."
@@ -190,6 +190,10 @@ def _refuse_what_is_not_modelled(sections: Sections) -> None:
         if entry.number() != 1:
             raise entry.error("give `photon_energy` its unit, eV or keV, instead.")
     for keys in sections.panels.values():
+        if "adu_bias" in keys and keys["adu_bias"][-1].number():
+            raise keys["adu_bias"][-1].error(
+                "give the bias as a calibration's pedestal, and remove the line."
+            )
         if "rail_direction" in keys and keys["rail_direction"][-1].direction() != (0, 0, 1):
             raise keys["rail_direction"][-1].error(
                 "the detector must move along the beam. Give the corners at this distance, and remove the line."
