@@ -6,8 +6,6 @@ import msgspec
 
 from beamloop.model.indexing import Reindex
 
-NOTHING_MOVES = "Nothing is moving"  # Begins the rejection of a stop that is not worth sending again.
-
 # Programs decide by these codes, never by the sentences beside them. docs/steering.md says what each one means.
 RejectionCode = Literal[
     "invalid",
