@@ -35,7 +35,12 @@ def conditions(advice):
 def test_a_right_geometry_is_offered_nothing_and_no_cell_is_sought():
     advice, searched, _ = advise([CELL] * 40 + [None] * 20, CELL)
     assert (advice.offer, advice.warnings, searched) == (None, (), None)
-    assert "needs no correction" in advice.summary
+    assert advice.summary.endswith("needs no correction.")
+
+
+def test_a_nearly_symmetric_cell_is_said_to_leave_the_axes_in_doubt():
+    cell = Cell.from_space_group((78.8, 79.1, 38, 90, 90, 90), "P212121")
+    assert "axes may be swapped" in advise([cell] * 30, cell).advice.summary
 
 
 def test_the_offer_puts_every_panel_back():
@@ -53,6 +58,7 @@ def test_a_cell_that_does_not_fit_is_replaced():
     advice = advise([CELL] * 40, OTHER).advice
     assert conditions(advice) == ["cell"] and advice.offer.shift_mm is None
     assert patterns.is_same_lattice(parse_cell(advice.offer.cell), CELL)
+    assert "The true one may be lower" in advice.summary
 
 
 def test_a_second_form_is_named_and_not_sought_again():
@@ -65,6 +71,7 @@ def test_a_second_form_is_named_and_not_sought_again():
 def test_peaks_without_a_lattice_get_no_cell():
     advice = advise([None] * 25, None).advice
     assert (advice.cell, advice.offer, advice.geometry, conditions(advice)) == (None, None, None, ["no cell"])
+    assert "They may be blanks" in advice.summary
 
 
 @pytest.mark.parametrize(("unsure", "condition"), [(True, "distance or cell"), (False, "cell")])

@@ -19,6 +19,7 @@ from beamloop.science.geometry.layout import EV_ANGSTROM
 from beamloop.science.geometry_refinement import GeometryEstimate, Pattern, estimate_geometry
 from beamloop.science.geometry_refinement.pattern import BEAM, NO_SHIFT, index_all, without
 from beamloop.science.indexing import Indexer
+from beamloop.science.indexing.lattice import Lattice
 
 HITS_TO_SEARCH = 100
 LEAST_FORM_SHARE, FEWEST_OF_A_FORM = 0.06, 4  # Of the sample, for another form.
@@ -29,7 +30,8 @@ FITTING_SHARE = 0.1
 def analyse(question: Question) -> Answer:
     began_s = time.process_time()
     analysis = _Analysis(question)
-    advice = with_words(analysis.advice(), has_cell=bool(question.cell))
+    axes_in_doubt = bool(question.cell) and len(Lattice(parse_cell(question.cell)).tables.relabellings) > 0
+    advice = with_words(analysis.advice(), has_cell=bool(question.cell), axes_in_doubt=axes_in_doubt)
     return Answer(advice, analysis.searched, time.process_time() - began_s)
 
 

@@ -16,8 +16,10 @@ NO_CELL = (
 NO_CELL_YET = f"{NO_CELL} The cell is being sought in the hits."
 
 
-def with_words(advice: Advice, *, has_cell: bool) -> Advice:
-    return replace(advice, summary=_summary(advice), warnings=tuple(_warnings(advice, has_cell=has_cell)))
+def with_words(advice: Advice, *, has_cell: bool, axes_in_doubt: bool = False) -> Advice:
+    """`advice` with its summary and warnings. `axes_in_doubt`: other axes of the given cell have nearly its shape."""
+    summary = " ".join([_summary(advice), *_unknowns(advice, axes_in_doubt)])
+    return replace(advice, summary=summary, warnings=tuple(_warnings(advice, has_cell=has_cell)))
 
 
 def without_instructions(warning: str) -> str:
@@ -32,6 +34,19 @@ def _summary(advice: Advice) -> str:
         f"The beam centre is off by x {_measured(found.centre_x_px)} and y {_measured(found.centre_y_px)} pixels, "
         f"and the distance by {_measured(found.distance_mm)} mm, from {advice.hits:,} hits of epoch {advice.epoch}."
     ) + " That needs no correction." * (not _faults(found) and not found.distance_or_cell)
+
+
+def _unknowns(advice: Advice, axes_in_doubt: bool) -> Iterator[str]:
+    """What the positions of peaks cannot tell."""
+    if advice.hits and advice.geometry is None:
+        yield "They may be blanks: on a bright background, a wrong flat field gives peaks too."
+    if advice.cell or advice.other_forms:
+        yield "A found cell gets the highest symmetry that fits within about 0.5%. The true one may be lower."
+    if axes_in_doubt and not advice.cell:
+        yield (
+            "The cell is close to a higher symmetry, so some crystals' axes may be swapped. Only their intensities "
+            "can tell: resolve that when you merge."
+        )
 
 
 def _measured(it: Measured) -> str:
