@@ -24,7 +24,7 @@ RejectionCode = Literal[
     "trial_marker",
     "trial_not_running",
 ]
-FailureCode = Literal["stopped", "refused", "missed", "timed_out", "given_up"]
+FailureCode = Literal["stopped", "refused", "missed", "timed_out", "given_up", "outdated"]
 
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -84,3 +84,4 @@ class Watermark(msgspec.Struct, frozen=True):
     late_s: float = 0.0
     # The run and number of the oldest frame that a gateway may yet save, however old it is.
     unsaved_from: tuple[int, int] | None = None
+    targets: dict[str, float | str] = {}  # During a transition: those of the command under way.

@@ -230,6 +230,7 @@ class Result(Snapshot, frozen=True):
     frame_times: FrameTimes = ()  # For `clock_time.unix_time_of`.
     cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".
     readback: dict[str, float | str] = {}  # In an open transition: where the knobs are, if they answer.
+    targets: dict[str, float | str] = {}  # In an open transition: where a command is taking them.
     cell: UnitCell | None = None  # The one that its hits are indexed with.
     geometry: str = ""  # The name of the geometry's content. Empty if a release before 0.3 opened the epoch.
     leap: bool = False  # The detector's counter leapt, so most of its captured frames never existed.
