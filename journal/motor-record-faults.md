@@ -30,6 +30,30 @@ loopback, and one script drove it with the old code and the new. No hardware and
 The same write ends the doubt after a fault. Remembering the fault until the driver next reports by itself would not do:
 a recovery then changes no field, because the stop has cleared them already.
 
+## A stop does not clear a stored target
+
+Release 0.4.0 and its mock assumed that `STOP` always copies the readback to `VAL`. By `do_work` in `motorRecord.cc`, it does so
+only during an ordinary move. At rest, or while the record brakes by itself, it passes the stop to the driver and leaves `VAL`.
+The driver's answer then processes the record, so our own stop started the move. With the mock corrected, four new tests failed.
+
+We built the real record again (EPICS base from conda-forge, a simulated controller that brakes over 2 units) and stopped it with
+both versions. The motor began at 2.
+
+| State at the stop | Where 0.4.0 left it | Now |
+|---|---|---|
+| Target 20 written while disabled; stopped before or after being enabled, `DISA` current or stale | 20 in all four | 2 |
+| Moving up, at 8, and braking for a new target of -10 | -10, and the stop reported success | 8: it brakes, and returns to where it was |
+| Moving up, with or without a further target the same way | Stopped | Stopped |
+| `SPMG` at Pause, target 20 | At rest, `VAL` 20 | The same |
+
+The second row was not known. It came from reading the same branch of the source.
+
+- **`SYNC`** is reached only when no target is pending, so it would start the move.
+- **`VAL = LVAL` always.** For a moving record `LVAL` is the earlier target, to which a reversing motor would then go on.
+- **`VAL = RBV` always.** A disabled record's readback is frozen and may differ from `LVAL` by a few steps, which would be a new move.
+- **`LVAL` if disabled, otherwise `RBV`, and then `STOP`.** Chosen. It costs one read before each stop, or 0.5 s if that IOC hangs.
+  A paused record is left alone: it has copied the target to `DVAL`, so setting `VAL` back would only hide it.
+
 ## What remains
 
 - A disabled record's position is believed, although it is frozen. Motors are often disabled in order to lock them, and

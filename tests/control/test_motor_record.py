@@ -1,7 +1,7 @@
 """Motor records that have lost their controller or are disabled, in virtual time.
 
 `Ioc` stands in for Channel Access and one record. It behaves as the real record was seen to in
-journal/motor-record-faults.md, which caproto's imitation does not.
+journal/motor-record-faults.md, which caproto's imitation does not. Its moves take no time.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from beamloop.errors import Refused, Unreachable
 from beamloop.sim.virtual import World
 
 STALL, PROBLEM, COMM_ERROR = 1 << 6, 1 << 9, 1 << 12
+PAUSE = 1  # Of SPMG.
 
 
 class Ioc:
@@ -23,7 +24,8 @@ class Ioc:
         self.fields = defaultdict(float, DMOV=1, DISV=1, SPMG=3)
         self.faults = self.disable_link = 0
         self.at_limit = self.driver_hangs = False
-        self.monitors = {}
+        self.reversing = False  # It is braking, because its new target lies the other way.
+        self.monitors, self.forbidden = {}, set()
 
     async def open(self, names):
         pass
@@ -35,7 +37,7 @@ class Ioc:
         return True
 
     def writable(self, name):
-        return True
+        return name not in self.forbidden
 
     async def read(self, *names):
         return [self.fields[name.partition(".")[2]] for name in names]
@@ -59,8 +61,12 @@ class Ioc:
         if from_driver:
             fields["MSTA"], fields["STUP"] = self.faults, 0
         if fields.pop("STOP", 0):
-            fields["VAL"] = fields["LVAL"] = fields["RBV"]
+            if not fields["DMOV"] and not self.reversing:  # Otherwise a stop leaves VAL as it is.
+                fields["VAL"] = fields["LVAL"] = fields["RBV"]
             fields["DMOV"] = 1
+            asyncio.get_running_loop().call_later(0.02, self.report)  # The driver answers every command.
+        elif fields["SPMG"] == PAUSE:
+            pass
         elif fields["VAL"] != fields["LVAL"]:
             fields["RBV"] = fields["LVAL"] = fields["VAL"]
         elif not from_driver:
@@ -213,7 +219,7 @@ def test_a_motor_that_is_braking_gets_one_stop_though_the_readings_had_failed(mo
         while not noted or noted[-1].left:
             with suppress(Unreachable):
                 await motors.stop(1, permitted, noted[-1] if noted else None, noted.append)
-            ioc.fields["VAL"] = 5.0 * late_target
+            ioc.fields["VAL"] = ioc.fields["LVAL"] = 5.0 * late_target
             await asyncio.sleep(0.1)
         assert written == ["m.STOP"] * (1 + late_target)
 
@@ -233,6 +239,90 @@ def test_a_target_that_somebody_left_in_a_disabled_record_is_not_started(after_a
             with suppress(Refused, Unreachable):
                 await attempt
         assert ioc.fields["RBV"] == 0
+
+    with_motor(story)
+
+
+async def leave_a_target(ioc, target):
+    ioc.disable_link = 1
+    await ioc.write("m.VAL", target)
+
+
+@pytest.mark.parametrize("enabled_first", [False, True])
+def test_a_stop_takes_back_a_target_that_a_record_at_rest_has_stored(enabled_first):
+    async def story(ioc, motors):
+        await move(motors, 2.0)
+        await leave_a_target(ioc, 7.0)
+        ioc.disable_link = not enabled_first
+        await motors.stop(1, permitted)
+        ioc.disable_link = 0
+        ioc.report()
+        await asyncio.sleep(1)
+        assert (ioc.fields["RBV"], ioc.fields["VAL"]) == (2, 2)
+
+    with_motor(story)
+
+
+def test_a_motor_that_is_stopped_while_it_brakes_to_reverse_does_not_go_on_to_its_new_target():
+    async def story(ioc, motors):
+        ioc.fields |= {"LVAL": 9.0, "RBV": 5.0, "VAL": 1.0, "DMOV": 0}
+        ioc.reversing = True
+        await motors.stop(1, permitted)
+        await asyncio.sleep(1)
+        assert ioc.fields["RBV"] == 5
+
+    with_motor(story)
+
+
+def test_a_stop_ends_the_silence_of_a_record_with_a_fault_and_a_stored_target_without_moving_it():
+    async def story(ioc, motors):
+        ioc.report(COMM_ERROR)
+        await leave_a_target(ioc, 7.0)
+        ioc.faults = ioc.disable_link = 0
+        with pytest.raises(Unreachable, match="beamloop steer --stop"):
+            await motors.read()
+        await motors.stop(1, permitted)
+        await asyncio.sleep(1)
+        assert (await motors.read()).values == {"z": 0}
+
+    with_motor(story)
+
+
+def test_a_stop_that_may_not_take_a_stored_target_back_fails_and_does_not_start_it():
+    async def story(ioc, motors):
+        await leave_a_target(ioc, 7.0)
+        ioc.disable_link, ioc.forbidden = 0, {"m.VAL"}
+        with pytest.raises(Refused, match="holds a target"):
+            await motors.stop(1, permitted)
+        await asyncio.sleep(1)
+        assert ioc.fields["RBV"] == 0
+
+    with_motor(story)
+
+
+def test_a_stop_leaves_in_sight_the_target_of_a_motor_that_a_person_has_paused():
+    """The real record has copied that target to DVAL, and goes there at Go whatever VAL was set back to."""
+
+    async def story(ioc, motors):
+        ioc.fields["SPMG"] = PAUSE
+        await ioc.write("m.VAL", 7.0)
+        await motors.stop(1, permitted)
+        await asyncio.sleep(1)
+        assert (ioc.fields["RBV"], ioc.fields["VAL"]) == (0, 7)
+
+    with_motor(story)
+
+
+def test_a_stop_is_written_to_a_record_that_answers_no_read(monkeypatch):
+    async def silent(*_):
+        raise Unreachable("It does not answer.")
+
+    async def story(ioc, motors):
+        ioc.fields["DMOV"] = 0
+        monkeypatch.setattr(ioc, "read", silent)
+        with pytest.raises(Unreachable):
+            await motors.stop(1, permitted)
+        assert ioc.fields["DMOV"] == 1
 
     with_motor(story)
 

@@ -114,7 +114,7 @@ async def lose_target_in_a_gateway(bench):
 
 async def writes_after(bench, target):
     bench.written.clear()
-    bench.fields |= {"m.VAL": target, "m.DMOV": 0}
+    bench.fields |= {"m.VAL": target, "m.LVAL": target, "m.DMOV": 0}
     await asyncio.sleep(2)
     return bench.written
 

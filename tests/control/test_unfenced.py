@@ -61,7 +61,7 @@ def bench_with_records(monkeypatch, **pvs):
             if not name.endswith(".PROC"):  # That only asks for the status.
                 bench.written.append((name, value))
             if name.endswith(".VAL"):
-                fields[name] = fields[name.replace(".VAL", ".RBV")] = value
+                fields.update({name.replace("VAL", it): value for it in ("VAL", "LVAL", "RBV")})
 
     monkeypatch.setattr("beamloop.control.agent.devices.Channels", Record)
     return bench

@@ -6,6 +6,7 @@ A record's fields say only what it knew when it was last processed:
   reports again only on a change.
 - It reads its disable link `SDIS` only when it is processed. A disabled record stores a target, and moves to it at some
   time after it has been enabled again.
+- `STOP` leaves a stored target in a record at rest. Worse, the driver answers the stop, and that starts the move.
 
 Writing `PROC` to a record at rest reads that link and asks the driver for its status, so both are asked afresh. It
 would also start a stored target, so a record that holds one is never processed.
@@ -13,10 +14,11 @@ would also start a stored target, so a record that holds one is never processed.
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from beamloop.control.epics.channels import Channels
-from beamloop.errors import Refused, Unreachable
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.host import Host
 
 MOTION_FIELDS = ("RBV", "VAL", "DMOV")
@@ -29,6 +31,7 @@ _STATE, _COMM, _DISABLE = 7, 9, 18  # Of STAT.
 _STALL_BIT, _PROBLEM_BIT, _COMM_BIT = 1 << 6, 1 << 9, 1 << 12  # Of MSTA.
 _HELD = (0, 1)  # Stop and Pause, of SPMG.
 _BUSY = 2  # Of STUP, while the driver's status is awaited.
+_HOLDS_A_TARGET = "It holds a target, and will move there once it is enabled. Set its VAL back to its LVAL."
 
 
 class Record:
@@ -77,7 +80,8 @@ class Record:
         if done:
             if await self._holds_a_target():
                 raise Unreachable(
-                    f"{self.name} has had a fault, and holds a target that it has not begun. Stop it."
+                    f"{self.name} has had a fault, and holds a target that it has not begun. "
+                    "Take it back with: beamloop steer --stop"
                 )
             await self._refresh()
             self.doubted = False
@@ -122,14 +126,18 @@ class Record:
         """A record that was disabled just before the write gets its `former` target back. Raises only `Refused`."""
         try:
             if await self._disabled() and await self._read("LVAL") != [target]:
-                self._require_access("VAL", "It is disabled, and may move when it is enabled. Stop it first.")
+                self._require_access("VAL", _HOLDS_A_TARGET)
                 await self._write("VAL", former)
                 raise Refused(self._disabled_notice)
         except Unreachable as error:
             raise Refused(f"The record did not confirm the move. {error}") from None
 
     async def stop(self) -> None:
-        """`Unreachable` means that the stop may not have arrived, and `Refused` that the motor runs on."""
+        """Halts the motor, and takes back a target that the record has stored but not begun.
+
+        `Unreachable` means that the stop may not have arrived, and `Refused` that the motor runs on or will move later.
+        """
+        await self._withdraw_target()
         try:
             if self._channels.writable(f"{self.name}.STOP"):
                 await self._write("STOP", 1)
@@ -141,6 +149,21 @@ class Record:
             self._require_access("STOP", "So it is still moving. Stop it at its controller.")
             if locked or await self._disabled():
                 raise Refused(f"{self.name} is disabled, so it ignored the stop. Stop it at its controller.")
+
+    async def _withdraw_target(self) -> None:
+        """Raises only where a write to `STOP` would halt nothing and might start the motor."""
+        try:
+            if not await self._holds_a_target():
+                return
+            disabled = await self._disabled()
+            # A disabled record has not noticed the target. Any other is moving, and keeps it for afterwards.
+            [harmless] = await self._read("LVAL" if disabled else "RBV")
+        except BeamloopError:
+            return
+        if disabled:
+            self._require_access("VAL", _HOLDS_A_TARGET)
+        with suppress(BeamloopError):
+            await self.write_target(harmless)
 
     def _require_access(self, field: str, advice: str = "Allow it in the IOC's access rules.") -> None:
         """An IOC drops a write that it does not allow, and nothing else shows that."""
@@ -159,9 +182,9 @@ class Record:
         return value == disabling_value
 
     async def _holds_a_target(self) -> bool:
-        """`LVAL` is the last that it has acted on."""
-        target, last, position = await self._read("VAL", "LVAL", "RBV")
-        return target != last and abs(target - position) > self._tolerance
+        """Whether it has a target that it will begin by itself. `LVAL` is the last one that it has acted on."""
+        target, last, position, switch = await self._read("VAL", "LVAL", "RBV", "SPMG")
+        return target != last and abs(target - position) > self._tolerance and switch not in _HELD
 
     async def _refresh(self) -> None:
         """Only for a record at rest. One that may not be processed from here is taken at its word."""
