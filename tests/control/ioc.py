@@ -1,6 +1,6 @@
 """caproto's example motor records, one record whose done flag bounces, and an image counter.
 
-From SIGUSR1 to SIGUSR2, no packet reaches it.
+Its argument is the loopback address on which it listens. From SIGUSR1 to SIGUSR2, no packet reaches it.
 """
 
 import asyncio
@@ -8,6 +8,7 @@ import ctypes
 import signal
 import socket
 import struct
+import sys
 from contextlib import suppress
 
 from caproto.ioc_examples.fake_motor_record import FakeMotor
@@ -53,4 +54,4 @@ class Ioc(PVGroup):
 if __name__ == "__main__":
     signal.signal(signal.SIGUSR1, switch_network)
     signal.signal(signal.SIGUSR2, switch_network)
-    run(Ioc(prefix="test:").pvdb, interfaces=["127.0.0.1"])
+    run(Ioc(prefix="test:").pvdb, interfaces=sys.argv[1:])

@@ -31,9 +31,10 @@ from tests.control.test_motor_record import permitted
 
 pytestmark = pytest.mark.system
 
+IOC = "127.0.0.1"
 KNOBS = {
-    "distance_mm": KnobConfig((0.0, 500.0), pv="test:plain"),
-    "jet_um": KnobConfig((-9.0, 9.0), pv="test:bouncy", stall_s=30.0),
+    "distance_mm": KnobConfig((0.0, 500.0), pv="test:plain", ioc=IOC),
+    "jet_um": KnobConfig((-9.0, 9.0), pv="test:bouncy", ioc=IOC, stall_s=30.0),
 }
 
 
@@ -42,7 +43,12 @@ class Beamline:
         addresses, self.stores = free_addresses(), RealStores("sqlite", folder)
         self.agent = Node("agent", "agent", next(addresses))
         instrument = InstrumentConfig(
-            next(addresses), knobs=KNOBS, readback_lag_s=0.02, counter_lag_s=0.02, counter_pv="test:images"
+            next(addresses),
+            knobs=KNOBS,
+            readback_lag_s=0.02,
+            counter_lag_s=0.02,
+            counter_pv="test:images",
+            counter_ioc=IOC,
         )
         cluster = self.stores.cluster
         self.cluster = replace(cluster, instrument=instrument, node=(*cluster.node, self.agent))
@@ -50,12 +56,12 @@ class Beamline:
 
     def start_ioc(self):
         self.ioc = subprocess.Popen(
-            [sys.executable, Path(__file__).with_name("ioc.py")], stdout=subprocess.PIPE
+            [sys.executable, Path(__file__).with_name("ioc.py"), IOC], stdout=subprocess.PIPE
         )
 
     def stop_ioc(self):
-        self.ioc.kill()
-        self.ioc.communicate()
+        with self.ioc:
+            self.ioc.kill()
 
     async def until(self, condition):
         async with asyncio.timeout(120):
@@ -127,7 +133,7 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
         )
 
         other = Channels()
-        await other.open(["test:plain.VAL", "test:plain.RBV", "test:plain.SET"])
+        await other.open(["test:plain.VAL", "test:plain.RBV", "test:plain.SET"], IOC)
         await beamline.send(set={"distance_mm": 100.0})
         await beamline.until(lambda epoch: epoch.kind == "transition")
         while not other.writable("test:plain.VAL") or (await other.read("test:plain.RBV"))[0] < 1.5:
@@ -165,7 +171,10 @@ def test_a_done_flag_that_goes_1_0_1_0_1_off_target_opens_one_epoch_after_the_mo
 
 def test_a_record_that_is_nudged_within_its_tolerance_starts_its_lag(beamline):
     async def story():
-        channels, knob = Channels(), KnobConfig((0.0, 500.0), tolerance=5.0, lag_s=1.0, pv="test:plain")
+        channels, knob = (
+            Channels(),
+            KnobConfig((0.0, 500.0), tolerance=5.0, lag_s=1.0, pv="test:plain", ioc=IOC),
+        )
         host = beamline.stores.host("other")
         motors = EpicsMotors(host, channels, {"distance_mm": knob})
         await beamline.steady_after(-1)
@@ -214,7 +223,7 @@ def test_channels_that_caproto_has_given_up_are_found_again_with_their_monitors(
 
     async def story():
         channels, heard = Channels(), []
-        await channels.open(["test:images"])
+        await channels.open(["test:images"], IOC)
         channels.monitor("test:images", heard.append, lambda: None)
         await patiently(lambda: channels.read("test:images"))
         await channels._channels[
@@ -251,7 +260,7 @@ def test_a_write_that_an_outage_has_held_up_does_not_arrive_after_it(beamline):
 
     async def story():
         channels = Channels()
-        await channels.open(["test:bouncy.VAL"])
+        await channels.open(["test:bouncy.VAL"], IOC)
         await answer(channels)
         beamline.ioc.send_signal(signal.SIGUSR1)
         assert beamline.ioc.stdout.readline() == b"switched\n"

@@ -71,6 +71,9 @@ def test_a_sample_that_a_person_mounts_brings_its_cell():
         ("a = { limits = [1, 2], pv = 'M1.VAL' }", "without a field"),
         ("a = { pv = 'M1' }", "needs `limits`"),
         ("a = { limits = [1, 2], pv = 'M1' }", "needs `readback_lag_s`"),
+        ("a = { limits = [1, 2], ioc = '10.0.0.7' }", "needs `pv`"),
+        ("a = { limits = [1, 2], pv = 'M1', ioc = 'ioc7' }", "IPv4 address"),
+        ("a = { limits = [1, 2], pv = 'M1', ioc = '10.0.0.7:0' }", "IPv4 address"),
         ("mask = { manual = true, start = 'x' }", "another name"),
     ],
 )

@@ -27,7 +27,7 @@ class Ioc:
         self.reversing = False  # It is braking, because its new target lies the other way.
         self.monitors, self.forbidden = {}, set()
 
-    async def open(self, names):
+    async def open(self, names, ioc):
         pass
 
     def monitor(self, name, on_value, on_connection):

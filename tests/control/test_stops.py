@@ -2,8 +2,10 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
+from beamloop.control.agent.state import Head
 from tests.control import test_unfenced
 from tests.control.bench import Bench
 
@@ -103,8 +105,7 @@ def test_a_successor_sends_a_stop_however_long_it_has_waited():
     bench.run(story)
 
 
-async def lose_target_in_a_gateway(bench):
-    """The gateway has taken it, and the IOC has not."""
+async def write_a_target_that_does_not_show(bench):
     bench.held = []
     await bench.send(set={"x_mm": 1.0})
     await bench.until(lambda: bench.held)
@@ -119,144 +120,19 @@ async def writes_after(bench, target):
     return bench.written
 
 
-@pytest.mark.parametrize("failover", [False, True])
-@pytest.mark.parametrize("stop", [False, True])
-def test_a_target_that_a_channel_access_gateway_has_held_is_not_carried_out_after_a_stop(
-    bench, stop, failover
-):
-    """Without a stop, its command has failed."""
-
-    async def story():
-        await lose_target_in_a_gateway(bench)
-        if stop:
-            assert (await bench.send(stop=True)).status == "accepted"
-        if failover:
-            bench.world.kill(await bench.active_agent())
-        await asyncio.sleep(10)
-        assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
-        assert "only after its command had ended" in str([it.warnings for it in bench.map.epochs])
-
-    bench.run(story)
-
-
-@pytest.mark.parametrize("then", ["another move", "a change of agent", "a stop on the way"])
-def test_a_held_target_is_stopped_although_its_command_was_sent_again(bench, then):
-    async def story():
-        await lose_target_in_a_gateway(bench)
-        await asyncio.sleep(5)
-        if then == "a stop on the way":
-            await lose_target_in_a_gateway(bench)
-            assert await writes_after(bench, 1.0) == []
-            await bench.send(stop=True)
-            await asyncio.sleep(0.3)
-            bench.fields |= {"m.VAL": 0.5, "m.RBV": 0.5, "m.DMOV": 1}
-        else:
-            await bench.change(set={"x_mm": 1.0})
-            if then == "a change of agent":
-                bench.world.kill(await bench.active_agent())
-                await asyncio.sleep(10)
-            await bench.change(set={"x_mm": 2.0})
-            assert bench.written == [("m.VAL", 1.0), ("m.VAL", 2.0)]
-        await asyncio.sleep(3)
-        assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
-        bench.fields |= {"m.VAL": 0.0, "m.RBV": 0.0, "m.DMOV": 1}
-        await asyncio.sleep(1)
-        assert await writes_after(bench, 1.0) == []
-
-    bench.run(story)
-
-
-def test_a_jog_from_a_target_that_had_to_be_sent_again_is_not_stopped(bench):
-    async def story():
-        await lose_target_in_a_gateway(bench)
-        await asyncio.sleep(5)
-        await bench.change(set={"x_mm": 1.0})
-        await asyncio.sleep(1)
-        bench.fields |= {"m.RBV": 1.5, "m.DMOV": 0}
-        await asyncio.sleep(2)
-        assert bench.written == [("m.VAL", 1.0)]
-
-    bench.run(story)
-
-
-def test_each_of_two_held_writes_of_one_target_is_stopped(bench):
-    async def story():
-        for _ in range(2):
-            await lose_target_in_a_gateway(bench)
-            await asyncio.sleep(5)
-        for is_held in (True, True, False):
-            assert set(await writes_after(bench, 1.0)) == ({("m.STOP", 1)} if is_held else set())
-            bench.fields |= {"m.VAL": 0.0, "m.DMOV": 1}
-            await asyncio.sleep(1)
-
-    bench.run(story)
-
-
-@pytest.mark.xfail(strict=True, reason="A write that changes no field cannot be seen to arrive.")
-def test_a_held_write_of_the_target_that_the_record_had_already_is_stopped(bench):
-    async def story():
-        await bench.change(set={"x_mm": 1.0})
-        await lose_target_in_a_gateway(bench)
-        await asyncio.sleep(5)
-        await bench.change(set={"x_mm": 2.0})
-        assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
-
-    bench.run(story)
-
-
-@pytest.mark.xfail(strict=True, reason="The record cannot show that a target is a person's, and not old.")
 def test_a_person_who_makes_a_lost_move_by_hand_is_not_stopped(bench):
     async def story():
-        await lose_target_in_a_gateway(bench)
+        await write_a_target_that_does_not_show(bench)
         await asyncio.sleep(5)
         assert await writes_after(bench, 1.0) == []
 
     bench.run(story)
 
 
-@pytest.mark.parametrize("because", ["another target", "stopped once", "long ago"])
-def test_other_moves_by_hand_after_a_lost_target_are_not_stopped(bench, monkeypatch, because):
-    monkeypatch.setattr("beamloop.control.agent.late_targets.WATCHED_FOR_S", 15.0)
-
-    async def story():
-        await lose_target_in_a_gateway(bench)
-        await asyncio.sleep(16 if because == "long ago" else 3)
-        if because == "stopped once":
-            assert await writes_after(bench, 1.0) == [("m.STOP", 1)]
-            bench.fields |= {"m.VAL": 0.0, "m.DMOV": 1}
-            await asyncio.sleep(1)
-        assert await writes_after(bench, 1.5 if because == "another target" else 1.0) == []
-
-    bench.run(story)
-
-
-@pytest.mark.parametrize("failover", [False, True])
-@pytest.mark.parametrize("move", ["made", "stopped at once", "refused"])
-def test_a_target_that_is_not_on_its_way_may_be_given_by_hand(bench, move, failover):
-    async def story():
-        if move == "refused":
-            bench.forbidden.add("m.VAL")
-        await bench.send(set={"x_mm": 1.0})
-        if move == "stopped at once":
-            while not bench.written:
-                await asyncio.sleep(0.001)
-            await asyncio.sleep(0.003)
-        else:
-            await asyncio.sleep(2)
-        bench.fields |= {"m.VAL": 0.0, "m.RBV": 0.0}
-        await asyncio.sleep(2)
-        if failover:
-            bench.world.kill(await bench.active_agent())
-            await asyncio.sleep(5)
-        assert await writes_after(bench, 1.0) == []
-
-    bench.run(story)
-
-
-def test_a_target_that_a_gateway_passes_on_within_the_stall_time_is_carried_out(bench):
+def test_a_target_that_a_record_shows_within_the_stall_time_is_carried_out(bench):
     async def story():
         before = bench.map.current.number
-        await lose_target_in_a_gateway(bench)
+        await write_a_target_that_does_not_show(bench)
         await asyncio.sleep(0.6)
         assert await writes_after(bench, 1.0) == []
         bench.fields |= {"m.RBV": 1.0, "m.DMOV": 1}
@@ -266,14 +142,7 @@ def test_a_target_that_a_gateway_passes_on_within_the_stall_time_is_carried_out(
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Channel Access cannot take a write back, so it can only be halted.")
-def test_a_short_move_that_a_channel_access_gateway_has_held_is_not_made_after_a_stop(bench):
-    async def story():
-        before = bench.map.current.number
-        await lose_target_in_a_gateway(bench)
-        await bench.send(stop=True)
-        stopped = await bench.settled(before)
-        bench.fields |= {"m.VAL": 1.0, "m.RBV": 1.0}
-        assert (await bench.settled(stopped.number)).setting["x_mm"] == 0.0
-
-    bench.run(story)
+def test_an_agents_state_with_the_watched_targets_of_release_0_4_0_is_read():
+    stored = b'{"order":7,"told_records":[7,false],"unshown_targets":[["x_mm",1.0,1799400000.5,false]]}'
+    head = msgspec.json.decode(stored, type=Head)
+    assert (head.order, head.told_records) == (7, (7, False))

@@ -22,7 +22,7 @@ def bench(monkeypatch):
 
 
 def bench_with_records(monkeypatch, **pvs):
-    knobs = {name: KnobConfig((-9.0, 9.0), pv=pv) for name, pv in pvs.items()}
+    knobs = {name: KnobConfig((-9.0, 9.0), pv=pv, ioc="10.0.0.7") for name, pv in pvs.items()}
     bench = Bench(more_knobs=knobs, readback_lag_s=0.001, move_timeout_s=20.0)
     each = {"RBV": 0.0, "VAL": 0.0, "DMOV": 1.0, "SET": 0, "LLM": -5.0, "HLM": 5.0}
     each |= {"SEVR": 0, "SPMG": 3, "DISV": 1}
@@ -34,7 +34,7 @@ def bench_with_records(monkeypatch, **pvs):
     bench.held = None  # While it is a list, targets go there and not to their records.
 
     class Record:
-        async def open(self, names): ...
+        async def open(self, names, ioc): ...
 
         async def close(self): ...
 
@@ -194,7 +194,9 @@ def test_a_stop_reaches_the_gateway_at_once_and_a_record_when_its_ioc_is_back(be
 
 
 def test_a_series_gets_its_run_while_the_image_counter_is_away(bench):
-    instrument = replace(bench.cluster.instrument, counter_pv="images", counter_lag_s=0.01)
+    instrument = replace(
+        bench.cluster.instrument, counter_pv="images", counter_ioc="10.0.0.8", counter_lag_s=0.01
+    )
     bench.cluster, bench.fields["images"] = replace(bench.cluster, instrument=instrument), 0
 
     async def story():

@@ -2,6 +2,8 @@
 
 import math
 import re
+from contextlib import suppress
+from ipaddress import IPv4Address
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
@@ -17,6 +19,15 @@ ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignme
 _RECORD = re.compile(r"[^\s.]+")
 
 
+def split_ioc(ioc: str) -> tuple[str, int | None]:
+    """Returns the IPv4 address in `address` or `address:port`, and the TCP port or None. Raises `ValueError`."""
+    host, has_port, port = ioc.partition(":")
+    with suppress(ValueError):
+        if not has_port or 0 < int(port) <= 65535:
+            return str(IPv4Address(host)), int(port) if has_port else None
+    raise ValueError(f'an IOC is given by its IPv4 address, as "10.0.0.7" or "10.0.0.7:5064", not as {ioc!r}')
+
+
 class KnobConfig(Section, frozen=True):
     limits: tuple[float, float] | None = None  # None: the knob takes a name, as `sample` does.
     tolerance: Annotated[float, msgspec.Meta(ge=0)] = 0.001  # Readbacks closer than this are one position.
@@ -29,6 +40,7 @@ class KnobConfig(Section, frozen=True):
     alignment: bool | None = None
     # The longest that a move may upset the jet after `lag_s`. Verdicts wait for this long. None: it is learnt.
     upset_s: Seconds | None = None
+    ioc: str | None = None  # The address of the IOC that has `pv`: see `split_ioc`.
 
     def __post_init__(self) -> None:
         if self.limits is not None and not self.limits[0] <= self.limits[1]:
@@ -37,6 +49,10 @@ class KnobConfig(Section, frozen=True):
             raise ValueError(
                 "`pv` is a motor record's name without a field. It needs `limits`, and is not `manual`"
             )
+        if self.ioc is not None:
+            split_ioc(self.ioc)
+            if self.pv is None:
+                raise ValueError("`ioc` says where a motor record is, so it needs `pv`")
         if self.manual != (self.start is not None):
             raise ValueError("a `manual` knob needs `start`, its present value, and no other knob takes one")
         if isinstance(self.start, float) and not math.isfinite(self.start):
@@ -57,6 +73,7 @@ class InstrumentConfig(Section, frozen=True):
     )
 
     standby_counters: tuple[str, ...] = ()  # Where further DECTRIS gateways answer for it when they must.
+    counter_ioc: str | None = None  # The address of the IOC that has `counter_pv`: see `split_ioc`.
 
     @property
     def counters(self) -> tuple[str, ...]:
@@ -74,6 +91,10 @@ class InstrumentConfig(Section, frozen=True):
             split_address(address)
         if len(set(self.counters)) < len(self.counters):
             raise ValueError("`counter` and each of `standby_counters` need an address of their own")
+        if self.counter_ioc is not None:
+            split_ioc(self.counter_ioc)
+            if not self.counter_pv:
+                raise ValueError("`counter_ioc` says where `counter_pv` is, so it needs that")
         # EPICS always lags, and a lag left at 0 would put frames under the wrong setting.
         if self.counter_pv and not self.counter_lag_s:
             raise ValueError("`counter_pv` needs `counter_lag_s`: the PV's update period, plus one exposure")

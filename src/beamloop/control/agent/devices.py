@@ -12,8 +12,7 @@ from beamloop.control.agent.readings import checked_reading, checked_series, che
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.epics.motors import UNWATCHED, EpicsMotors, NoteStopping, Permit, Stopping, TargetWatch
-from beamloop.control.epics.record import Record
+from beamloop.control.epics.motors import EpicsMotors, NoteStopping, Permit, Stopping
 from beamloop.control.instrument import (
     AssignRun,
     CounterReading,
@@ -55,7 +54,8 @@ class Devices:
             if records or config.counter_pv:
                 self._channels = Channels()
                 stack.push_async_callback(self._channels.close)
-                await self._channels.open(filter(None, [config.counter_pv]))
+                if config.counter_pv:
+                    await self._channels.open([config.counter_pv], str(config.counter_ioc))
                 if records:
                     self._epics = EpicsMotors(self._host, self._channels, records)
                     await self._epics.open()
@@ -100,7 +100,7 @@ class Devices:
             raise Unreachable("The gateway does not answer.")
         return self._lags.stamp
 
-    async def move(self, term: int, order: Order, permit: Permit, watch: TargetWatch = UNWATCHED) -> None:
+    async def move(self, term: int, order: Order, permit: Permit) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
@@ -111,12 +111,7 @@ class Devices:
                 self._lags.order(by_gateway, self._host.now())
             await self._tell_gateway(term, order._replace(targets=by_gateway))
         if self._epics:
-            await self._epics.move(by_epics, permit, watch)
-
-    def record(self, name: str) -> Record:
-        if self._epics is None:
-            raise AssertionError("the records are opened before any is used")
-        return self._epics.record(name)
+            await self._epics.move(by_epics, permit)
 
     async def stop_records(
         self, order: Order, permit: Permit, earlier: Stopping | None, note: NoteStopping

@@ -14,7 +14,6 @@ from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control import reduction
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
-from beamloop.control.agent.late_targets import LateTargets
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.motors import Stopping
@@ -53,7 +52,6 @@ class Mover:
         self._look = asyncio.Event()
         self._loading: asyncio.Timeout | None = None
         self.surveyed = asyncio.Event()  # An edge node has said how it reduces frames.
-        self.late_targets = LateTargets(host, cluster.instrument, devices, sequencer, self._prove_office)
 
     def wake(self) -> None:
         self._look.set()
@@ -152,8 +150,7 @@ class Mover:
                 self._sequencer.on_head_changed(self._host.now())
                 await self._committer.flush()
                 raise Unreachable("It may have been stopped or become overdue during that commit.")
-            permit = partial(self._permit, order)
-            await self._devices.move(self._lease.term, order, permit, self.late_targets)
+            await self._devices.move(self._lease.term, order, partial(self._permit, order))
 
     async def _stop(self, order: Order) -> None:
         """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""
@@ -173,17 +170,14 @@ class Mover:
             raise min(errors, key=lambda it: (isinstance(it, BeamloopError), isinstance(it, Refused)))
 
     async def _permit(self, order: Order) -> None:
+        """Before each write to a motor record, which cannot turn away an agent that has been replaced."""
         if order.targets:
             self._note_told(order, Stopping())
-        await self._prove_office(order)
-
-    async def _prove_office(self, order: Order | None = None) -> None:
-        """Before each write to a motor record, which cannot turn away an agent that has been replaced."""
         with suppress(TimeoutError):
             async with asyncio.timeout(PROOF_WITHIN_S + COMMITS_A_PROOF * self._committer.commit_s):
                 await self._committer.flush()
                 await self._committer.prove_office()
-            if order and self._sequencer.head.order != order.order:
+            if self._sequencer.head.order != order.order:
                 raise Refused("A later command has taken its place.")
             if self._lease.unexpired():
                 return

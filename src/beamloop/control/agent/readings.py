@@ -30,6 +30,18 @@ def require_numeric_distance(config: InstrumentConfig) -> None:
         )
 
 
+def require_iocs(config: InstrumentConfig) -> None:
+    """Raises `InputError` for a PV without its IOC's address. Tools that only read stored data need none."""
+    missing = [f"`ioc` to the knob {name}" for name, knob in config.knobs.items() if knob.pv and not knob.ioc]
+    if config.counter_pv and not config.counter_ioc:
+        missing.append("`counter_ioc` to [instrument]")
+    if missing:
+        raise InputError(
+            f"Each PV needs the address of its IOC. In the cluster file, add {' and '.join(missing)}, with a value "
+            'such as "10.0.0.7". Do not give that of a Channel Access gateway, which can deliver a move after a stop.'
+        )
+
+
 def checked_values(config: InstrumentConfig, values: Setting, knobs: Collection[str]) -> Setting:
     """Those of these knobs. Raises `Refused` unless each is one that its knob can have."""
     checked = {name: values.get(name, math.nan) for name in knobs}

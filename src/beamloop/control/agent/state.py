@@ -43,13 +43,6 @@ class Order(NamedTuple):
         return self.order, not self.targets
 
 
-class SentTarget(NamedTuple):
-    knob: str
-    target: float
-    unix_s: float
-    repeated: bool = False  # The same target has been written again since.
-
-
 class LastStop(msgspec.Struct, frozen=True):
     """Unless a move has been accepted since. One that was on its way must not be made after it, accepted or not."""
 
@@ -90,7 +83,6 @@ class Head(msgspec.Struct):
     told_records: tuple[int, bool] = (0, False)
     unstopped: tuple[str, ...] = ()  # The knobs whose records that stop has found away.
     stop_refusals: tuple[str, ...] = ()  # Why others have ignored it.
-    unshown_targets: tuple[SentTarget, ...] = ()  # Their records may yet get them.
     counter_rests: bool = False  # So its last rise does not tell a successor when it was last read.
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()

@@ -110,7 +110,6 @@ class Tenure:
             tasks.create_task(self.committer.keep_noting())
             tasks.create_task(mover.keep_ordering())
             tasks.create_task(mover.await_predecessor())
-            tasks.create_task(mover.late_targets.keep_watching())
 
     def alarms(self) -> list[str | None]:
         blocked_by = self.sequencer.head.blocked_by

@@ -1,13 +1,17 @@
-"""Channel Access through caproto, with beamloop's errors. The usual `EPICS_CA_*` variables say where to search."""
+"""Channel Access through caproto, with beamloop's errors. The usual `EPICS_CA_*` variables say where to search.
+
+Each channel connects only to the IOC that was named for it. A Channel Access gateway may answer the same search, but
+it serves reads from a cache, so a cut-off motor looks at rest, and it can hold a write until after a later stop.
+"""
 
 import asyncio
 import math
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from contextlib import suppress
-from functools import partial
 from typing import Any, NoReturn
 
+from beamloop.config.instrument import split_ioc
 from beamloop.errors import Refused, Unreachable, require
 
 TIMEOUT_S = 0.5
@@ -20,17 +24,23 @@ class Channels:
     """caproto gives up for good on a server that was silent for long. So a channel that stays away is opened afresh."""
 
     def __init__(self) -> None:
-        self._new_context = partial(require("caproto.asyncio.client", "epics").Context, timeout=TIMEOUT_S)
+        self._client = require("caproto.asyncio.client", "epics")
         self._failures = (require("caproto", "epics").CaprotoError, OSError)
-        self._contexts = [self._new_context()]
+        self._contexts: list[Any] = []  # Each connects to one IOC.
+        self._newest_context: dict[str, Any] = {}  # By IOC.
+        self._refused_server: dict[str, str] = {}  # By IOC: the latest other server that answered a search.
+        self._ioc_of: dict[str, str] = {}  # By channel.
         self._channels: dict[str, Any] = {}
         # By channel: what gets its values, and what hears of its connection. caproto holds them only weakly.
         self._monitors: list[tuple[str, object, object]] = []
         self._reviving = asyncio.create_task(self._keep_reviving())
 
-    async def open(self, names: Iterable[str]) -> None:
-        """Returns at once. They connect, and connect again, in the background."""
-        self._channels |= {channel.name: channel for channel in await self._contexts[-1].get_pvs(*names)}
+    async def open(self, names: Collection[str], ioc: str) -> None:
+        """Returns at once. They connect, and connect again, in the background, and only to the address `ioc`."""
+        if ioc not in self._newest_context:
+            self._add_context(ioc)
+        self._ioc_of |= dict.fromkeys(names, ioc)
+        self._channels |= {it.name: it for it in await self._newest_context[ioc].get_pvs(*names)}
 
     def monitor(
         self, name: str, on_value: Callable[[float], None], on_connection: Callable[[], None]
@@ -74,9 +84,27 @@ class Channels:
 
     def _require_connected(self, *names: str) -> None:
         if absent := [name for name in names if not self.connected(name)]:
-            raise Unreachable(
-                f"{absent[0]} is not connected. Check its name, its IOC and EPICS_CA_ADDR_LIST."
-            )
+            ioc = self._ioc_of[absent[0]]
+            words = f"{absent[0]} is not connected. Check its name, its IOC at {ioc} and EPICS_CA_ADDR_LIST."
+            if server := self._refused_server.get(ioc):
+                words += f" The server at {server} has answered, and is refused because it may be a gateway."
+            raise Unreachable(words)
+
+    def _add_context(self, ioc: str) -> None:
+        """Makes a client that ignores the answers of all other servers, and so goes on searching for this IOC."""
+        host, port = split_ioc(ioc)
+        context = self._client.Context(timeout=TIMEOUT_S)
+        accept = context.broadcaster.results.received_search_response
+
+        def accept_only_the_ioc(search: int, server: tuple[str, int]) -> Any:
+            if server != (host, port or server[1]):
+                self._refused_server[ioc] = f"{server[0]}:{server[1]}"
+                raise self._client.UnknownSearchResponse
+            return accept(search, server)
+
+        context.broadcaster.results.received_search_response = accept_only_the_ioc
+        self._contexts.append(context)
+        self._newest_context[ioc] = context
 
     def _subscribe(self, name: str, on_value: object, on_connection: object) -> None:
         self._channels[name].subscribe().add_callback(on_value)
@@ -96,8 +124,9 @@ class Channels:
 
     async def _open_afresh(self, names: set[str]) -> None:
         """The other channels stay as they are."""
-        self._contexts.append(self._new_context())
-        await self.open(names)
+        for ioc in {self._ioc_of[name] for name in names}:
+            self._add_context(ioc)
+            await self.open([name for name in names if self._ioc_of[name] == ioc], ioc)
         for monitor in self._monitors:
             if monitor[0] in names:
                 self._subscribe(*monitor)

@@ -8,7 +8,6 @@ every motion, also those that begin and end between two readings.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
 from functools import partial
 from itertools import compress
 from typing import NamedTuple
@@ -17,7 +16,7 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record
 from beamloop.control.instrument import KnobReading, Setting
-from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.errors import Refused, Unreachable
 from beamloop.net.host import Host
 
 ON_TARGET_QUIET_S = 0.15
@@ -39,19 +38,6 @@ class Stopping(NamedTuple):
 NoteStopping = Callable[[Stopping], None]
 
 
-class TargetWatch:
-    """Hears of the writes that may still be on their way to a record."""
-
-    def expect(self, name: str, target: float) -> None:
-        """Before the permit for the write is asked for."""
-
-    def forget(self, name: str, target: float) -> None:
-        """That write has arrived, or was not sent."""
-
-
-UNWATCHED = TargetWatch()
-
-
 class Motor:
     """What has been seen of one record. Pure."""
 
@@ -67,7 +53,7 @@ class Motor:
         self.motions, self._moved_at = self.motions + 1, now
 
     def await_target(self, target: float, now: float) -> None:
-        """A Channel Access gateway may show the former one for a while."""
+        """Notes a write. An IOC that handles writes in the background shows the former target for a while."""
         self._target, self._written_at = target, now
         self.disturb(now)
 
@@ -104,7 +90,8 @@ class EpicsMotors:
         self._channels = channels
         self._motors = {name: Motor(knob) for name, knob in knobs.items()}
         self._records = {
-            name: Record(host, channels, str(knob.pv), knob.tolerance) for name, knob in knobs.items()
+            name: Record(host, channels, str(knob.pv), str(knob.ioc), knob.tolerance)
+            for name, knob in knobs.items()
         }
         self._boot = f"{host.random.getrandbits(48):x}"
         self._read_at = host.now()
@@ -151,12 +138,14 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
-    async def move(self, targets: Setting, permit: Permit, watch: TargetWatch = UNWATCHED) -> None:
+    async def move(self, targets: Setting, permit: Permit) -> None:
         """`Unreachable` means that nothing was written."""
         former = {name: await self._records[name].target() for name in targets}
         for index, (name, target) in enumerate(targets.items()):
             try:
-                await self._write(name, float(target), permit, watch)
+                await permit()
+                self._motors[name].await_target(float(target), self._host.now())
+                await self._records[name].write_target(float(target))
             except Unreachable as error:
                 raise (Refused if index else Unreachable)(str(error)) from None
             await self._records[name].confirm_target(float(target), former[name])
@@ -188,19 +177,6 @@ class EpicsMotors:
             raise Unreachable(f"{', '.join(left)} cannot be told to stop.")
         if refusals:
             raise Refused(" ".join(refusals))
-
-    async def _write(self, name: str, target: float, permit: Permit, watch: TargetWatch) -> None:
-        watch.expect(name, target)
-        try:
-            await permit()
-            self._motors[name].await_target(target, self._host.now())
-            await self._records[name].write_target(target)
-        except BeamloopError:
-            watch.forget(name, target)
-            raise
-        with suppress(BeamloopError):
-            if await self._records[name].target() == target:
-                watch.forget(name, target)
 
     async def _stop_one(self, name: str, refusals: list[str], *, again: bool) -> bool:
         """Whether the record was reached. One that has just woken may yet begin a target from another connection."""

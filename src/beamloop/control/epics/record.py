@@ -37,15 +37,16 @@ _HOLDS_A_TARGET = "It holds a target, and will move there once it is enabled. Se
 class Record:
     """Reads and writes one motor record's fields, and remembers a fault until the driver has denied it."""
 
-    def __init__(self, host: Host, channels: Channels, name: str, tolerance: float) -> None:
+    def __init__(self, host: Host, channels: Channels, name: str, ioc: str, tolerance: float) -> None:
         self.name = name
+        self._ioc = ioc
         self._tolerance = tolerance
         self._host = host
         self._channels = channels
         self.doubted = False
 
     async def open(self, on_motion: Callable[[str, float], None], on_connection: Callable[[], None]) -> None:
-        await self._channels.open(self.channels(*MOTION_FIELDS, *ALARM_FIELDS, *_OTHER_FIELDS))
+        await self._channels.open(self.channels(*MOTION_FIELDS, *ALARM_FIELDS, *_OTHER_FIELDS), self._ioc)
         for field in MOTION_FIELDS:
             self._channels.monitor(f"{self.name}.{field}", partial(on_motion, field), on_connection)
         # This also catches an alarm that is cleared between two readings, or while the agent is standing by.
