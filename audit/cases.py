@@ -35,14 +35,13 @@ CASES = {
             "pause:agent/0.09/0=valve-nudge/0.175=turn",
         ]
     },
-    # The same with a move so close that only the gap of over 0.1 s, and no announcement, gives the nudge away.
+    # The same with a move that follows the nudge more closely.
     "shorter-gap": SCENES
     | {
         "scenes": [
             *(f"{veil}/0.17/0.02=valve-nudge/0.105=turn" for veil in ("pause:agent", "freeze", "restart")),
             "restart/0.15/0.01=valve-nudge/0.05=step",
         ],
-        "hiding_s": 0.075,
     },
     # An order must not be given again when its agent and the gateway have both forgotten it.
     "forgotten-order": {"plan": "", "seconds": 40, "no_retune": True, "strike": ["kill", "pause", "none"]},

@@ -119,9 +119,7 @@ class Move:
     before: dict
     after: dict
     by_hand: bool = False
-    # How far it strays on the way, and whether a reading has shown that.
-    swing: float = 0.0
-    shown: bool = False
+    swing: float = 0.0  # How far it strays on the way.
 
     def values(self, at):
         if at >= self.ended:
@@ -144,11 +142,9 @@ def positions(moves, at):
 class Motors:
     """Carries out whatever it is told, and records it."""
 
-    def __init__(self, rng, lags_s, readings, hiding_s):
+    def __init__(self, rng, lags_s, readings):
         self._rng, self._lags_s, self._readings = rng, lags_s, readings
         self._read_at = {}
-        # By the manual, one motion can hide another that is this close to it.
-        self._hiding_s = hiding_s or 0.1 + READBACK_LAG_S * (2 if readings == "unordered" else 1)
         start = dict.fromkeys(MOTORS, 0.0)
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told, self.answers = [], []
@@ -171,27 +167,11 @@ class Motors:
     def read(self):
         at = self._as_of("motion")
         values_at = self._as_of("values") if self._readings == "ragged" else at
-        for move in self.moves:
-            move.shown |= bool(move.swing) and move.began + 1e-4 < values_at < move.ended - 1e-4
         moves = [move for move in self.moves if move.began <= at]
         rest_t = max(move.ended for move in moves)
-        stamp, lag_s = str(moves[-1].began), max(0.0, self._hidden_until(moves) - rest_t)
+        stamps = {knob: str(move.began) for move in moves for knob in move.after}
         self.answers.append({"t": time.monotonic(), "moving": at < rest_t})
-        return KnobReading(self.values(values_at), at < rest_t, stamp=stamp, lag_s=lag_s)
-
-    def _hidden_until(self, moves):
-        """The end of the lag of any nudge that another knob's move hides. The manual asks to announce no other."""
-        others = [(move.began, move.ended, move.after) for move in moves[-8:]]
-        others += [(told["t"], told["t"], told["targets"]) for told in self.told[-8:] if told["targets"]]
-        ends = [
-            move.ended + move.lag_s
-            for move in moves[-8:]
-            if move.by_hand and move.before == move.after and not move.shown
-            for began, ended, knobs in others
-            if knobs.keys() - move.after.keys()
-            and max(began - move.ended, move.began - ended) <= self._hiding_s
-        ]
-        return max(ends, default=-np.inf)
+        return KnobReading(self.values(values_at), at < rest_t, stamp="", stamps=stamps)
 
     @_atomic
     def move(self, command_id, targets):

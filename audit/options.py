@@ -33,7 +33,6 @@ def add_load_options(parser):
         "--scenes", nargs="*", help="steer only by scenes.py: any, or VEIL, or VEIL/SECONDS/GAP_S=EVENT/..."
     )
     parser.add_argument("--readings", choices=["whole", "ragged", "unordered"], default="whole")
-    parser.add_argument("--hiding-s", type=float, help="announce only nudges this close to another move")
     parser.add_argument("--restart-gateway", action="store_true", help="about every 8 s")
     parser.add_argument(
         "--strike",

@@ -46,7 +46,7 @@ class Session:
         self.cluster, self.options, self.rng = cluster, options, rng("mischief")
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
         self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"], options.unseen_ends)
-        self.motors = Motors(rng("motors"), cluster.lags_s, options.readings, options.hiding_s)
+        self.motors = Motors(rng("motors"), cluster.lags_s, options.readings)
         self.gateway_rng, self.gateway = rng("gateway"), Gateway(cluster, self.counter, self.motors)
         patterns, self.person_rng = Patterns(options.seed, cluster.poison, options.weak), rng("person")
         self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+from collections import Counter
 from dataclasses import dataclass
 
 import msgspec
@@ -63,6 +64,7 @@ class Instrument:
         self.world, self.config = world, config
         self.motions, self.armings, self.actuations = [], [Arming()], []
         self.move_s, self.stalls_at = 0.3, None
+        self.own_stamps = True  # Otherwise all knobs share one.
         self.extra = lambda series: series
 
     async def serve(self, host):
@@ -102,7 +104,10 @@ class Instrument:
     def read(self):
         time = self.world.now() - self.world.random.uniform(0, self.config.readback_lag_s)
         begun = [motion for motion in self.motions if motion.began <= time]
-        return KnobReading(self.values(time), any(time < motion.ended for motion in begun), str(len(begun)))
+        values, moving = self.values(time), any(time < motion.ended for motion in begun)
+        starts = Counter(motion.knob for motion in begun)
+        stamps = {knob: str(starts[knob]) for knob in values if self.own_stamps}
+        return KnobReading(values, moving, str(len(begun)), stamps=stamps)
 
     def move(self, command, targets):
         self.actuations.append((command, targets))

@@ -8,97 +8,122 @@ from msgspec.structs import replace
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.lags import GatewayLags
+from beamloop.control.agent.readings import checked_reading
 from beamloop.control.agent.rests import Rests
 from beamloop.control.instrument import KnobReading
 from tests.control.bench import START, Bench
 
 KNOBS = {"jet_um": KnobConfig((-9.0, 9.0)), "valve": KnobConfig((0.0, 9.0), lag_s=1.0)}
-ORDER = "the jet is ordered to move"
 
 
-def shows(stamp, jet_um=0.0, valve=0.0, moving=False, **more):
-    return KnobReading({"jet_um": jet_um, "valve": valve}, moving, str(stamp), **more)
+def shows(starts="", jet_um=0.0, valve=0.0, moving=False, **more):
+    """`starts` has a `j` for each time that the jet has started to move, and a `v` for the valve."""
+    stamps = {name: str(starts.count(name[0])) for name in KNOBS}
+    return KnobReading({"jet_um": jet_um, "valve": valve}, moving, "", stamps=stamps, **more)
 
 
-def lag_after(steps, readback_lag_s=0.0, every_s=0.01):
-    """How long the beam still needs after the last step."""
+def with_one_stamp(reading):
+    return replace(reading, stamp=str(reading.stamps), stamps={})
+
+
+def lag_after(steps, readback_lag_s=0.0, every_s=0.01, told=lambda reading: reading):
+    """How long the beam still needs after the last step. `told` turns a step into what the gateway says."""
     config = InstrumentConfig("gateway:1", "gateway:1", KNOBS, readback_lag_s)
-    lags = GatewayLags(config, shows(0).values, "0")
-    for place, step in enumerate([shows(0), *steps]):
+    readings = [checked_reading(config, told(step), KNOBS) for step in [shows(), *steps]]
+    lags = GatewayLags(config, readings[0].values, readings[0].stamp)
+    for place, reading in enumerate(readings):
         now = place * every_s
-        if step is ORDER:
-            lags.order(["jet_um"], now)
-        else:
-            lags.see(step, Span(now, now))
+        lags.see(reading, Span(now, now))
     return max(lags.end - now, 0.0)
 
 
 CASES = {
-    "a turn": ([shows(1, 3.0)], 0.0),
-    "a turn that came back": ([shows(1, 3.0, moving=True), shows(1)], 0.0),
-    "a turn of the valve that came back": ([shows(1, valve=1.0, moving=True), shows(2, 3.0)], 1.0),
-    "a nudge": ([shows(1)], 1.0),
-    "a nudge after a turn": ([shows(1, 3.0), shows(2, 3.0)], 1.0),
-    "a turn after a nudge": ([shows(1), shows(2, 3.0)], 0.99),
-    "an order to stay": ([ORDER, shows(1)], 0.0),
-    "a nudge after an order that moved nothing": ([ORDER, shows(0), shows(1)], 1.0),
-    "a stall that goes on": ([ORDER, shows(1, 2.0), shows(2, 5.0)], 0.0),
+    "a turn": ([shows("j", 3.0)], 0.0),
+    "a turn that came back": ([shows("j", 3.0, moving=True), shows("j")], 0.0),
+    "a turn of the valve that came back": ([shows("v", valve=1.0, moving=True), shows("vj", 3.0)], 1.0),
+    "a nudge": ([shows("v")], 1.0),
+    "a nudge of the jet": ([shows("j")], 0.0),
+    "a nudge after a turn": ([shows("j", 3.0), shows("jv", 3.0)], 1.0),
+    "a turn after a nudge": ([shows("v"), shows("vj", 3.0)], 0.99),
+    "a nudge together with a turn": ([shows("jv", 3.0)], 1.0),
+    "a stall that goes on": ([shows("j", 2.0), shows("jj", 5.0)], 0.0),
     "a nudge during a move": (
-        [ORDER, shows(1, 1.0, moving=True), shows(2, 2.0, moving=True), shows(2, 5.0)],
+        [shows("j", 1.0, moving=True), shows("jv", 2.0, moving=True), shows("jv", 5.0)],
         1.0,
     ),
-    "a nudge just after a move": ([ORDER, shows(1, 1.0, moving=True), shows(2, 5.0)], 1.0),
-    "a nudge during a stall": ([ORDER, shows(1, 2.0), shows(2, 2.0)], 1.0),
-    "a retry that is announced": ([ORDER, shows(1, 5.0, tentative=True), shows(2, 5.0)], 0.0),
-    "a nudge after the retries": ([shows(1, 5.0, tentative=True), shows(1, 5.0), shows(2, 5.0)], 1.0),
-    "an announced lag": ([shows(1, 3.0, lag_s=4.0), shows(1, 3.0, lag_s=4.0)], 3.99),
+    "a nudge just after a move": ([shows("j", 1.0, moving=True), shows("jv", 5.0)], 1.0),
+    "a retry that is announced": ([shows("j", 5.0, tentative=True), shows("jj", 5.0)], 0.0),
+    "a nudge in a tentative rest": ([shows("j", 5.0, tentative=True), shows("jv", 5.0)], 1.0),
+    "a nudge after the retries": ([shows("j", 5.0, tentative=True), shows("j", 5.0), shows("jv", 5.0)], 1.0),
+    "an announced lag": ([shows("j", 3.0, lag_s=4.0), shows("j", 3.0, lag_s=4.0)], 3.99),
     "an announced lag that the next move hides": (
-        [shows(1, 1.0, moving=True, lag_s=4.0), shows(2, 3.0)],
+        [shows("j", 1.0, moving=True, lag_s=4.0), shows("jj", 3.0)],
         3.99,
     ),
     "a lag that is announced for a move that starts late": (
         [
-            shows(1, tentative=True, lag_s=4.0),
-            shows(1, 1.0, moving=True, lag_s=4.0),
-            shows(1, 3.0, lag_s=4.0),
+            shows("j", tentative=True, lag_s=4.0),
+            shows("j", 1.0, moving=True, lag_s=4.0),
+            shows("j", 3.0, lag_s=4.0),
         ],
         4.0,
     ),
-    "the lag that an earlier move announced": ([shows(0, lag_s=4.0)], 0.0),
-    "a drift of the valve": ([shows(0, valve=1.0)], 1.0),
-    "a stamp that is used again": ([shows(1, 3.0), shows(0, 3.0, valve=1.0)], 1.0),
+    "the lag that an earlier move announced": ([shows(lag_s=4.0)], 0.0),
+    "a drift of the valve": ([shows(valve=1.0)], 1.0),
+    "a stamp that is used again": ([shows("j", 3.0), shows("", 3.0, valve=1.0)], 1.0),
 }
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_the_lag_is_that_of_the_knobs_that_may_have_moved(case):
+def test_the_lag_is_that_of_the_knobs_that_have_moved(case):
     steps, lag_s = CASES[case]
     assert lag_after(steps) == pytest.approx(lag_s)
 
 
+@pytest.mark.parametrize("case", CASES)
+def test_knobs_that_share_a_stamp_never_get_a_shorter_lag(case):
+    steps, lag_s = CASES[case]
+    assert lag_after(steps, told=with_one_stamp) >= lag_s - 1e-9
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_only_the_knobs_with_a_lag_need_stamps_of_their_own(case):
+    def told(reading):
+        return replace(with_one_stamp(reading), stamps={"valve": reading.stamps["valve"]})
+
+    steps, lag_s = CASES[case]
+    assert lag_after(steps, told=told) == pytest.approx(lag_s)
+
+
+def test_a_new_stamp_that_is_no_knobs_own_may_be_any_knobs():
+    assert lag_after([replace(shows(), stamp="the controller has restarted")]) == pytest.approx(1.0)
+
+
 def test_readings_that_overtake_each_other_start_no_lag_and_hide_no_later_nudge():
-    steps = [shows(1, 3.0), shows(0), shows(1, 2.0, moving=True), *[shows(1, 3.0)] * 10]
+    steps = [shows("j", 3.0), shows(lag_s=4.0), shows("j", 2.0, moving=True), *[shows("j", 3.0)] * 10]
     assert lag_after(steps, readback_lag_s=0.05) == 0
-    assert lag_after([*steps, shows(2, 3.0)], readback_lag_s=0.05) == pytest.approx(1.0)
+    assert lag_after([*steps, shows("jv", 3.0)], readback_lag_s=0.05) == pytest.approx(1.0)
 
 
-def test_a_late_reading_of_a_turn_does_not_lengthen_the_time_in_which_it_hides_a_nudge():
-    steps = [*[shows(1, 3.0)] * 4, shows(1, 2.0, moving=True), shows(1, 3.0), shows(2, 3.0)]
+def test_a_late_reading_of_a_turn_hides_no_nudge():
+    steps = [*[shows("j", 3.0)] * 4, shows("j", 2.0, moving=True), shows("j", 3.0), shows("jv", 3.0)]
     assert lag_after(steps, readback_lag_s=0.05) == pytest.approx(1.0)
 
 
 @pytest.mark.parametrize("gap_s", [0.11, 0.3])
-def test_a_turn_explains_no_stamp_that_changed_while_nobody_looked(gap_s):
-    assert lag_after([shows(1, 3.0)], every_s=gap_s) == pytest.approx(1.0)
-    assert lag_after([shows(0)], every_s=gap_s) == 0
+def test_a_gap_between_readings_neither_hides_a_nudge_nor_starts_a_lag(gap_s):
+    assert lag_after([shows("vj", 3.0)], every_s=gap_s) == pytest.approx(1.0)
+    assert lag_after([shows("j", 3.0)], every_s=gap_s) == 0
 
 
 @pytest.mark.parametrize("nudged", [False, True])
-def test_a_turn_explains_only_its_own_stamp_while_a_threshold_is_being_loaded(nudged):
+def test_a_turn_hides_no_nudge_while_a_threshold_is_being_loaded(nudged):
     config, targets = InstrumentConfig("gateway:1", "gateway:1", KNOBS), {"min_peaks": 20.0}
-    lags, rests = GatewayLags(config, shows(0).values, "0"), Rests(config, "0")
+    steps = shows(), shows("j", 3.0), shows("jv" if nudged else "j", 3.0)
+    readings = [checked_reading(config, step, KNOBS) for step in steps]
+    lags, rests = GatewayLags(config, shows().values, readings[0].stamp), Rests(config, readings[0].stamp)
     rests.expect(targets)
-    for now, reading in [(0.1, shows(0)), (0.15, shows(1, 3.0)), (0.2, shows(2 if nudged else 1, 3.0))]:
+    for now, reading in zip((0.1, 0.15, 0.2), readings, strict=True):
         lags.see(reading, Span(now, now))
         loaded = now == 0.2
         joined = replace(reading, values=reading.values | (targets if loaded else {}))
@@ -107,7 +132,7 @@ def test_a_turn_explains_only_its_own_stamp_while_a_threshold_is_being_loaded(nu
 
 
 class Shift:
-    """A person and a client change the knobs at random. The gateway announces no lag, so no nudge overlaps a motion."""
+    """A person and a client change the knobs at random."""
 
     def __init__(self, seed, faults):
         lags = {"readback_lag_s": (0.0, 0.02, 0.1)[seed % 3], "counter_lag_s": (0.0, 0.03)[seed % 2]}
@@ -222,7 +247,7 @@ def test_an_order_that_is_sent_again_after_its_motion_hides_no_nudge():
 
 @pytest.mark.parametrize("paused", ["agent", "instrument"])
 @pytest.mark.parametrize("apart_s", [0.101, 0.15, 0.2])
-def test_no_short_pause_lets_a_turn_hide_a_nudge_that_the_gateway_need_not_announce(paused, apart_s):
+def test_no_short_pause_lets_a_turn_hide_a_nudge(paused, apart_s):
     bench = Bench()
     instrument = bench.instrument
 
@@ -240,7 +265,9 @@ def test_no_short_pause_lets_a_turn_hide_a_nudge_that_the_gateway_need_not_annou
     bench.run(story)
 
 
+@pytest.mark.parametrize("own_stamps", [False, True])
 @pytest.mark.parametrize("seed", range(12))
-def test_neither_a_pause_of_the_agent_nor_another_move_hides_a_motion(seed):
+def test_neither_a_pause_of_the_agent_nor_another_move_hides_a_motion(seed, own_stamps):
     shift = Shift(seed, faults=True)
+    shift.instrument.own_stamps = own_stamps
     shift.bench.run(shift.play)

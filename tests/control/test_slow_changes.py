@@ -78,11 +78,10 @@ def test_a_gateway_that_answers_within_70_ms_does_not_cost_the_longest_lag(monke
     assert max(settled_s_in_a_move(monkeypatch, 0.06, seed) for seed in range(8)) < 0.3
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A nudge that begins between the same two readings as a move shares its stamp."
-)
-def test_a_nudge_at_the_very_start_of_a_move_has_its_lag():
+@pytest.mark.parametrize("own_stamps", [False, True])
+def test_a_nudge_at_the_very_start_of_a_move_has_its_lag(own_stamps):
     bench = Bench()
+    bench.instrument.own_stamps = own_stamps
     move = bench.instrument.move
 
     def move_and_nudge(command, targets):

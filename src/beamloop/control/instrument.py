@@ -6,7 +6,7 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 import asyncio
 import secrets
 from collections.abc import Callable, Collection, Sequence
-from typing import Protocol, TypeAlias
+from typing import Protocol, TypeAlias, runtime_checkable
 
 import msgspec
 
@@ -97,15 +97,17 @@ class KnobReading(Message, frozen=True):
 
     values: Setting
     moving: bool
-    # Differs from every earlier stamp once any knob has started to move, by command or by hand.
-    # Two readings with one stamp thus vouch for the time between them.
+    # Differs from every earlier stamp once any knob that is not in `stamps` has started to move, by command or by hand.
+    # Two readings with the same stamps thus vouch for the time between them.
     stamp: str
     lag_s: float = 0.0  # For the latest move, if longer than the knob's configured `lag_s`.
     cell: str = ""  # The text of the mounted sample's cell file, if the instrument knows it.
     tentative: bool = (
         False  # At rest, but perhaps only pausing. If it lasts, the epoch starts when the rest did.
     )
-    read_between: tuple[float, float] | None = None  # By the gateway's own clock. `serve_knobs` fills it in.
+    # By knob: a stamp of its own. The knobs that share `stamp` all have their lags waited for when one of them moves.
+    stamps: dict[str, str] = {}
+    separate_stops: bool = False  # The gateway has `stop_knobs`. `serve_knobs` fills it in.
 
 
 class MoveKnobs(Message, frozen=True):
@@ -114,6 +116,7 @@ class MoveKnobs(Message, frozen=True):
     command: str
     targets: Setting  # Absolute. Empty: stop everything.
     stamp: str  # Begins with that of a reading from before the order was first sent.
+    only: tuple[str, ...] = ()  # Limits a stop to these knobs.
 
 
 class Knobs(Protocol):
@@ -122,7 +125,16 @@ class Knobs(Protocol):
     def move(self, command: str, targets: Setting) -> None:
         """Start the move and return. Called once for each command. May raise `Refused`."""
 
-    def stop(self, command: str) -> None: ...
+    def stop(self, command: str) -> None:
+        """Halt every knob."""
+
+
+@runtime_checkable
+class SeparateStops(Protocol):
+    """What `Knobs` may add, so that a client can stop its own move and leave other motors running."""
+
+    def stop_knobs(self, command: str, knobs: tuple[str, ...]) -> None:
+        """Halt these knobs, and no others."""
 
 
 class _Window:
@@ -185,6 +197,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     # A restart forgets those. So every stamp names this start, and an order must quote it. Only a stop need
     # not, while there is something to stop.
     start = secrets.token_hex(8)
+    separate_stops = isinstance(knobs, SeparateStops)
 
     def fence(term: int) -> None:
         nonlocal newest_term
@@ -197,9 +210,13 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
 
     async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:
         fence(request.term)
-        now = asyncio.get_running_loop().time
-        began, reading = now(), knobs.read()
-        return msgspec.structs.replace(reading, stamp=start + reading.stamp, read_between=(began, now()))
+        reading = knobs.read()
+        return msgspec.structs.replace(
+            reading,
+            stamp=start + reading.stamp,
+            stamps={name: start + stamp for name, stamp in reading.stamps.items()},
+            separate_stops=separate_stops,
+        )
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
         nonlocal newest_order
@@ -216,7 +233,10 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
             if request.targets:
                 knobs.move(request.command, request.targets)
             elif not restarted or (reading := knobs.read()).moving or reading.tentative:
-                knobs.stop(request.command)
+                if request.only and isinstance(knobs, SeparateStops):
+                    knobs.stop_knobs(request.command, request.only)
+                else:
+                    knobs.stop(request.command)
         return Done()
 
     router.call(ReadKnobs, answer_read)

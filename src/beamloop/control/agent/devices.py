@@ -38,7 +38,7 @@ class Devices:
         self._gateway = Caller(host, config.motors) if config.motors else None
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
         self._lags = GatewayLags(config, {}, "")
-        self._gateway_answers = False
+        self._gateway_stamp: str | None = None  # Of its latest reading. None while it does not answer.
         self.images_trouble: str | None = None
         self.images = ImageCount(config.counter_lag_s, rate_hz)
         self._channels: Channels | None = None
@@ -96,9 +96,9 @@ class Devices:
         """For its first try, which waits until the gateway answers: any later one cannot tell if it was heard."""
         if not order.targets.keys() & self._gateway_knobs:
             return order.stamp
-        if not self._gateway_answers:
+        if self._gateway_stamp is None:
             raise Unreachable("The gateway does not answer.")
-        return self._lags.stamp
+        return self._gateway_stamp
 
     async def move(self, term: int, order: Order, permit: Permit) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
@@ -107,8 +107,6 @@ class Devices:
         if self._epics:
             await self._epics.check(by_epics)
         if by_gateway:
-            if order.stamp.startswith(self._lags.stamp):  # Otherwise an earlier try may have made its motion.
-                self._lags.order(by_gateway, self._host.now())
             await self._tell_gateway(term, order._replace(targets=by_gateway))
         if self._epics:
             await self._epics.move(by_epics, permit)
@@ -137,11 +135,11 @@ class Devices:
         try:
             reading = await gateway.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
         except BeamloopError:
-            self._gateway_answers = False
+            self._gateway_stamp = None
             raise
         reading = checked_reading(self._config, reading, self._gateway_knobs)
         self._lags.see(reading, Span(sent, self._host.now()))
-        self._gateway_answers = True
+        self._gateway_stamp = reading.stamp
         return reading
 
     async def _list_series(self, current: tuple[str, ...]) -> tuple[Series, ...]:

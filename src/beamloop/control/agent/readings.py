@@ -58,11 +58,18 @@ def checked_values(config: InstrumentConfig, values: Setting, knobs: Collection[
 
 
 def checked_reading(config: InstrumentConfig, reading: KnobReading, knobs: Collection[str]) -> KnobReading:
-    """A gateway's. Its cell is checked when a sample takes it."""
+    """Returns a gateway's reading with `stamps` for all its `knobs`, and a `stamp` that changes with any of them.
+
+    Raises `Refused` for one that cannot be used. Its cell is checked when a sample takes it.
+    """
     if not reading.lag_s <= MAX_LAG_S:
         raise Refused(f"The gateway announces a lag of {reading.lag_s:g} s, and the most is {MAX_LAG_S:g}.")
+    own_stamps = "".join(f"/{stamp}" for _, stamp in sorted(reading.stamps.items()))
     return replace(
-        reading, values=checked_values(config, reading.values, knobs), stamp=shortened(reading.stamp)
+        reading,
+        values=checked_values(config, reading.values, knobs),
+        stamp=shortened(reading.stamp + own_stamps),
+        stamps={name: reading.stamps.get(name, reading.stamp) for name in knobs},
     )
 
 

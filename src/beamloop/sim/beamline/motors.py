@@ -42,6 +42,7 @@ class Move(NamedTuple):
     after: Knobs
     plan: Plan
     cell: str
+    stamps: dict[str, str]  # By knob: the number of the last move that named it.
 
     @property
     def settled_s(self) -> float:
@@ -73,12 +74,15 @@ class Motors:
     def __init__(self, truth: Truth, planner: Planner) -> None:
         self._truth, self._planner = truth, planner
         knobs = starting_knobs(truth.scenario)
-        at_rest = Move(0, "", -math.inf, -math.inf, knobs, knobs, Plan(0, truth.phases[0].sample), "")
+        plan = Plan(0, truth.phases[0].sample)
+        at_rest = Move(0, "", -math.inf, -math.inf, knobs, knobs, plan, "", dict.fromkeys(knobs, "0"))
         self.moves = deque([at_rest], _MOVES_KEPT)
 
     def read(self, t: float) -> KnobReading:
         move = next((move for move in reversed(self.moves) if move.start_s <= t), self.moves[0])
-        return KnobReading(move.at(t), t < move.end_s, str(move.number), move.plan.lag_s, move.cell)
+        return KnobReading(
+            move.at(t), t < move.end_s, str(move.number), move.plan.lag_s, move.cell, stamps=move.stamps
+        )
 
     def move(self, command: str, targets: Knobs, now_s: float, horizon_s: float) -> Move:
         """Motors that are still on their way carry on to their targets, and arrive with this one."""
@@ -88,7 +92,9 @@ class Motors:
             targets = dict.fromkeys(targets, plan.stalls_at)
         end_s = max(now_s + plan.move_s, horizon_s - plan.lag_s, last.settled_s - plan.lag_s, last.end_s)
         cell = cell_text(plan.sample) if "sample" in targets else last.cell
-        move = Move(last.number + 1, command, now_s, end_s, last.at(now_s), last.after | targets, plan, cell)
+        number = last.number + 1
+        stamps = last.stamps | dict.fromkeys(targets, str(number))
+        move = Move(number, command, now_s, end_s, last.at(now_s), last.after | targets, plan, cell, stamps)
         self.moves.append(move)
         self._truth.label(now_s, MOVING)
         self._settle(move)

@@ -60,7 +60,8 @@ class Knobs:
     def read(self) -> KnobReading:
         t = self._world.now() - self._world.random.uniform(0, self._config.readback_lag_s)
         begun = [motion for motion in self._motions if motion.began_t <= t]
-        return KnobReading(self._values(t), any(t < motion.ended_t for motion in begun), str(len(begun)))
+        stamps = {knob: str(sum(motion.knob == knob for motion in begun)) for knob in START}
+        return KnobReading(self._values(t), any(t < motion.ended_t for motion in begun), "", stamps=stamps)
 
     def move(self, command: str, targets: Setting) -> None:
         self.actuations.append({"t": self._world.now(), "command": command, "set": targets})
@@ -84,7 +85,7 @@ class Knobs:
                 "at_s": it.began_t,
                 "knob": it.knob,
                 "value": it.target,
-                "lag_s": self._lag_s(it),
+                "lag_s": self._config.knobs[it.knob].lag_s,
             }
             for it in self._motions
         ]
@@ -95,15 +96,6 @@ class Knobs:
         if any(it.began_t <= t < it.ended_t + knobs[it.knob].lag_s for it in self._motions):
             return -1
         return bisect.bisect_right(self._motions, t, key=lambda motion: motion.began_t)
-
-    def _lag_s(self, motion: _Motion) -> float:
-        """A turn by hand that carries a motion on shows only as a new stamp, which may be any knob's."""
-        knobs, way = self._config.knobs, motion.target - motion.source
-        carries_on = motion.by_hand and any(
-            it.knob == motion.knob and it.ended_t == motion.began_t and (it.target - it.source) * way > 0
-            for it in self._motions
-        )
-        return max(it.lag_s for it in knobs.values()) if carries_on else knobs[motion.knob].lag_s
 
     def _halt(self, *knobs: str) -> None:
         t = self._world.now()
