@@ -21,7 +21,10 @@ in each tenure. Every restore of the store reads past these records.
 
 **Backfill of an old epoch.** The first result still waited until the history was read back to the oldest record that the copy lacks. A viewer may have seen that record, so its window must be
 counted again, but the windows in between need not be. `ledger/news.py` lists the windows that such records touch, and the ledger finds their batches through the edge nodes' frame index. That also fixes
-[N480](N480-very-late-batches-hid-others.md). The index names blocks of 64 batches, so the test makes it as much finer as its other bounds. Without that, its wait is 7 s, for one block at 0.1 s a batch.
+[N480](N480-very-late-batches-hid-others.md).
+At first the index named whole blocks of 64 batches, and the test passed only because it patched that to 4. Unpatched it took 12.4 s against its limit of 3.
+Now each span also holds two bytes for each batch: the first and the last 256th of the span that it reaches. A range gets its own batches and about one more at each end.
+One span a batch would be exact, but 64 times the size and not 4, and backfill makes most files of the index part of every search. Files of 0.4.0 are read as they are.
 After an upgrade from 0.2, the first result waits until the edge nodes have made that index.
 
 **What is left.** The verdict of an epoch that has been open for over 90 s stands still during any reading, as the manual says: it rests on all of that epoch.

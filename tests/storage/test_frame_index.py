@@ -148,3 +148,27 @@ def test_lots_hold_what_their_batches_do_and_no_flipped_or_missing_byte_passes()
     for wrong in (*flipped, *(data[:-cut] for cut in range(1, len(stored[-1])))):
         with pytest.raises(Corrupt):
             parse_lots(wrong)
+
+
+@pytest.mark.parametrize("earlier_release", [False, True])
+def test_any_range_finds_all_its_batches_and_of_frames_only_their_neighbours(earlier_release):
+    (site, batches), rng = site_with_a_long_log(), np.random.default_rng(0)
+    disk = site.world.disks["edge0"]
+
+    async def story():
+        await site.start(lanes=0)
+        await locate(site, WANTED)
+        await asyncio.sleep(15)
+        site.world.kill("edge0")
+        if earlier_release:
+            stored = frame_index._read(disk, 0)
+            frame_index._write(disk, 0, {"known": stored.known, "spans": stored.spans})
+        site.world.start("edge0")
+        await asyncio.sleep(0.5)
+        for first in (rng.integers(1, 600, 60) * FRAMES_A_BATCH + rng.integers(-1, 2, 60)).tolist():
+            request = AskRange(1, first, first + int(rng.choice([1, 2, 300, 301, 30_000])))
+            needed, found = with_rows_in(batches, request), await locate(site, request)
+            assert needed <= found
+            assert earlier_release or sum(batch.stream == FRAMES for batch in found - needed) <= 2
+
+    site.world.run(story())

@@ -9,6 +9,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from itertools import count
 from typing import NamedTuple, NoReturn
 
@@ -17,7 +18,7 @@ import numpy as np
 import xxhash
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import ROW_TYPE, Kind, Table
+from beamloop.model.records import ROW_TYPE, BatchId, Kind
 from beamloop.net.host import Disk
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
@@ -41,11 +42,33 @@ _PAGE_START = b"BFRM\x01\x00\x00\x00"
 
 # Some batches of this block have rows of this run from `low` to `high`, both included.
 SPAN = np.dtype([(name, "<i8") for name in ("stream", "block", "run", "low", "high")])
+# A span is cut into `_STEPS` equal steps. These are the first and the last that each batch of its block reaches.
+_STEPS = 256
+_REACH = np.dtype([("first", "u1", (BLOCK_BATCHES,)), ("last", "u1", (BLOCK_BATCHES,))])
+_WHOLE_SPAN = bytes(BLOCK_BATCHES) + bytes([_STEPS - 1]) * BLOCK_BATCHES
 
 
 class _Stored(msgspec.Struct, frozen=True):
     known: BatchSet
     spans: bytes
+    reaches: bytes = b""  # A `_REACH` for each span. Files of release 0.4 and earlier have none.
+
+
+@dataclass
+class _Block:
+    """What has been noted of one block's rows of one run since the last save."""
+
+    buckets: set[int] = field(default_factory=set)
+    # Each batch's place in the block, and its lowest and highest frame.
+    batches: list[tuple[int, int, int]] = field(default_factory=list)
+
+    def reach(self, low: int, high: int) -> bytes:
+        """The `_REACH` of one of its spans. A batch outside the span gets a first step that lies beyond its last."""
+        first, last = bytearray([_STEPS - 1]) * BLOCK_BATCHES, bytearray(BLOCK_BATCHES)
+        for place, lowest, highest in self.batches:
+            if lowest <= high and low <= highest:
+                first[place], last[place] = _step(lowest, low, high), _step(highest, low, high)
+        return bytes(first + last)
 
 
 class _Page(NamedTuple):
@@ -71,8 +94,8 @@ class FrameIndex:
         self._known = BatchSet()
         self._pages: dict[int, _Page] = {}
         self._number, self._last = 0, _Stored(BatchSet(), b"")
-        self._new = BatchSet()  # Noted in `_buckets`, and not yet in `_last`.
-        self._buckets = defaultdict[tuple[int, int, int], set[int]](set)  # By stream, block and run.
+        self._new = BatchSet()  # Noted in `_blocks`, and not yet in `_last`.
+        self._blocks = defaultdict[tuple[int, int, int], _Block](_Block)  # By stream, block and run.
         self._loaded, self._asked = asyncio.Event(), asyncio.Event()
 
     async def run(self) -> NoReturn:
@@ -84,7 +107,7 @@ class FrameIndex:
             scanned = await self._scan()
             if (
                 self._host.now() >= save_at
-                or len(self._buckets) > PAGE_SPANS // 8
+                or len(self._blocks) > PAGE_SPANS // 8
                 or (scanned and not self._unknown())
             ):
                 await self._save()
@@ -98,7 +121,7 @@ class FrameIndex:
         self._asked.set()
         # All of one instant. Whatever is committed after it is left out.
         held, unknown = self._log.batches.copy(), self._unknown()
-        found = _blocks(np.frombuffer(self._last.spans + self._new_spans(), SPAN), request)
+        found = _matching(self._last, request) | _matching(self._unsaved(), request)
         for number, page in list(self._pages.items()):
             if page.low < request.end and request.first <= page.high:
                 try:
@@ -119,11 +142,13 @@ class FrameIndex:
                 continue
             self._known.add(batch)
             self._new.add(batch)
-            if header.kind != Kind.WITNESS:
+            if header.kind != Kind.WITNESS and header.row_bytes:
                 row_type = ROW_TYPE[header.kind]
                 frames = np.frombuffer(table, row_type, header.row_bytes // row_type.itemsize)["frame"]
-                buckets = self._buckets[batch.stream, batch.sequence // BLOCK_BATCHES, header.run]
-                buckets.update((frames >> _BUCKET_BITS).tolist())
+                number, place = divmod(batch.sequence, BLOCK_BATCHES)
+                block = self._blocks[batch.stream, number, header.run]
+                block.buckets.update((frames >> _BUCKET_BITS).tolist())
+                block.batches.append((place, int(frames.min()), int(frames.max())))
 
     async def _scan(self) -> bool:
         """Reads some batches of an earlier release, or of the seconds before a restart. False if there are none."""
@@ -140,16 +165,21 @@ class FrameIndex:
             async with asyncio.timeout(seconds):
                 await self._asked.wait()
 
-    def _new_spans(self) -> bytes:
-        spans = [(*key, *span) for key, buckets in self._buckets.items() for span in _spans(sorted(buckets))]
-        return np.array(spans, SPAN).tobytes()
+    def _unsaved(self) -> _Stored:
+        spans = [(key, span) for key, block in self._blocks.items() for span in _spans(sorted(block.buckets))]
+        return _Stored(
+            self._new,
+            np.array([(*key, *span) for key, span in spans], SPAN).tobytes(),
+            b"".join(self._blocks[key].reach(*span) for key, span in spans),
+        )
 
     async def _save(self) -> None:
         if not self._new:
             return
-        self._last = _Stored(self._last.known | self._new, self._last.spans + self._new_spans())
+        last, new = self._last, self._unsaved()
+        self._last = _Stored(last.known | new.known, last.spans + new.spans, last.reaches + new.reaches)
         self._new = BatchSet()
-        self._buckets.clear()
+        self._blocks.clear()
         if self._log.trouble:
             return
         with suppress(OSError):  # It is tried again with the next batches.
@@ -185,18 +215,32 @@ def _spans(buckets: list[int]) -> Iterator[tuple[int, int]]:
             yield buckets[first] << _BUCKET_BITS, (buckets[end - 1] + 1 << _BUCKET_BITS) - 1
 
 
-def _blocks(spans: Table, request: AskRange) -> BatchSet:
+def _step(frame: int, low: int, high: int) -> int:
+    """The step of a span that is nearest to this frame."""
+    return (min(max(frame, low), high) - low) * _STEPS // (high + 1 - low)
+
+
+def _matching(stored: _Stored, request: AskRange) -> BatchSet:
+    spans, reaches = np.frombuffer(stored.spans, SPAN), np.frombuffer(stored.reaches, _REACH)
     runs, (end_run, end_frame) = spans["run"], request.end
     within = (runs > request.run) | ((runs == request.run) & (spans["high"] >= request.first_frame))
     within &= (runs < end_run) | ((runs == end_run) & (spans["low"] < end_frame))
     found = BatchSet()
-    for stream, block, *_ in spans[within].tolist():
-        found.add_range(stream, block * BLOCK_BATCHES, (block + 1) * BLOCK_BATCHES)
+    for (stream, block, run, low, high), reach in zip(spans[within].tolist(), reaches[within], strict=True):
+        first = max(request.first, (run, low))[1]
+        last = min(request.end, (run, high + 1))[1] - 1
+        reaching = (reach["first"] <= _step(last, low, high)) & (reach["last"] >= _step(first, low, high))
+        reaching &= reach["first"] <= reach["last"]
+        if reaching.all():
+            found.add_range(stream, block * BLOCK_BATCHES, (block + 1) * BLOCK_BATCHES)
+            continue
+        for place in np.flatnonzero(reaching).tolist():
+            found.add(BatchId(stream, block * BLOCK_BATCHES + place))
     return found
 
 
 def _search(disk: Disk, number: int, request: AskRange) -> BatchSet:
-    return _blocks(np.frombuffer(_read(disk, number).spans, SPAN), request)
+    return _matching(_read(disk, number), request)
 
 
 def _name(number: int) -> str:
@@ -207,7 +251,9 @@ def _read(disk: Disk, number: int) -> _Stored:
     data = disk.read(_name(number))
     if not data.startswith(_PAGE_START) or xxhash.xxh3_64_digest(data[:-8]) != data[-8:]:
         raise Corrupt(f"{_name(number)} has another version, or fails its checksum.")
-    return msgspec.msgpack.decode(data[len(_PAGE_START) : -8], type=_Stored)
+    stored = msgspec.msgpack.decode(data[len(_PAGE_START) : -8], type=_Stored)
+    reaches = stored.reaches or _WHOLE_SPAN * (len(stored.spans) // SPAN.itemsize)
+    return _Stored(stored.known, stored.spans, reaches)
 
 
 def _write(disk: Disk, number: int, stored: _Stored) -> None:
