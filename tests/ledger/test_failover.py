@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.ledger.final_results import FinalResults
 from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.shelf import MANIFEST
 from beamloop.ledger.survey import Survey, of_kind
@@ -518,6 +519,34 @@ def test_a_late_hit_that_is_unanswered_when_nobody_remembers_lowers_no_coverage(
         assert after.remote.hits_refined + len(frames) == after.edge.hits
         assert after.remote.coverage == before.remote.coverage
 
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("saved", [False, True])
+def test_a_loss_between_closed_and_final_shows_final_only_if_that_result_is_saved(monkeypatch, saved):
+    """Nobody can know whether a saved result was shown, so it must be. One that is not saved cannot have been."""
+    hutch, save, saved_epochs, wiped = Hutch(), FinalResults._save, set(), asyncio.Event()
+    hutch.unsent = lambda frames: frames % 50 == 0
+
+    async def save_in_time_or_not(finals, results):
+        if not saved and results[-1].epoch:
+            await wiped.wait()
+        await save(finals, results)
+        saved_epochs.update(it.epoch for it in results)
+
+    def shown():
+        return [(hutch.seen.results[it].state, hutch.seen.results[it].edge.missing) for it in (0, 1)]
+
+    async def story():
+        await some_epochs(hutch, 3, 1)
+        await hutch.until(lambda: hutch.seen.results[1].edge.missing == 8)
+        assert shown() == [("final", 9), ("closed", 8)] and (1 in saved_epochs) == saved
+        await forget_everything(hutch)
+        assert shown() == [("final", 9), ("final" if saved else "closed", 8)]
+        wiped.set()
+        await hutch.until(lambda: shown() == [("final", 9), ("final", 8)], within_s=1)
+
+    monkeypatch.setattr(FinalResults, "_save", save_in_time_or_not)
     hutch.run(story)
 
 

@@ -14,6 +14,7 @@ from beamloop.ledger.saved_results import recall, results_in
 from beamloop.ledger.survey import of_kind
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import Kind
+from beamloop.model.tags import Tagging
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from tests.ledger.hutch import RATE_HZ, Hutch
@@ -224,9 +225,6 @@ def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epo
 
 
 def test_the_current_result_does_not_wait_for_an_old_epoch_that_was_just_backfilled(monkeypatch):
-    # The index is as much finer as the pieces in which `slow_reading` has the history read.
-    monkeypatch.setattr("beamloop.storage.frame_index.BLOCK_BATCHES", 4)
-    monkeypatch.setattr("beamloop.storage.frame_index._BUCKET_BITS", 4)
     hutch = Hutch(ledgers=1)
     hutch.unsent = lambda frames: frames == 100
 
@@ -282,7 +280,6 @@ def test_very_late_batches_do_not_hide_a_window_that_has_changed_since_the_copy(
 
 def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_unread(monkeypatch):
     """The epoch is read, but for that frame, before the first result. It has shed hits, so no final result is saved."""
-    monkeypatch.setattr("beamloop.storage.frame_index._BUCKET_BITS", 4)
     hutch, covers = Hutch(ledgers=1), History.covers_forgotten
     hutch.unsent, hutch.indexing = lambda frames: np.isin(frames, [101, 501, 502]), False
 
@@ -304,10 +301,7 @@ def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_
     hutch.run(story)
 
 
-@pytest.mark.parametrize(
-    "lost_after_s",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="They have not been saved yet."))],
-)
+@pytest.mark.parametrize("lost_after_s", [1, 0])
 def test_an_epoch_that_is_not_final_keeps_its_figures(lost_after_s):
     hutch = Hutch(ledgers=1)
 
@@ -323,5 +317,35 @@ def test_an_epoch_that_is_not_final_keeps_its_figures(lost_after_s):
         await lose_store_and_ledger(hutch, revision)
         after = hutch.seen.results[0]
         assert (after.indexing.version, after.remote.indexed) == (0, before.remote.indexed)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("tagged", [False, True])
+def test_a_superseded_version_is_counted_again_with_its_windows_tags_and_yield(monkeypatch, tagged):
+    monkeypatch.setattr("beamloop.ledger.superseded.FRAMES_AT_ONCE", RATE_HZ)
+    hutch = Hutch(ledgers=1)
+    if tagged:
+        hutch.epochs[0] = replace(hutch.epochs[0], tagging=Tagging(("dark", "light"), "frame", (0, 1)))
+
+    def counts():
+        result = hutch.seen.results[0]
+        return [(it.hits_refined, it.indexed) for it in (result.remote, *result.tags)], hutch.seen.windows(0)
+
+    async def story():
+        await asyncio.sleep(3)
+        hutch.indexing = False
+        await run_epochs(hutch, 0.5, 0.3)
+        before, yield_ = counts(), hutch.seen.results[0].remote.yield_
+        revision = revision_writes(1, [Revision(epochs=(0,), indexing=Indexing(version=1), cell="")])
+        await hutch.store.commit({}, revision)
+        await lose_store_and_ledger(hutch, revision)
+        for _ in range(40):
+            assert counts() == before
+            assert hutch.seen.results[0].remote.yield_.value == pytest.approx(yield_.value, rel=0.02)
+            await asyncio.sleep(0.05)
+        hutch.indexing = True
+        await hutch.finish()
+        assert hutch.seen.results[0].indexing.version == 1
 
     hutch.run(story)

@@ -8,12 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import revision_writes
+from beamloop.ledger import final_results
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.expiry import pledge_due
-from beamloop.ledger.pledge import Pledge
-from beamloop.ledger.published import result_key, windows_key
+from beamloop.ledger.pledge import own_records
+from beamloop.ledger.published import windows_key
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import VERSION_SHIFT, Records
+from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch, frame_records, is_hit, outcome_records
 from tests.ledger.test_history import run_epochs
 from tests.ledger.test_lost_store import lose_store_and_ledger
@@ -29,6 +31,10 @@ def of_version(version, frames):
     return records
 
 
+async def save_result(hutch, result, windows):
+    await hutch.log.save(own_records(final_results._Record([result], BatchSet(), windows)))
+
+
 @pytest.mark.parametrize("number", [1, 9])
 def test_its_kept_figures_stay_out_of_the_results(number):
     hutch = Hutch(ledgers=1)
@@ -39,9 +45,7 @@ def test_its_kept_figures_stay_out_of_the_results(number):
         ours = hutch.seen.results[1]
         theirs = replace(ours, epoch=number, run=7, version=10**9, edge=replace(ours.edge, hits=10**4))
         windows = [replace(it, hits=399) for it in hutch.seen.windows(1)]
-        kept = {result_key(number): theirs, windows_key(number, 0): windows}
-        kept = {key: msgspec.msgpack.encode(value) for key, value in kept.items()}
-        await hutch.log.save(Pledge(Place(-1, 0), [], kept).records())
+        await save_result(hutch, theirs, {windows_key(number, 0): msgspec.msgpack.encode(windows)})
         await hutch.store.commit({}, REVISION)
         before = hutch.seen.windows(1)
         await lose_store_and_ledger(hutch, REVISION)
@@ -65,9 +69,7 @@ def test_its_figures_of_a_version_that_this_past_has_skipped_stay_out(same_index
             ours.indexing, version=1, indexer=ours.indexing.indexer if same_indexer else "other"
         )
         theirs = replace(ours, version=10**9, indexing=indexing)
-        await hutch.log.save(
-            Pledge(Place(-1, 0), [], {result_key(0): msgspec.msgpack.encode(theirs)}).records()
-        )
+        await save_result(hutch, theirs, {})
         await hutch.store.commit({}, revisions)
         await asyncio.sleep(1)
         await lose_store_and_ledger(hutch, revisions)

@@ -1,5 +1,5 @@
 """Saves a result in the two-copy log before it is shown as final or under a new indexing version, and finds it after
-the control store is lost.
+the control store is lost. The result that an epoch keeps while it is indexed again is saved too, but does not wait.
 
 Counting again does not give such a result back. A call stands on less evidence than it takes to make it, the books
 count only the newest indexing version, and a ledger that reads a long history publishes before it has judged all of it.
@@ -41,6 +41,8 @@ class _Record(msgspec.Struct, frozen=True, tag="final-1"):
     results: list[Result]
     counted: BatchSet  # They rest on no other batch.
     windows: Entries = {}  # Pages of theirs that this tenure has not saved before.
+    # No epoch from this one on was shown as final by an earlier release, which may not have saved it.
+    saved_from: int | None = None
 
 
 class _Saved(NamedTuple):
@@ -59,6 +61,7 @@ class FinalResults:
         self._saved: dict[int, _Saved] = {}  # By epoch.
         self._due: dict[int, Result] = {}
         self._asked = asyncio.Event()
+        self._saved_from = 0
 
     def may_show(self, new: Result, old: Result | None) -> bool:
         """`old` is published. If `new` may not be yet, `run` saves it.
@@ -72,7 +75,10 @@ class FinalResults:
             may, is_due = bool(same), not same or same[0].calls != _calls(new)
         else:
             may = new.indexing.version <= max((it.rank[0] for it in known), default=0)
-            is_due = not may
+            is_superseded = (
+                old and old.state != "final" and new.indexing.next_version != old.indexing.next_version
+            )
+            is_due = not may or bool(is_superseded)
         if is_due:
             self._ask(replace(new, version=self._floor.version + 1))
         return may
@@ -86,6 +92,8 @@ class FinalResults:
                 self._ask(result)
 
     async def run(self, on_saved: Callable[[list[Result]], None]) -> NoReturn:
+        newest_first = map(self._floor.result, range(self._floor.newest_epoch, -1, -1))
+        self._saved_from = next((it.epoch + 1 for it in newest_first if it and it.state == "final"), 0)
         while True:
             while not self._due:
                 self._asked.clear()
@@ -112,7 +120,7 @@ class FinalResults:
         }
         counted = self._reports.counted()
         for windows in in_pieces(changed):
-            await self._edge_log.save(own_records(_Record(results, counted, windows)))
+            await self._edge_log.save(own_records(_Record(results, counted, windows, self._saved_from)))
         self._saved |= saved
         for number in saved:
             del self._due[number]
@@ -130,17 +138,24 @@ async def recall(
     known: EpochMap,
     floor: Floor,
     is_left_behind: Callable[[Result], bool],
-) -> None:
-    """Only those that rest on these batches and this map. Others are of another past, or of lost frames.
+) -> set[int]:
+    """Give the floor the saved results. Returns the epochs of which no other result can have been shown as final.
 
+    Only those are taken that rest on these batches and this map. Others are of another past, or of lost frames.
     Windows are counted again, unless they are of a version that their epoch has left behind.
     """
     latest: dict[int, Result] = {}
     windows = defaultdict[int, list[Entries]](list)
+    saved_from, left_out = len(known.epochs), set[int]()
     async for records in read_own(host, nodes):
         with suppress(msgspec.DecodeError):
             record = msgspec.msgpack.decode(records.rows.tobytes(), type=_Record)
-            for result in record.results if record.counted <= held else []:
+            if not record.counted <= held:
+                left_out.update(result.epoch for result in record.results)
+                continue
+            if record.saved_from is not None:
+                saved_from = min(saved_from, record.saved_from)
+            for result in record.results:
                 if not _is_of_a_closed_epoch(result, known):
                     continue
                 if result.indexing.version != known.epochs[number := result.epoch].indexing.version:
@@ -155,6 +170,7 @@ async def recall(
             floor.raise_result(replace(result, version=floor.version + 1))
         for pages in windows[number]:
             floor.restore(pages)
+    return set(range(saved_from, len(known.epochs))) - left_out
 
 
 def _is_of_a_closed_epoch(result: Result, known: EpochMap) -> bool:

@@ -10,7 +10,7 @@ import heapq
 import logging
 import math
 from bisect import bisect_right
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from itertools import accumulate
@@ -19,7 +19,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
-from beamloop.ledger import final_results, kept_figures, saved_results
+from beamloop.ledger import final_results, reindexing, saved_results
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.carried import shortfall_of
@@ -28,6 +28,7 @@ from beamloop.ledger.history_merge import Merge, Reading
 from beamloop.ledger.news import News
 from beamloop.ledger.pages import SAVE_AT_BYTES
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
+from beamloop.ledger.superseded import Superseded, count_version
 from beamloop.ledger.survey import of_kind
 from beamloop.model.records import Kind
 from beamloop.net.calls import Caller
@@ -60,6 +61,7 @@ class History:
         self.in_doubt = False  # The first result waits for `covers_forgotten`.
         self._host = host
         self._nodes = cluster.nodes("edge")
+        self._verdicts = cluster.verdicts
         self._members = host.membership.members
         self._accounts = accounts
         self._tally = accounts.tally
@@ -129,15 +131,26 @@ class History:
     def final_results(self) -> final_results.FinalResults:
         return final_results.FinalResults(self._accounts.reports, self._floor, self._edge_log)
 
-    async def recall_final_results(self) -> None:
-        """For a store that may have lost some. Call it once `covers_forgotten`."""
+    async def recall_final_results(self) -> set[int]:
+        """For a store that may have lost some. Call it once `covers_forgotten`. See `final_results.recall`."""
         accounts, down = self._accounts, self._following.down()
         if all(book.epoch.end_frame is None for book in accounts.tally.books):
-            return
+            return set()
         held = accounts.reports.accepted | self._following.deferred
         nodes = [node for name, node in self._following.nodes.items() if name not in down]
-        is_left_behind = partial(kept_figures.is_left_behind, accounts=accounts)
-        await final_results.recall(self._host, nodes, held, accounts.map, self._floor, is_left_behind)
+        is_left_behind = partial(
+            reindexing.is_left_behind, epochs=accounts.map.epochs, reader=self._tally.reader
+        )
+        return await final_results.recall(self._host, nodes, held, accounts.map, self._floor, is_left_behind)
+
+    async def recount_superseded(self) -> AsyncIterator[Superseded]:
+        """The figures of epochs that are being indexed again, where `recall_final_results` may not have them all."""
+        with closing(RangeReader(self._host, list(self._following.nodes.values()))) as ranges:
+            ranges.silent.update(self._following.down())
+            for book in self._tally.books[:]:
+                known = self._floor.result(book.epoch.number) if book.epoch.superseded else None
+                if (version := reindexing.version_to_recount(book, known)) is not None:
+                    yield await count_version(ranges, self._tally.reader, self._verdicts, book, version)
 
     async def run(self) -> None:
         if not self.reading:

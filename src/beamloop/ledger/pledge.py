@@ -24,7 +24,6 @@ class Pledge(msgspec.Struct, frozen=True, tag="pledge-1"):
     expired: Place  # Frames before this can no longer be resent.
     # Epoch, first and end of slices that lack frames, and in which every hit that came was answered.
     finished: list[tuple[int, int, int]]
-    kept: dict[str, bytes] = {}  # Published results and windows, by key: see `kept_figures`.
     # Where each epoch of `finished` begins, since another past uses the same numbers. Absent before release 0.4.
     starts: dict[int, Place] = {}
 

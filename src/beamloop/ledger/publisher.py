@@ -32,6 +32,7 @@ from beamloop.ledger.published import (
     decode_result,
     result_key,
 )
+from beamloop.ledger.superseded import Superseded
 from beamloop.ledger.tally import Changes
 from beamloop.ledger.warnings import warnings_of
 from beamloop.model.clock_time import unix_time_of
@@ -159,11 +160,27 @@ class Publisher:
             | {PROGRESS_KEY: msgspec.msgpack.encode(replace(progress, shown=shown))}
         )
 
-    def renew(self, book: Book) -> None:
-        """A forgotten commit may have had any version and counts. So this result must be written before any head."""
+    def restore(self, superseded: Superseded) -> None:
+        """Give the floor the figures that an epoch shows while it is indexed again."""
+        book, shown, tags = superseded
+        if old := self._floor.result(book.epoch.number):
+            shown = shown._replace(hutch=old.hutch, verdict=old.verdict)
+        new = self._composed(book, book.totals, old.edge.missing if old else 0, shown)
+        new = replace(new, state="closed", tags=tag_results.counted(book, tags), warnings=warnings_of(book))
+        new = result_above(new, old)
+        self._floor.raise_result(replace(new, version=self._floor.version + 1))
+        for page in range(self._page_of(max(0, book.slice_count - 1)) + 1):
+            self._floor.raise_windows(new.epoch, page, self._windows(book, page))
+
+    def renew(self, book: Book, *, recalled: bool) -> None:
+        """A forgotten commit may have had any version and counts. So this result must be written before any head.
+
+        Unless its final results are all `recalled`, it may have been shown as final, and cannot wait to be saved.
+        """
         number = book.epoch.number
         new = self._result(book, old := self._floor.result(number))
-        self._finals.may_show(new, old)  # It may have been shown as final, so it cannot wait to be saved.
+        if not self._finals.may_show(new, old) and recalled and new.state == "final":
+            new = replace(new, state="closed")
         self._floor.raise_result(replace(new, version=self._next()))
         for page in self._due.pop(number, ()):
             self._floor.raise_windows(number, page, self._windows(book, page))

@@ -5,11 +5,14 @@ has answered every hit, and then changes in one step. So it never mixes two vers
 Coverage is left as the book has it: it counts outcomes of any version, so that it needs nobody's memory.
 """
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import Floor
+from beamloop.ledger.reading import Reader
 from beamloop.ledger.tag_results import with_outcomes_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import IndexingState, Result, Window
@@ -24,6 +27,34 @@ def state_of(epoch: Epoch) -> IndexingState:
 
 def geometry_shown(epoch: Epoch) -> str:
     return "" if (name := geometry_name(epoch)) == INHERITED else name
+
+
+def is_left_behind(result: Result, epochs: Sequence[Epoch], reader: Reader) -> bool:
+    """Whether the result is of a version that its epoch once had.
+
+    An epoch skips the versions that another past has used, which that may have indexed in another way.
+    """
+    epoch, version = epochs[result.epoch], result.indexing.version
+    then = epoch.at_version(version)
+    ours = geometry_shown(then), reader.unit_cell_of(then), state_of(then)
+    theirs = result.geometry, result.cell, replace(result.indexing, next_version=None, next_hits_refined=0)
+    return version < epoch.indexing.version and (version == 0 or ours == theirs)
+
+
+def version_to_recount(book: Book, known: Result | None) -> int | None:
+    """The superseded version whose figures the epoch may have shown, if `known` may lack some of them.
+
+    `known` is the last result that has survived a loss of the store. A version after the first is saved before it is
+    shown, so `known` names the right one.
+    """
+    version, totals = known.indexing.version if known else 0, book.totals
+    if version >= book.epoch.indexing.version or not book.epoch.at_version(version).has_cell:
+        return None
+    if known and (
+        known.indexing.next_version or (known.state == "final" and known.edge.hits >= totals["hits"])
+    ):
+        return None
+    return version
 
 
 def shown(new: Result, old: Result, book: Book, *, ready: bool) -> Result:

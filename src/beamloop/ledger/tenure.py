@@ -12,7 +12,7 @@ from beamloop.control import epoch_map
 from beamloop.control.lease import EXPIRY_S, Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
-from beamloop.ledger import kept_figures, published
+from beamloop.ledger import published
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, progress_in
 from beamloop.ledger.history import History
@@ -71,11 +71,13 @@ class Tenure:
         try:
             restored = await self._succeed(lease.term)
             if restored:
-                await self._history.recall_final_results()
+                recalled = await self._history.recall_final_results()
+                async for superseded in self._history.recount_superseded():
+                    self._publisher.restore(superseded)
             self._publisher.begin(lease.term)
             self._accounts.on_change = self._publisher.note
             if restored:
-                await self._renew_results()
+                await self._renew_results(recalled)
             while self._floor.unwritten:
                 await lease.commit(writes := self._publisher.prepare_repair())
                 self._publisher.committed(writes)
@@ -83,9 +85,6 @@ class Tenure:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
-                tasks.create_task(
-                    kept_figures.keep_saving(self._accounts.tally.books, self._floor, self._edge_log)
-                )
                 tasks.create_task(self._finals.run(self._publisher.note_saved))
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
@@ -112,8 +111,6 @@ class Tenure:
             floor.hear(stored)
         if restored:
             await self._vouch_for_single_copies()
-            if any(book.epoch.superseded for book in accounts.tally.books):
-                await kept_figures.recall(self._host, accounts, floor)
         progress = floor.progress
         accounts.following.vouch(progress.counted)
         give_up_at = self._host.now() + GIVE_UP_S
@@ -136,11 +133,12 @@ class Tenure:
         accounts.tally.expire(progress.expired)
         return restored
 
-    async def _renew_results(self) -> None:
+    async def _renew_results(self, recalled: set[int]) -> None:
+        """The floor has every final result that was ever shown of the `recalled` epochs."""
         accounts = self._accounts
         for book in accounts.tally.books[:]:
             if book.epoch.number % UNREAD_AT_ONCE and accounts.tally.is_unread(book.epoch.number):
-                self._publisher.renew(book)
+                self._publisher.renew(book, recalled=book.epoch.number in recalled)
                 continue
             await asyncio.sleep(0)
             # The map may grow a book during any wait, and only a fold tells the review.
@@ -148,7 +146,7 @@ class Tenure:
             while not accounts.judge.review.is_current(book.epoch.number):
                 await asyncio.sleep(RETRY_S)
                 accounts.fold()
-            self._publisher.renew(book)
+            self._publisher.renew(book, recalled=book.epoch.number in recalled)
 
     async def _vouch_for_single_copies(self) -> None:
         """Nobody may remember what was published. So any batch may have been, whose other copy is now out of reach."""
