@@ -83,7 +83,8 @@ SLICE = np.dtype(
         ("finished", "<i4"),  # 1 once its sample has taken in all of it.
         ("covered", "<i4"),  # Remote coverage: the settled frames within its sample.
         ("disputed", "<i4"),
-        ("unchecked", "<i4"),  # Frames with `Fact.TO_RECHECK` that have no outcome.
+        ("to_recheck", "<i4"),  # Frames with `Fact.TO_RECHECK`.
+        ("rechecked", "<i4"),  # Those of them that have an outcome.
         ("recovered", "<i4"),  # Hits that only a lattice has made hits. They are in no sample.
         ("recovered_refined", "<i4"),
     ]

@@ -16,7 +16,7 @@ from beamloop.model.tags import Tagging
 
 WITHOUT_A_MOVE = ("restart", "late", "leap")  # These causes of an epoch are the detector's, and move no knob.
 
-SCREENING = 1  # The rules of new experiments. Raise it with any change of what a stored row is found to be.
+SCREENING = 2  # The rules of new experiments. Raise it with any change of what a stored row is found to be.
 
 
 class Epoch(msgspec.Struct, frozen=True):
@@ -57,6 +57,11 @@ class Epoch(msgspec.Struct, frozen=True):
     @property
     def screening_rules(self) -> int:
         return 0 if self.screening is msgspec.UNSET else self.screening
+
+    @property
+    def rechecks(self) -> bool:
+        """Whether frames that screening takes for salt or ice are indexed too, and are hits if they have a lattice."""
+        return self.screening_rules >= 2
 
     @property
     def has_cell(self) -> bool:
