@@ -1,15 +1,16 @@
 """Who may ask a node what: by the files that its machine was given or, without credentials, by its user."""
 
 import os
+import pkgutil
 import shutil
 import socket
 from contextlib import closing
-from pkgutil import resolve_name
 from types import SimpleNamespace
 
 import pytest
 import uvloop
 
+import beamloop
 from beamloop.control.instrument import MoveKnobs
 from beamloop.control.keeping import Keepers, KeepWatermark
 from beamloop.control.steering import SubmitCommand
@@ -20,8 +21,9 @@ from beamloop.model.commands import Command
 from beamloop.net import local_user
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.credentials import Credentials, make_credentials
-from beamloop.net.ranks import LEAST_RANK, Rank, least_rank
+from beamloop.net.ranks import Rank, least_rank
 from beamloop.net.real import RealHost
+from beamloop.net.wire import _TYPES
 from beamloop.refine.protocol import OfferSlots
 from beamloop.storage.protocol import Probe, SaveBatch
 
@@ -78,9 +80,29 @@ def test_only_the_files_of_the_hutch_can_steer(tmp_path, dialler, listener, coun
         assert not uvloop.run(answered(host(listener), host(dialler), address, digest=lambda packet: packet))
 
 
-def test_the_table_of_ranks_names_what_exists_and_leaves_out_what_moves_a_motor():
-    for name in LEAST_RANK:
-        resolve_name(name)
+FROM_WORKERS = """
+Abandon AskJobPiece AskPredictionJob Health HealthRequest OfferSlots Predicted PredictionJob Rerank Work
+WorkCredit WorkCreditSeen WorkDone
+"""
+FROM_THE_CENTRE = """
+AskEarlier AskEarlierLists AskHoldings AskKept AskMembers AskPulse AskRange AskSizes BatchSaved BatchSizes
+CopyFromArchive EarlierBatches EarlierHeld EarlierStock EarlierTaken FetchBatches FetchTables Fetched
+FollowLog Followed Holdings InRange JoinedTables OpenEarlierArchive Probe PullBatches Pulled Pulse StoreRead
+TellEarlierArchive _WithBatches
+"""
+
+
+def test_only_the_listed_messages_may_be_sent_without_the_hutchs_secret():
+    for module in pkgutil.walk_packages(beamloop.__path__, "beamloop."):
+        if not module.name.endswith("__main__"):
+            pkgutil.resolve_name(module.name)
+    ranks = {
+        name: least_rank(kind) for name, kind in _TYPES.items() if kind.__module__.startswith("beamloop.")
+    }
+    listed = dict.fromkeys(FROM_WORKERS.split(), Rank.WORKER) | dict.fromkeys(
+        FROM_THE_CENTRE.split(), Rank.CENTRE
+    )
+    assert {name: rank for name, rank in ranks.items() if rank != Rank.HUTCH} == listed
     assert {least_rank(kind) for kind in (MoveKnobs, StoreCommit, SubmitCommand)} == {Rank.HUTCH}
 
 

@@ -24,6 +24,7 @@ from beamloop.net.calls import Caller, Done, expect, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
+from beamloop.net.ranks import Rank
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.census import Census
@@ -55,6 +56,8 @@ MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, not
 
 class OpenEarlierArchive(OpenEarlier, frozen=True):
     """The centre's secret is enough for this one, which only archive nodes answer."""
+
+    least_rank = Rank.CENTRE
 
 
 @dataclass(eq=False, slots=True)

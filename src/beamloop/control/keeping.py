@@ -24,6 +24,7 @@ from beamloop.net.calls import Caller, Router
 from beamloop.net.checked_file import decode_lines, encode_line
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
+from beamloop.net.ranks import Rank
 from beamloop.net.stamps import FOUNDED_SUFFIX, restarted_since
 from beamloop.net.wire import Message
 from beamloop.storage.copies import require_name
@@ -63,6 +64,8 @@ class KeepWatermark(Message, frozen=True):
 
 class AskKept(Message, frozen=True):
     """It changes nothing, so whoever exports may send it."""
+
+    least_rank = Rank.CENTRE
 
 
 class FenceAgents(Message, frozen=True):

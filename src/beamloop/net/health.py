@@ -8,6 +8,7 @@ import msgspec
 from beamloop.config.members import MemberList
 from beamloop.net.calls import Router
 from beamloop.net.corruption import corruption_alarms
+from beamloop.net.ranks import Rank
 from beamloop.net.restarts import Restart, recent_restarts
 from beamloop.net.wire import Message
 
@@ -15,7 +16,7 @@ JOINING_GAUGE = "joining_s"  # Reported only by a node that has yet to learn its
 
 
 class HealthRequest(Message, frozen=True):
-    pass
+    least_rank = Rank.WORKER
 
 
 class WorkerHealth(msgspec.Struct, frozen=True):
@@ -36,6 +37,8 @@ class Progress(msgspec.Struct, frozen=True):
 
 
 class Health(Message, frozen=True):
+    least_rank = Rank.WORKER
+
     ready: bool = True  # It has caught up, and can do its job.
     active: bool = True  # False for a standby.
     gauges: dict[str, float] = {}  # Names end in their unit, or in `_total` for a counter.

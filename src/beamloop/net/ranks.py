@@ -18,27 +18,10 @@ class Rank(IntEnum):
     HUTCH = 2
 
 
-# Modules or single messages, with the least rank that may send them. The longest match counts.
-LEAST_RANK = {
-    "beamloop.net.health": Rank.WORKER,
-    "beamloop.refine": Rank.WORKER,
-    "beamloop.archive": Rank.CENTRE,
-    "beamloop.storage": Rank.CENTRE,
-    "beamloop.storage.protocol.CopyBatches": Rank.HUTCH,
-    "beamloop.storage.protocol.SaveBatch": Rank.HUTCH,
-    "beamloop.control.keeping.AskKept": Rank.CENTRE,
-    "beamloop.control.members.protocol.AskEarlierLists": Rank.CENTRE,
-    "beamloop.control.members.protocol.AskMembers": Rank.CENTRE,
-    "beamloop.control.members.protocol.TellEarlierArchive": Rank.CENTRE,
-    "beamloop.control.store.protocol.StoreRead": Rank.CENTRE,
-}
-
-
 def least_rank(kind: type[Message]) -> Rank:
-    name = f"{kind.__module__}.{kind.__name__}"
-    while name and name not in LEAST_RANK:
-        name = name.rpartition(".")[0]
-    return LEAST_RANK.get(name, Rank.HUTCH)
+    """Who may send this message: the hutch, unless its own class sets `least_rank`. That is not inherited."""
+    rank: Rank = vars(kind).get("least_rank", Rank.HUTCH)
+    return rank
 
 
 class Restricted:

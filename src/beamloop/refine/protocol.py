@@ -36,6 +36,7 @@ from beamloop.model.records import (
     Table,
 )
 from beamloop.model.results import REMOTE_STALE_AFTER_S
+from beamloop.net.ranks import Rank
 from beamloop.net.restarts import Restart
 from beamloop.net.wire import Buffer, Message
 
@@ -61,11 +62,15 @@ class Priority(IntEnum):
 
 
 class OfferSlots(Message, frozen=True):
+    least_rank = Rank.WORKER
+
     name: str
     restarts: tuple[Restart, ...] = ()
 
 
 class WorkCredit(Message, frozen=True):
+    least_rank = Rank.WORKER
+
     slots: int  # Hits that can be indexed at once. 0: send nothing.
     cost_s: Annotated[float, Meta(gt=0)]  # How long a hit has lately held a slot, on average.
     hits: int  # The most hits outstanding: enough to keep the slots busy for a round trip and a little more.
@@ -74,11 +79,15 @@ class WorkCredit(Message, frozen=True):
 
 
 class WorkCreditSeen(Message, frozen=True):
+    least_rank = Rank.WORKER
+
     stamp: float
 
 
 class Work(Message, frozen=True):
     """The payload holds each hit's scattering vectors, back to back: float32 (n, 3), in 1/angstrom."""
+
+    least_rank = Rank.WORKER
 
     run: int
     cell: str  # The text of the cell file.
@@ -92,6 +101,8 @@ class Work(Message, frozen=True):
 class Rerank(Message, frozen=True):
     """Give a new priority to the outstanding hits of `[first_frame, end_frame)`."""
 
+    least_rank = Rank.WORKER
+
     run: int
     first_frame: int
     end_frame: int
@@ -100,6 +111,8 @@ class Rerank(Message, frozen=True):
 
 class Abandon(Message, frozen=True):
     """Broker to worker: these hits are no longer outstanding, so free their slots."""
+
+    least_rank = Rank.WORKER
 
     run: int
     frames: list[int]
@@ -110,6 +123,8 @@ class WorkDone(Message, frozen=True):
 
     From a worker, HUNG and CRASHED describe one try. From a broker they are final.
     """
+
+    least_rank = Rank.WORKER
 
     run: int
     held_s: list[float]  # How long each hit held its slot.

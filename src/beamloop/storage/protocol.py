@@ -12,6 +12,7 @@ import msgspec
 from beamloop.config.members import MemberList
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
+from beamloop.net.ranks import Rank
 from beamloop.net.wire import Message, SelfChecking
 from beamloop.storage.batch import parse_all
 from beamloop.storage.batchset import BatchSet
@@ -21,6 +22,8 @@ MAX_BATCHES_A_FETCH = 256
 
 
 class _WithBatches(SelfChecking, frozen=True):
+    least_rank = Rank.CENTRE
+
     def check(self, payload: memoryview) -> None:
         for batch in parse_all(payload):
             if not batch.pixels_intact():
@@ -32,6 +35,8 @@ class SaveBatch(Message, frozen=True):
 
 
 class BatchSaved(Message, frozen=True):
+    least_rank = Rank.CENTRE
+
     batch: BatchId
 
 
@@ -46,11 +51,15 @@ class CopyBatches(_WithBatches, frozen=True):
 class CopyFromArchive(_WithBatches, frozen=True):
     """`CopyBatches` as an archive node may send it. An edge node leaves out witness batches that are not signed."""
 
+    least_rank = Rank.CENTRE
+
     to: str | None = None
 
 
 class FetchBatches(Message, frozen=True):
     """The answer is `Fetched`, with those that the node can read. With `pixels`, only whole ones."""
+
+    least_rank = Rank.CENTRE
 
     batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
     pixels: bool = False
@@ -58,21 +67,25 @@ class FetchBatches(Message, frozen=True):
 
 
 class Fetched(Message, frozen=True):
-    pass
+    least_rank = Rank.CENTRE
 
 
 class PullBatches(Message, frozen=True):
     """From the archive. The answer is `Pulled`, with those that the node can read whole."""
 
+    least_rank = Rank.CENTRE
+
     batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
 
 
 class Pulled(_WithBatches, frozen=True):
-    pass
+    least_rank = Rank.CENTRE
 
 
 class FollowLog(Message, frozen=True):
     """Opens a session of `Followed` messages, at least one every `HEARTBEAT_S`."""
+
+    least_rank = Rank.CENTRE
 
     have: BatchSet
     kinds: tuple[Kind, ...]
@@ -80,6 +93,8 @@ class FollowLog(Message, frozen=True):
 
 
 class Followed(Message, frozen=True):
+    least_rank = Rank.CENTRE
+
     name: str  # Of the node that answers.
     caught_up: bool
     members: MemberList | None = None  # Whenever it differs from what this session was last told.
@@ -87,6 +102,8 @@ class Followed(Message, frozen=True):
 
 class AskRange(Message, frozen=True):
     """Which batches of frames or outcomes have a row of this run, from `first_frame` up to `end_frame`?"""
+
+    least_rank = Rank.CENTRE
 
     run: int
     first_frame: int
@@ -105,16 +122,22 @@ class AskRange(Message, frozen=True):
 class InRange(Message, frozen=True):
     """All such batches that the node holds, and some of their neighbours."""
 
+    least_rank = Rank.CENTRE
+
     batches: BatchSet
     unindexed: int  # So many are included only because the node has yet to read them. It does that at once.
 
 
 class AskSizes(Message, frozen=True):
+    least_rank = Rank.CENTRE
+
     batches: BatchSet
 
 
 class BatchSizes(Message, frozen=True):
     """The oldest few of those asked about that the node holds whole, and the bytes that each takes."""
+
+    least_rank = Rank.CENTRE
 
     sizes: list[tuple[BatchId, int]]
 
@@ -122,16 +145,24 @@ class BatchSizes(Message, frozen=True):
 class Probe(Message, frozen=True):
     """Measures the round trip. The answer is `Done`."""
 
+    least_rank = Rank.CENTRE
+
 
 class AskPulse(Message, frozen=True):
     """From a node whose second copy is late: is the partner to blame, or the network?"""
 
+    least_rank = Rank.CENTRE
+
 
 class Pulse(Message, frozen=True):
+    least_rank = Rank.CENTRE
+
     waited_s: float  # By the batch that has waited longest for this node's disk.
 
 
 class AskHoldings(Message, frozen=True):
+    least_rank = Rank.CENTRE
+
     archived: BatchSet | None = None  # From an archive node: what the archive now holds twice.
     # The `clock_s` of this node's last answer. It dates `archived`, however long this question was under way.
     after_s: float = -math.inf
@@ -139,6 +170,8 @@ class AskHoldings(Message, frozen=True):
 
 class Holdings(Message, frozen=True):
     """All that the node has synced and has not since found damaged."""
+
+    least_rank = Rank.CENTRE
 
     name: str  # Of the node that answers.
     batches: BatchSet
@@ -162,6 +195,8 @@ class Holdings(Message, frozen=True):
 class AskEarlier(Message, frozen=True):
     """`EarlierStock` is the answer."""
 
+    least_rank = Rank.CENTRE
+
 
 class EarlierPart(msgspec.Struct, frozen=True):
     """A node's folder of an earlier experiment."""
@@ -175,6 +210,8 @@ class EarlierPart(msgspec.Struct, frozen=True):
 
 
 class EarlierStock(Message, frozen=True):
+    least_rank = Rank.CENTRE
+
     digest: str
     parts: tuple[EarlierPart, ...] = ()
     deleted: tuple[str, ...] = ()  # The identities of those that were deleted on its machine.
@@ -182,6 +219,8 @@ class EarlierStock(Message, frozen=True):
 
 class EarlierHeld(Message, frozen=True):
     """What a node holds of an earlier experiment. This and the next two belong to a session of `OpenEarlier`."""
+
+    least_rank = Rank.CENTRE
 
     batches: BatchSet
     whole: BatchSet
@@ -191,8 +230,12 @@ class EarlierHeld(Message, frozen=True):
 class EarlierBatches(Message, frozen=True):
     """The payload is batches, back to back."""
 
+    least_rank = Rank.CENTRE
+
 
 class EarlierTaken(Message, frozen=True):
     """They are synced."""
+
+    least_rank = Rank.CENTRE
 
     room_bytes: int

@@ -12,6 +12,7 @@ import numpy as np
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import PEAK, ROW, BatchId, Kind, Table
+from beamloop.net.ranks import Rank
 from beamloop.net.wire import Buffer, Message
 from beamloop.storage.batch import Batch
 from beamloop.storage.protocol import MAX_BATCHES_A_FETCH
@@ -20,11 +21,15 @@ from beamloop.storage.protocol import MAX_BATCHES_A_FETCH
 class FetchTables(Message, frozen=True):
     """The answer is `JoinedTables`, with those of these batches of frames that the node can read."""
 
+    least_rank = Rank.CENTRE
+
     batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
 
 
 class JoinedTables(Message, frozen=True):
     """The payload holds the ROWs of all these batches, then all their PEAKs."""
+
+    least_rank = Rank.CENTRE
 
     batches: list[BatchId]
     n_rows: list[int]

@@ -10,6 +10,7 @@ from beamloop.errors import Refused
 from beamloop.net.calls import Done, Router
 from beamloop.net.host import Host
 from beamloop.net.members import EarlierList
+from beamloop.net.ranks import Rank
 from beamloop.net.wire import Message
 from beamloop.storage.log import Log
 
@@ -45,6 +46,8 @@ class TellMembers(Message, frozen=True):
 class AskEarlierLists(Message, frozen=True):
     """`EarlierLists` is the answer."""
 
+    least_rank = Rank.CENTRE
+
 
 class EarlierLists(Message, frozen=True):
     name: str
@@ -60,9 +63,13 @@ class TellEarlier(Message, frozen=True):
 class TellEarlierArchive(TellEarlier, frozen=True):
     """The centre's secret is enough for this one, which only archive nodes answer."""
 
+    least_rank = Rank.CENTRE
+
 
 class AskMembers(Message, frozen=True):
     """For an archive node. It cannot tell the hutch from the centre, so it learns only from the edge nodes."""
+
+    least_rank = Rank.CENTRE
 
 
 class Room(msgspec.Struct, frozen=True):

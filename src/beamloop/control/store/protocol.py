@@ -5,6 +5,7 @@ from typing import NamedTuple, TypeAlias
 
 import msgspec
 
+from beamloop.net.ranks import Rank
 from beamloop.net.wire import Message
 
 # Both stores have the same limits, which lie inside etcd's defaults of 128 operations and 1.5 MiB.
@@ -40,6 +41,8 @@ class Update(NamedTuple):
 
 
 class StoreRead(Message, frozen=True):
+    least_rank = Rank.CENTRE
+
     keys: tuple[str, ...] = ()
     prefixes: tuple[str, ...] = ()
     restoring: bool = False  # Also while the store is sealed.
