@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -9,7 +10,9 @@ from beamloop.control.agent import dating
 from beamloop.control.agent.dating import MAX_ERROR_S, Dating
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
+from beamloop.storage.client import LogClient
 from tests.control.bench import RATE_HZ, Bench
+from tests.ledger.hutch import frame_records
 
 
 def test_one_epoch_has_the_clock_times_of_hundreds_of_triggers():
@@ -109,33 +112,79 @@ def dating_error_s(bench, frame, unix_s):
     return abs(unix_time_of(epoch.frame_times, frame, RATE_HZ) - unix_s)
 
 
-def triggered_bench():
-    """Each entry of `triggered_at` is ten frames. The second ends the series."""
-    bench, triggered_at = Bench(agents=1, readback_lag_s=0.05), []
-    bench.instrument.extra = lambda series: replace(
-        series, captured=10 * len(triggered_at), ended=len(triggered_at) == 2
-    )
-    bench.check = lambda: None  # The truth knows nothing of the pauses.
-    return bench, triggered_at
+class Triggered(Bench):
+    """Each trigger takes ten frames, which are saved with timestamps by `clock`."""
+
+    def __init__(self, clock=lambda time: time + 500):
+        super().__init__(agents=1, readback_lag_s=0.05)
+        self.triggered_at, self.ended, self.clock = [], False, clock
+        self.instrument.extra = lambda it: replace(it, captured=10 * len(self.triggered_at), ended=self.ended)
+
+    def check(self):
+        """The truth knows nothing of the pauses."""
+
+    async def trigger(self):
+        records = frame_records(10 * len(self.triggered_at) + np.arange(10), hit=False)
+        records.rows["time_s"] = self.clock(self.world.now() + np.arange(10) / RATE_HZ)
+        self.triggered_at.append(self.world.now())
+        await LogClient(self.world.host("lane"), self.cluster.nodes("edge")).save(records)
 
 
-@pytest.mark.parametrize(
-    "unread_after_s",
-    [0, pytest.param(10, marks=pytest.mark.xfail(strict=True, reason="A counter gives no times."))],
-)
+@pytest.mark.parametrize("unread_after_s", [0, 10])
 def test_a_last_trigger_during_a_change_of_agent_has_its_clock_time(unread_after_s):
-    bench, triggered_at = triggered_bench()
+    bench = Triggered()
 
     async def story():
-        triggered_at.append(bench.world.now())
+        await bench.trigger()
         await asyncio.sleep(30)
         bench.world.kill("agent0")
         await asyncio.sleep(1)
-        triggered_at.append(bench.world.now())
+        await bench.trigger()
+        bench.ended = True
         await asyncio.sleep(unread_after_s)
         bench.world.start("agent0")
         await asyncio.sleep(10)
-        assert dating_error_s(bench, 19, triggered_at[1]) <= MAX_ERROR_S
+        assert dating_error_s(bench, 19, bench.triggered_at[1]) <= MAX_ERROR_S
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("moved", [False, True])
+@pytest.mark.parametrize("outage", ["instrument", "agent"])
+def test_every_trigger_of_a_long_outage_has_its_clock_time(outage, moved):
+    bench = Triggered()
+
+    async def story():
+        await bench.trigger()
+        await asyncio.sleep(5)
+        if moved:
+            await bench.change(set={"jet_um": 5.0})
+        bench.world.kill("agent0") if outage == "agent" else bench.world.partition(["agent0"], ["instrument"])
+        for trigger in range(25):
+            await bench.trigger()
+            await asyncio.sleep(1 + trigger % 5)
+        bench.world.start("agent0") if outage == "agent" else bench.world.heal()
+        await asyncio.sleep(10)
+        for trigger, unix_s in enumerate(bench.triggered_at):
+            assert max(dating_error_s(bench, 10 * trigger + it, unix_s) for it in (0, 9)) <= MAX_ERROR_S
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("scale", [0, 1000, np.nan], ids=["standing", "milliseconds", "not a number"])
+def test_timestamps_that_are_no_clock_in_seconds_date_nothing(scale):
+    bench = Triggered(lambda time: scale * time)
+
+    async def story():
+        await bench.trigger()
+        await asyncio.sleep(30)
+        bench.world.kill("agent0")
+        await asyncio.sleep(1)
+        await bench.trigger()
+        bench.ended = True
+        bench.world.start("agent0")
+        await asyncio.sleep(10)
+        assert dating_error_s(bench, 19, bench.triggered_at[1]) <= MAX_ERROR_S
 
     bench.run(story)
 

@@ -2,7 +2,6 @@
 
 import sys
 from collections.abc import Awaitable, Callable
-from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -41,7 +40,7 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         if is_of_a_trial(result) and not passing:
             trial = await services.trial_store.recall(trial_behind(result.cause) or "")
         end_frame = result.first_frame + result.edge.coverage.captured
-        ended_unix_s = unix_time_of(result.frame_times, end_frame, cluster.detector.rate_hz)
+        ended_unix_s = unix_time_of(result.frame_times, end_frame, result.rate_hz or cluster.detector.rate_hz)
         news = [News(step.unix_s, step_words(step)) for step in result.jet_steps]
         return Card(result, headline_in(trial, result), ended_unix_s, news, passing)
 
@@ -69,8 +68,7 @@ def add_display_routes(routes: Routes, services: Services) -> None:
     @routes.get("/timeline", list[Stretch])
     async def recent_seconds(seconds: Annotated[int, Query(ge=1, le=3600)] = 300) -> Response:
         """Coverage, hit rate and yield for each of the last seconds of beam."""
-        windows_of = partial(feed.windows, last=2 * seconds)  # At a low rate, one is less than a second.
-        return as_json(timeline(await feed.epochs(), windows_of, cluster.detector.rate_hz, seconds))
+        return as_json(timeline(await feed.epochs(), feed.windows, cluster.detector.rate_hz, seconds))
 
     @routes.get("/history", list[Point])
     async def rates_by_the_clock(from_unix_s: UnixTime, to_unix_s: UnixTime) -> Response:

@@ -28,7 +28,7 @@ def history(
         windows = page_of(number, page)
         for group in [[window] for window in windows] if each_second else [windows] * bool(windows):
             middle = (group[0].first_frame + group[-1].end_frame) // 2
-            unix_s = unix_time_of(results[number].frame_times, middle, rate_hz)
+            unix_s = unix_time_of(results[number].frame_times, middle, results[number].rate_hz or rate_hz)
             if unix_s is not None and from_unix_s <= unix_s <= to_unix_s:
                 points.append(Point(unix_s, *rates(group, rate_hz)))
     return points
@@ -47,5 +47,6 @@ def _pages_at(
     for moment in moments:
         if place := bisect_right(starts, moment, key=lambda start: start[0]):
             unix_s, number, frame = starts[place - 1]
-            frames = frame - results[number].first_frame + int((moment - unix_s) * grid.rate_hz)
+            rate_hz = results[number].rate_hz or grid.rate_hz
+            frames = frame - results[number].first_frame + int((moment - unix_s) * rate_hz)
             yield number, frames // (grid.window_frames * WINDOWS_A_KEY)

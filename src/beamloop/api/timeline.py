@@ -1,27 +1,38 @@
 """The last minutes of beam, second by second, from the committed results and windows."""
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 
 from beamloop.api.documents import Second, Stretch
+from beamloop.model.entries import Grid
 from beamloop.model.results import Result, Window
 
 LEAST_BEAM_S = 0.25  # A window with less, such as an epoch's last, would be drawn as a wild point.
 
 
 def timeline(
-    results: Mapping[int, Result], windows_of: Callable[[int], list[Window]], rate_hz: float, span_s: float
+    results: Mapping[int, Result],
+    windows_of: Callable[[int, int], list[Window]],
+    rate_hz: float,
+    span_s: float,
 ) -> list[Stretch]:
+    """The epochs of the last `span_s`. `windows_of` gives at least the last so many windows of an epoch.
+
+    `rate_hz` is the cluster file's, by which windows are cut.
+    """
     stretches = []
     end_s = 0.0
     for number in sorted(results, reverse=True):
         if end_s <= -span_s:
             break
         result = results[number]
-        start_s = end_s - result.exposed_frames / rate_hz
+        own_hz = result.rate_hz or rate_hz
+        windows = windows_of(number, math.ceil(span_s * own_hz / Grid.at(rate_hz).window_frames))
+        start_s = end_s - result.exposed_frames / own_hz
         seconds = [
             _second(window, at_s, rate_hz)
-            for window in windows_of(number)
-            if (at_s := start_s + (_middle(window) - result.first_frame) / rate_hz) > -span_s
+            for window in windows
+            if (at_s := start_s + (_middle(window) - result.first_frame) / own_hz) > -span_s
         ]
         stretches.append(
             Stretch(

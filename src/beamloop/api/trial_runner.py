@@ -103,13 +103,15 @@ class TrialRunner:
         here = self._course.epochs[0]
         end_slice = self._counted_frames // grid.slice_frames + 1
         while turn := self._alternation.next_turn(self._elapsed_s + SLACK_S, self._trial.moves, self._move_s):
-            first_slice = end_slice + round(self._move_s / grid.slice_s)
+            rate_hz = self._course.epochs[-1].rate_hz or grid.rate_hz
+            slice_s = grid.slice_frames / rate_hz
+            first_slice = end_slice + round(self._move_s / slice_s)
             if turn.is_new != at_new:
                 left_at = here.first_frame + end_slice * grid.slice_frames
                 here = await self._take_turn(self._trial.new if turn.is_new else self._trial.old)
-                self._gaps_s.append(max(here.first_frame - left_at, 0) / grid.rate_hz)
+                self._gaps_s.append(max(here.first_frame - left_at, 0) / rate_hz)
                 first_slice, at_new = 0, turn.is_new
-            end_slice = first_slice + max(round(turn.stay_s / grid.slice_s), 1)
+            end_slice = first_slice + max(round(turn.stay_s / slice_s), 1)
             while self._counted_frames < end_slice * grid.slice_frames:
                 await self._services.feed.news(POLL_S)
                 await self._check()

@@ -39,7 +39,7 @@ class AdviceShown:
         candidates = [*own, *(reversed(self._given.values()) if is_open else ()), shown]
         if (advice := next((it for it in candidates if it and it.basis == basis), None)) is None:
             few = result.remote.indexed < FEW_INDEXED * result.remote.hits_refined
-            if self.is_expected and few and is_open and book.captured < AWAITED_S * book.grid.rate_hz:
+            if self.is_expected and few and is_open and book.captured < AWAITED_S * book.rate_hz:
                 warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
             return replace(result, warnings=(*warnings, *[NO_CELL_YET] * (not epoch.has_cell)))
         if advice.offer:

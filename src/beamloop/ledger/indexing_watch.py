@@ -44,7 +44,7 @@ class RemoteAge:
             return edge_age_s
         age_s = self._clock.age_s(book.epoch.run, book.first_frame_of(self._waiting) + 1, now)
         if math.isinf(age_s):  # The clock does not reach back so far.
-            age_s = edge_age_s + (end - self._waiting) * book.grid.slice_s
+            age_s = edge_age_s + (end - self._waiting) * book.slice_s
         return round(max(age_s, edge_age_s), 4)
 
 

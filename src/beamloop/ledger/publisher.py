@@ -293,7 +293,7 @@ class Publisher:
         final = self._judge.is_final(epoch.number) and not self._tally.is_unread(epoch.number)
         age_s = UNKNOWN_AGE_S if epoch.number in self._judge.withheld else self._accounts.age_s(epoch.number)
         mark = self._accounts.map.watermark
-        clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.grid.rate_hz)
+        clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.rate_hz)
         hit_rate, remote, hutch, verdict, jet_steps = shown
         remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
         centre_stale = remote_age_s > REMOTE_STALE_AFTER_S
@@ -327,6 +327,7 @@ class Publisher:
             experiment=self._experiment,
             began_unix_s=clock_time(epoch.first_frame),
             frame_times=epoch.frame_times,
+            rate_hz=epoch.rate_hz,
             cause=epoch.cause,
             readback=mark.readback if mark and not closed else {},
         )

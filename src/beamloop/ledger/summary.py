@@ -15,7 +15,7 @@ from beamloop.refine.hutch_review import ENOUGH_HITS
 
 
 def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_indexed: int) -> Summary:
-    totals, rate_hz = book.totals, book.grid.rate_hz
+    totals, rate_hz = book.totals, book.rate_hz
     books = of_same_sample(tally.books[: book.epoch.number + 1], book)
     indexed, expected = indexed_and_expected(books, judge)
     return Summary(
@@ -55,7 +55,7 @@ def indexed_and_expected(books: Sequence[Book], judge: Judge) -> tuple[int, floa
 
 def beam_time_needed_s(book: Book, judge: Judge, more_indexed: float) -> Interval | None:
     """At this epoch's yield. None while that may be zero."""
-    left, totals, rate_hz = max(0.0, more_indexed), book.totals, book.grid.rate_hz
+    left, totals, rate_hz = max(0.0, more_indexed), book.totals, book.rate_hz
     # Frames that are lost or go missing now will be in future too.
     usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)
     shown = judge.show(book)

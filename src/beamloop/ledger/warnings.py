@@ -13,6 +13,7 @@ from beamloop.science.screening import Finding, warnings_for
 from beamloop.verdicts.likeness import Screened
 
 RECENT_WINDOWS = 4
+OTHER_RATE = 1.25  # A frame rate that is off by this factor is pointed out.
 LEAST_LOST_S = 0.25
 LEAST_FOREIGN = 4
 LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
@@ -79,7 +80,13 @@ def _on_screening(book: Book) -> Iterator[str]:
 
 
 def _on_counts(book: Book) -> Iterator[str]:
-    totals, rate_hz = book.totals, book.grid.rate_hz
+    totals, rate_hz = book.totals, book.rate_hz
+    if not 1 / OTHER_RATE < book.rate_hz / book.grid.rate_hz < OTHER_RATE:
+        yield (
+            f"rate: the detector takes {book.rate_hz:g} frames a second, and the cluster file's rate_hz is "
+            f"{book.grid.rate_hz:g}. Times allow for that, but a window lasts "
+            f"{book.grid.window_frames / book.rate_hz:.3g} s instead of one. Check the detector's setting."
+        )
     if book.findings.conflicts:
         yield (
             "identity: different frames arrived under one frame number. All are saved, and each number counts "

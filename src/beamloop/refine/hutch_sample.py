@@ -83,7 +83,7 @@ class HutchSample(Sample):
 
     def choose(self, room: int) -> list[int]:
         """The next frames to index, from the newest slice backwards. Call it again only once they are noted."""
-        book, near, frames = self.book, round(NEAR_S / self._grid.slice_s), list[int]()
+        book, near, frames = self.book, round(NEAR_S / self.book.slice_s), list[int]()
         self._due = {index for index in self._due if not near <= index < self._size - near}
         for index in sorted(self._due, reverse=True):
             if len(frames) == room:
@@ -121,7 +121,7 @@ class HutchSample(Sample):
     def _count(self, index: int, entries: Table) -> None:
         first_frame = self.book.first_frame_of(index)
         keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
-        size = FIRST_HITS if index * self._grid.slice_s < FIRST_S else LATER_HITS
+        size = FIRST_HITS if index * self.book.slice_s < FIRST_S else LATER_HITS
         own, answered, picked = _pick(self._picks[row := self.kept.row_of(index)], entries, keys, size)
         self._tally(row, first_frame, own, answered)
         if picked > answered.sum():

@@ -89,7 +89,7 @@ class Scheduler:
         if current is None:
             return []
         sample = review.samples[current]
-        beam_s = np.count_nonzero(sample.tallies["frames"][-RECENT_SLICES:]) * review.grid.slice_s
+        beam_s = np.count_nonzero(sample.tallies["frames"][-RECENT_SLICES:]) * sample.book.slice_s
         settled = review.last_verdict(current).yield_ != "undecided" and not _is_thin(sample)
         if settled or (beam_s > URGENT_S and not _is_thin(sample)):
             return []

@@ -97,7 +97,7 @@ class Averager:
         for sums in filter(None, map(self._sums_of, sorted(epochs))):
             epoch = known[sums.epoch] if sums.epoch < len(known) else None
             complete = epoch is not None and epoch.first_frame + sums.passed == epoch.end_frame
-            means[sums.epoch] = sums.shown(noun, self._frames.rate_hz, complete)
+            means[sums.epoch] = sums.shown(noun, (epoch and epoch.rate_hz) or self._frames.rate_hz, complete)
         return UserMetric(
             self.name, config.function, config.over, config.unit, self.saved.version, self.trouble, means
         )
@@ -132,7 +132,9 @@ class Averager:
     async def _step(self, epoch: Epoch) -> float:
         """Returns the time that it took, without any wait for frames to arrive."""
         size, left, end = self._frames.per_second, self._seconds_left(epoch), self._map.final_end(epoch)
-        count = math.ceil(self._round_s * self._frames.rate_hz / size) if len(left) > 2 else 1
+        count = (
+            math.ceil(self._round_s * (epoch.rate_hz or self._frames.rate_hz) / size) if len(left) > 2 else 1
+        )
         if len(left) > BACKFILL_STEPS:
             count = max(count, (end - epoch.first_frame) // size // BACKFILL_STEPS)
         covered = left[: max(min(count, (end - left.start) // size), 1)]  # A part of a second stands alone.

@@ -79,12 +79,16 @@ def _unpublished_cells(epoch: Epoch, knobs: list[str]) -> Cells:
     return cells + [(knob, epoch.setting.get(knob)) for knob in knobs]
 
 
+def _seconds(result: Result, declared_hz: float) -> float:
+    return result.exposed_frames / (result.rate_hz or declared_hz)
+
+
 def _cells(result: Result, rate_hz: float, knobs: list[str]) -> Cells:
     edge, remote = result.edge, result.remote
     cells: Cells = [
         *((name, result[name]) for name in ("epoch", "run", "kind", "state", "first_frame", "end_frame")),
         ("began", result.began_unix_s and wording.clock_time(result.began_unix_s, "%Y-%m-%dT%H:%M:%S%z")),
-        ("seconds", round(result.exposed_frames / rate_hz, 3)),
+        ("seconds", round(_seconds(result, rate_hz), 3)),
         *((knob, result.setting.get(knob)) for knob in knobs),
         ("captured", edge.coverage.captured),
         ("included", edge.coverage.included),
@@ -147,12 +151,13 @@ def write_report(
 ) -> None:
     steady = [result for result in results if result.kind == "steady" and result.edge.coverage.captured]
     captured = sum(result.exposed_frames for result in results)
+    minutes = sum(_seconds(result, rate_hz) for result in results) / 60
     moving = captured - sum(result.exposed_frames for result in steady)
     passing = passing_epochs({result.epoch: result.cause for result in results})
     steady = [result for result in steady if result.epoch not in passing]
     hits, refined = sum(r.edge.hits for r in results), sum(r.remote.hits_refined for r in results)
     facts = [
-        f"{captured:,} frames in {captured / rate_hz / 60:.1f} minutes of beam, at {len(steady)} settings.",
+        f"{captured:,} frames in {minutes:.1f} minutes of beam, at {len(steady)} settings.",
         f"{sum(r.edge.coverage.included for r in results):,} are saved and counted, "
         f"{sum(r.edge.missing for r in results):,} are missing, and {moving:,} were taken during changes.",
         f"{hits:,} hits; {refined:,} have been through the indexer, "

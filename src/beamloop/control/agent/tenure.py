@@ -25,6 +25,7 @@ from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, Head, decode_head
 from beamloop.control.agent.testimony import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.agent.timeline import Timeline
+from beamloop.control.agent.timestamps import OutageDating
 from beamloop.control.reasons import with_failure
 from beamloop.control.steering import SubmitCommand, read_decision
 from beamloop.control.store import Store
@@ -101,7 +102,7 @@ class Tenure:
     async def run(self, cluster: Cluster, mover: Mover) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(mover.keep_surveying())
-            tasks.create_task(self._keep_reading(mover))
+            tasks.create_task(self._keep_reading(mover, OutageDating(self._host, cluster, self.sequencer)))
             tasks.create_task(
                 saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images)
             )
@@ -126,14 +127,14 @@ class Tenure:
         except TimeoutError:
             raise Unreachable("The control store has not confirmed the command.") from None
 
-    async def _keep_reading(self, mover: Mover) -> NoReturn:
+    async def _keep_reading(self, mover: Mover, outages: OutageDating) -> NoReturn:
         if self.sequencer.timeline.epoch is None:
             await mover.surveyed.wait()  # The first epoch needs a reduction version.
         beat_at = 0.0
         while True:
             self.sequencer.changes.check_bound()
             began = self._host.now()
-            counted = await self._read_counter(mover)
+            counted = await self._read_counter(mover, outages)
             await self._read_knobs()
             if self.sequencer.changes.uncommitted or (
                 counted and (self.sequencer.steady or began >= beat_at)
@@ -142,7 +143,7 @@ class Tenure:
                 self.committer.beat()
             await asyncio.sleep(BEAT_S if self.sequencer.steady or self._troubles else SETTLING_POLL_S)
 
-    async def _read_counter(self, mover: Mover) -> bool:
+    async def _read_counter(self, mover: Mover, outages: OutageDating) -> bool:
         sequencer, sent = self.sequencer, self._host.now()
         try:
             listed = await self._devices.read_counter(sequencer.current_series)
@@ -157,7 +158,8 @@ class Tenure:
         self._note("counter", None)
         self._note("images", self._devices.images_trouble)
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
-            return await self._read_counter(mover)
+            return await self._read_counter(mover, outages)
+        await outages.prepare(listed, span)
         sequencer.on_counter(listed, span)
         self._note("step", sequencer.counter_trouble)
         return True

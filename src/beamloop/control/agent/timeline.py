@@ -39,7 +39,8 @@ class Timeline:
         self.frame = mark.frame if mark else 0
         self.counts = Counts(config, mark.captured if mark else 0)
         self._config = config
-        self._dating = dating
+        self.dating = dating
+        dating.rate.measured_hz = epoch.rate_hz if epoch else None
         self.unix_time = dating.unix_time
         self._headers = headers
         self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
@@ -55,7 +56,7 @@ class Timeline:
 
     def count_age_s(self) -> float:
         """Since the counter last rose, by the epoch's clock times. They are all that a predecessor leaves of that."""
-        return self._dating.age_s(self.epoch, self.counts.captured) if self.epoch else 0.0
+        return self.dating.age_s(self.epoch, self.counts.captured) if self.epoch else 0.0
 
     def advance(self, frame: int | None) -> None:
         if frame is not None:
@@ -63,7 +64,7 @@ class Timeline:
 
     def begin(self, like: Epoch) -> None:
         """End the open epoch at the watermark, and begin one there. Only `like`'s place is ignored."""
-        times = self._dating.taking_over(self.epoch if self.open else None, self.frame, self.counts.captured)
+        times = self.dating.taking_over(self.epoch if self.open else None, self.frame, self.counts.captured)
         self.end()
         number = self.epoch.number + 1 if self.epoch else 0
         placed = msgspec.structs.replace(
@@ -74,6 +75,7 @@ class Timeline:
             end_frame=None,
             frame_times=times,
             leap=False,
+            rate_hz=self.dating.rate.measured_hz,
         )
         self.epoch = self._unwritten[number] = self._headers.opened(placed, self.epoch)
 
@@ -90,7 +92,7 @@ class Timeline:
         if (epoch := self.epoch) is not None:
             self.counts.add_late(span, captured, 0.0)
             self.advance(captured)
-            times = self._dating.after_leap(epoch, captured)
+            times = self.dating.after_leap(epoch, captured)
             self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(
                 epoch, leap=True, frame_times=times
             )
@@ -119,18 +121,20 @@ class Timeline:
         return True
 
     def date(self, captured_before: int, ended: Ended) -> bool:
-        """After a reading of the counter. True if the open epoch's clock times had to be corrected."""
+        """After a reading of the counter. True if the open epoch's clock times or rate no longer held."""
         if (epoch := self.epoch) is None or not self.open or self.counts.captured <= captured_before:
             return False
-        times = self._dating.corrected(epoch, captured_before, self.counts.captured, ended)
-        if times == epoch.frame_times:
-            return False
-        self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, frame_times=times)
+        self.dating.rate.note(self.run, self.counts.captured, self.unix_time() - ended.least_s)
+        rated = msgspec.structs.replace(epoch, rate_hz=self.dating.rate_of(epoch))
+        times = self.dating.corrected(rated, captured_before, self.counts.captured, ended)
+        if (times, rated.rate_hz) == (epoch.frame_times, epoch.rate_hz):
+            return self.dating.has_other_rate(epoch)
+        self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(rated, frame_times=times)
         return True
 
     def make_room_for_dates(self) -> None:
-        """An epoch whose list of clock times is full goes on as a new one, as after a new arming."""
-        if (epoch := self.epoch) and (times := self._dating.overflow(epoch, self.frame)):
+        """An epoch whose list of clock times is full, or whose rate has changed, goes on as a new one."""
+        if (epoch := self.epoch) and (times := self.dating.overflow(epoch, self.frame)):
             self.begin(msgspec.structs.replace(epoch, cause="restart") if epoch.kind == "steady" else epoch)
             self.epoch = self._unwritten[epoch.number + 1] = msgspec.structs.replace(
                 self.epoch, frame_times=times

@@ -108,7 +108,7 @@ async function refreshEpochs() {
 function newestFrameS() {
   const { frame_times, first_frame, edge, leap } = held.result;
   const [frame, unixS] = frame_times.at(-1) ?? [first_frame, 0];
-  const laterS = leap ? 0 : (first_frame + edge.coverage.captured - frame) / instrument.rate_hz;
+  const laterS = leap ? 0 : (first_frame + edge.coverage.captured - frame) / (held.result.rate_hz ?? instrument.rate_hz);
   return Math.max([...cards.values()].at(-1)?.ended_unix_s ?? 0, unixS + laterS);
 }
 
