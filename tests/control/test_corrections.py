@@ -41,9 +41,9 @@ class Shift:
         epoch = Epoch(number, "steady", 1, number, number + 1, {"sample": sample}, cell=cell or CELL.text())
         catalogue.with_geometries(map_writes([replace(epoch, setup=setup, indexing=indexing)], None))
 
-    def reindex(self, sender_ev=None, clens_mm=(), **fields):
+    def reindex(self, clens_mm=(), **fields):
         correction = plan(
-            Reindex(**fields), self.cluster, self.catalogue, "", surveyed=Surveyed(sender_ev, clens_mm)
+            Reindex(**fields), self.cluster, self.catalogue, "", surveyed=Surveyed(unused_clens_mm=clens_mm)
         )
         for name, text in correction.geometries.items():
             self.catalogue.keep(name, text)
@@ -198,7 +198,7 @@ def test_a_sample_without_a_cell_takes_none_away_from_its_earlier_epochs():
 def test_loading_the_corrected_file_ends_the_correction_and_the_epochs_are_still_compared(pixels, values):
     shift, refined = Shift(), parse_geometry(shifted(pixels, GEOMETRY.supplied(*values)))
     shift.open()
-    shift.reindex(geometry=refined.text())
+    shift.reindex(geometry=refined.text(), energy_from="frames")
     for geometry in GEOMETRY, refined, refined, refined.supplied(100, 9500):  # The last is a real move.
         shift.open(geometry)
     assert shift.places() == [(pixels, values[0])] * 4 + [(pixels, 100)]

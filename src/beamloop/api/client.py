@@ -28,7 +28,7 @@ from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
-from beamloop.model.indexing import Reindex
+from beamloop.model.indexing import EnergySource, Reindex
 from beamloop.model.results import Advice, Result
 from beamloop.model.trials import BEGIN, DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest, command_id
 from beamloop.model.user_metrics import UserMetric, UserMetrics
@@ -184,15 +184,17 @@ class Client:
         geometry: str | None = None,
         cell: str | None = None,
         epochs: Iterable[int] | None = None,
+        energy_from: EnergySource | None = None,
         epoch: int | None = None,
         id: str | None = None,
     ) -> Reply:
         """Correct the geometry or the cell from now on, and index the earlier epochs with that fault again.
 
         Each is the text of its file. With neither, earlier epochs get what is in force now. `epochs` chooses them.
+        `energy_from` says whether the "frames" or the "geometry" give the photon energy. A new energy needs it.
         It is a command like those of `steer`, and by default is issued against the newest epoch.
         """
-        request = Reindex(geometry, cell, None if epochs is None else tuple(epochs))
+        request = Reindex(geometry, cell, None if epochs is None else tuple(epochs), energy_from=energy_from)
         return self.steer(reindex=request, epoch=epoch, id=id)
 
     def advice(self, epoch: int | None = None, timeout_s: float = 60.0) -> Advice:

@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, NoReturn
+from typing import TYPE_CHECKING, Annotated, Literal, NoReturn
 
 import typer
 
@@ -27,6 +27,10 @@ def reindex(
     geometry: Annotated[Path | None, typer.Option(help="The corrected .geom file.")] = None,
     cell: Annotated[Path | None, typer.Option(help="The corrected .cell or PDB file.")] = None,
     epochs: Annotated[str | None, typer.Option(help="Only these epochs, such as 4,8-12.")] = None,
+    energy_from: Annotated[
+        Literal["frames", "geometry"] | None,
+        typer.Option(help="Whether a frame's own photon energy counts, or that of the geometry or the knob."),
+    ] = None,
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds until all are done.")] = 0,
     url: Url = None,
     as_json: Json = False,
@@ -48,7 +52,14 @@ def reindex(
     texts = read_geometry(geometry).text() if geometry else None, read_cell(cell).text() if cell else None
     numbers = None if epochs is None else parse_epochs(epochs)
     with connect(url) as client, unknown_if_interrupted(client, command_id, "changed", as_json):
-        reply = client.reindex(geometry=texts[0], cell=texts[1], epochs=numbers, epoch=epoch, id=command_id)
+        reply = client.reindex(
+            geometry=texts[0],
+            cell=texts[1],
+            epochs=numbers,
+            energy_from=energy_from,
+            epoch=epoch,
+            id=command_id,
+        )
         report_reindexing(client, reply, wait, as_json)
 
 

@@ -69,7 +69,8 @@ def loaded_geometry_name(epoch: Epoch) -> str:
 def basis_of(epoch: Epoch) -> str:
     """A name for all that advice on its geometry and cell depends on."""
     facts = geometry_name(epoch), epoch.setting.get("distance_mm"), epoch.setting.get("sample"), epoch.cell
-    return content_name(msgspec.json.encode(facts))
+    energy = (source, epoch.setting.get("photon_ev")) if (source := epoch.indexing.energy_from) else ()
+    return content_name(msgspec.json.encode((*facts, *energy)))
 
 
 def revision_writes(order: int, revisions: list[Revision]) -> dict[str, bytes]:

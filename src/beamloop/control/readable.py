@@ -14,13 +14,16 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
+from beamloop.science.energies import knob_energy
 
+GEOMETRY_KNOBS = frozenset({"distance_mm", "photon_ev"})  # They replace the geometry's values.
 MAX_CELL_BYTES = 8192
 MAX_NAME_CHARS = 512  # Of a gateway's readback, stamp or series id.
 MAX_DISTANCE_MM = 1e6
 RUN_LIMIT = 1 << 31  # No lane sends frames under a run from here on.
 
 UNKNOWN_DISTANCE = "readback: Its `distance_mm` is not a distance, so its frames are part of no verdict."
+UNKNOWN_ENERGY = "readback: Its `photon_ev` is not an energy in eV, so its frames are part of no verdict."
 UNKNOWN_CELL = "indexer: Its cell cannot be read, so it has none. Give it one with `beamloop reindex --cell`."
 
 
@@ -64,10 +67,13 @@ def short_values(values: dict[str, float | str]) -> dict[str, float | str]:
 
 
 def readable_epoch(epoch: Epoch) -> Epoch:
-    """One without a distance is a transition, like any other whose setting cannot be vouched for."""
+    """One without a distance or energy is a transition, like any other whose setting cannot be vouched for."""
     if (cell := readable_cell(epoch.cell)) != epoch.cell:
         epoch = replace(epoch, cell=cell, warnings=epoch.warnings + (UNKNOWN_CELL,) * (cell == NO_CELL))
-    if distance_in(epoch.setting.get("distance_mm", 0.0)) is None:
-        warnings = tuple(dict.fromkeys((*epoch.warnings, UNKNOWN_DISTANCE)))
+    unknown = [UNKNOWN_DISTANCE] * (distance_in(epoch.setting.get("distance_mm", 0.0)) is None)
+    if epoch.indexing.energy_from and "photon_ev" in epoch.setting and knob_energy(epoch) is None:
+        unknown.append(UNKNOWN_ENERGY)
+    if unknown:
+        warnings = tuple(dict.fromkeys((*epoch.warnings, *unknown)))
         epoch = replace(epoch, kind="transition", distance_unknown=True, warnings=warnings)
     return replace(coded_epoch(epoch), setting=short_values(epoch.setting))

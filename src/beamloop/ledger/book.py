@@ -17,6 +17,7 @@ import zstandard
 
 from beamloop.ledger import kernels
 from beamloop.ledger.pages import PLOTS_PAGE, Pages, by_byte, from_by_byte
+from beamloop.ledger.sent_energies import SentEnergies
 from beamloop.ledger.tag_counts import TagCounts
 from beamloop.ledger.window_order import WindowOrder
 from beamloop.model.entries import SLICE, Grid, Mark
@@ -36,6 +37,7 @@ class Findings(msgspec.Struct):
 
     conflicts: int = 0  # Records of another frame than the one held under that number.
     second_form_share: float = 0.0
+    energies: SentEnergies = SentEnergies()
     newest_indexed: int = -1  # A frame, whose CRYSTALs follow.
     newest_crystals: bytes = b""
     cells_superseded: bool = False  # The stored cell histograms are those of an earlier indexing version.
@@ -115,7 +117,9 @@ class Book:
             if findings.earlier[0] > totals["refined"]
             else (totals["refined"], totals["indexed"])
         )
-        self.findings = Findings(findings.conflicts, cells_superseded=True, earlier=earlier)
+        self.findings = Findings(
+            findings.conflicts, energies=findings.energies, cells_superseded=True, earlier=earlier
+        )
         for name in _OF_OUTCOMES:
             self._slices[name] = self._totals[_FIELDS.index(name)] = 0
         self._outdated_chunks.update(range(len(self._chunks)))

@@ -112,6 +112,7 @@ class Desk:
         book = self._book(query.epoch, or_open=True)
         reader, epoch = self._tally.reader, book.epoch
         corrected = reader.geometry_text(epoch) != reader.geometry_text(epoch.at_version(0))
+        corrected |= epoch.indexing.energy_from != epoch.at_version(0).indexing.energy_from
         redrawn = await _in_time(self._redrawing.peaks_of(book), "Reading its peaks") if corrected else None
         drawn = await _page(book, PLOTS_PAGE)
         if book.epoch.indexing != epoch.indexing:

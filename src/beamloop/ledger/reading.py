@@ -19,7 +19,7 @@ from beamloop.model.indexing import Indexing
 from beamloop.model.records import Records, RowFlag, Table
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
-from beamloop.science.energies import NONE_OVERRULED, Overruled, overruled_by, own_energies
+from beamloop.science.energies import NONE_OVERRULED, Overruled, knob_energy, overruled_by, own_energies
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening import Finding, Screener
 
@@ -53,14 +53,17 @@ class Reader:
         )
         self._file_cell: Callable[[], str] = cache(cell) if callable(cell) else lambda: cell
         self._min_peaks = detector.min_peaks
+        self._text_at = lru_cache(maxsize=64)(
+            lambda text, ev: self.geometry_from(text).supplied(None, ev).text()
+        )
         self._screener_for = lru_cache(maxsize=8)(lambda text: Screener(self.geometry_from(text)))
 
     def geometry_text(self, epoch: Epoch) -> str:
-        """Empty if the epoch follows the file."""
+        """With the photon energy of its knob. Empty if the epoch follows the file."""
         text = self.geometries.get(name := geometry_name(epoch), "")
         if name != INHERITED and not text:
             raise Corrupt(f"The epoch map lacks the geometry {name} of epoch {epoch.number}.")
-        return text
+        return self._text_at(text, photon_ev) if (photon_ev := knob_energy(epoch)) else text
 
     def geometry_from(self, text: str) -> Geometry:
         return stored_geometry(text) if text else self._file_geometry()
@@ -80,11 +83,12 @@ class Reader:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
     def overruled_ev(self, epoch: Epoch) -> Overruled:
-        if not (epoch.indexing.geometry or epoch.indexing.replaced_ev):
+        indexing = epoch.indexing
+        if not (indexing.geometry or indexing.replaced_ev or indexing.energy_from == "geometry"):
             return NONE_OVERRULED
         as_loaded = msgspec.structs.replace(epoch, indexing=Indexing())
         loaded, opened, present = map(self.geometry_of, (as_loaded, epoch.at_version(0), epoch))
-        return overruled_by(loaded, opened, present, epoch.indexing.replaced_ev)
+        return overruled_by(loaded, opened, present, indexing)
 
     def energies(self, rows: Table, epoch: Epoch) -> Floats:
         """Each frame's own photon energy, or NaN for the geometry's."""
@@ -99,7 +103,11 @@ class Reader:
 
     def marks(self, records: Records, epoch: Epoch, q: Floats) -> Marks:
         """`q` holds the `vectors` of these records. Indexing an epoch again changes none of its marks."""
-        if geometry_name(opened := epoch.at_version(0)) != geometry_name(epoch):
+        opened = epoch.at_version(0)
+        if (
+            geometry_name(opened) != geometry_name(epoch)
+            or opened.indexing.energy_from != epoch.indexing.energy_from
+        ):
             epoch, q = opened, self.vectors(records, opened)
         rows, screener = records.rows, self._screener_for(self.geometry_text(epoch))
         findings = screener.screen(

@@ -114,6 +114,7 @@ class Tally:
             _require_same(book := self.books[epoch.number], epoch)
             if epoch.indexing.version > book.epoch.indexing.version:
                 book.revise(epoch)
+                self._note_energies(book, np.zeros(0, np.float32))
                 revised.add(epoch.number)
             elif epoch.indexing.version == book.epoch.indexing.version and (
                 epoch.end_frame is not None or book.epoch.end_frame is None
@@ -280,11 +281,17 @@ class Tally:
             q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
             read = self.reader.marks(records, book.epoch, q), book.epoch.tagging.of(records.rows)
             book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, *read, news)
+            self._note_energies(book, records.rows["photon_ev"])
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
                 self.vectors.keep(key, page, places, origins, records.rows, q)
         else:
             kernels.fold_outcomes(page, places, records.rows, book.epoch.indexing.version, news)
         return chosen.compress(news)
+
+    def _note_energies(self, book: Book, photon_ev: Table) -> None:
+        book.findings.energies = book.findings.energies.with_frames(
+            photon_ev, lambda: self.reader.geometry_of(book.epoch).photon_ev
+        )
 
     def _is_history(self, book: Book, window: int) -> bool:
         """Its hits would push the newest ones out of the recent vectors."""

@@ -14,6 +14,7 @@ from numba.extending import intrinsic
 
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
+from beamloop.science.energies import SAME_GAIN
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
 from beamloop.science.masks import ValueLimits, counts_are_signed, panel_pixels, require_enough
@@ -24,7 +25,6 @@ from beamloop.science.simd import WIDTH, Lanes, bits, load_clipped, prefetch, wh
 Array = npt.NDArray[Any]
 
 REAL_PEDESTAL_ADU = 100  # Far below such a pedestal, a zero is what receivers write for a lost packet.
-_SAME_ENERGY = 0.01  # Gains are not known better, and a free-electron laser's jitter stays within it.
 _SATURATED_G0 = 0x3FFF
 _READ_IN_PLACE = frozenset(map(np.dtype, (np.uint16, np.int32, np.uint32, np.float32)))
 _NO_PLANES = np.empty(0, np.int64)
@@ -220,7 +220,7 @@ def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
 def for_frame(conversion: Conversion, own_ev: float, least_photons: float) -> Conversion:
     """For a frame of this photon energy, which may be unknown."""
     pedestal, scale, bad_values, lowest, highest, photon_ev, _, _ = conversion
-    differs = own_ev > 0 and abs(photon_ev / own_ev - 1) > _SAME_ENERGY
+    differs = own_ev > 0 and abs(photon_ev / own_ev - 1) > SAME_GAIN
     factor = np.float32(photon_ev / own_ev if differs else 1.0)
     return Conversion(
         pedestal, scale, bad_values, lowest, highest, photon_ev, factor, np.float32(least_photons)

@@ -32,11 +32,12 @@ class Screened(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, epoch: Epoch) -> "Screened":
         first, loaded = epoch.at_version(0).indexing, epoch.setup.geometry if epoch.setup else ""
-        return cls(first, loaded, (first.geometry or loaded) != (epoch.indexing.geometry or loaded))
+        then, now = ((it.geometry or loaded, it.energy_from) for it in (first, epoch.indexing))
+        return cls(first, loaded, then != now)
 
     def differs_from(self, other: "Screened") -> bool:
         """A new camera length is a move, unless only one of the two has turned out to be wrong."""
-        names = {it.indexing.geometry or it.loaded for it in (self, other)}
+        names = {(it.indexing.geometry or it.loaded, it.indexing.energy_from) for it in (self, other)}
         one_was_wrong = len(names) > 1 and self.is_superseded != other.is_superseded
         return one_was_wrong or _layouts_differ(self.indexing, other.indexing)
 

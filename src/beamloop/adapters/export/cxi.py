@@ -25,10 +25,13 @@ _NO_ROWS = np.zeros(0, ROW)
 _PEAK_FIELDS = {"peakXPosRaw": "fs", "peakYPosRaw": "ss", "peakTotalIntensity": "intensity"}
 
 
-def geometry_text(geometry: Geometry, energy_varies: bool) -> str:
+def geometry_text(geometry: Geometry, energy_varies: bool, counts_per_photon: float = 1.0) -> str:
     """For the exported frames, in which the detector's own flags, masks and gain have been dealt with."""
     plain: dict[str, Any] = {"bad_values": (), "lowest_value": -np.inf, "highest_value": np.inf}
-    panels = tuple(replace(panel, adu_per_photon=1.0, adu_per_ev=None, **plain) for panel in geometry.panels)
+    panels = tuple(
+        replace(panel, adu_per_photon=counts_per_photon, adu_per_ev=None, **plain)
+        for panel in geometry.panels
+    )
     keys = {"data": DATA, "mask": MASK, "mask_good": "0x0", "mask_bad": "0xffff", "peak_list": PEAKS}
     return (
         replace(geometry, panels=panels)

@@ -15,6 +15,7 @@ from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import UNFINISHED
 from beamloop.adapters.export.helpers import Helpers
 from beamloop.adapters.export.holding import frames_held
+from beamloop.adapters.export.pixel_scale import PixelScales
 from beamloop.adapters.export.receipts import Basis, Receipt, Receipts, opening_of
 from beamloop.adapters.export.render import UNPLACED, Subject, is_complete
 from beamloop.adapters.export.setups import SetupWriter
@@ -38,6 +39,7 @@ class PartExporter:
         self.setups = SetupWriter(source, folder)
         self.written_here = 0  # Hits.
         self._source, self._folder, self._pixels = source, folder, pixels
+        self._scales = PixelScales(source)
         self._helpers, self._progress = helpers, progress
         self._receipts = Receipts(folder)
 
@@ -235,6 +237,8 @@ class PartExporter:
         # The parts share one geometry file, and no part knows whether the energy varies in another.
         varies = part.divided or bool(np.isfinite(rows["photon_ev"]).any())
         subject = replace(subject, energy_varies=varies, most_peaks=int(rows["n_peaks"].max()))
+
+        subject = replace(subject, counts_per_photon=await self._scales.of(subject, rows))
 
         def say(count: int) -> None:
             self._progress(f"{subject.stem}: {count:,} of {len(rows):,} hits")

@@ -17,7 +17,7 @@ from beamloop.ledger.reading import distance_of, reader_for
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell, parse_cell
-from beamloop.science.energies import overruled_by, own_energies
+from beamloop.science.energies import knob_energy, overruled_by, own_energies
 from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 from beamloop.science.screening import Finding, Screener
@@ -40,6 +40,7 @@ class Subject(msgspec.Struct, frozen=True):
     )
     loaded: str = ""  # The geometry that the edge nodes had, if it is indexed with another.
     misfit_pixels: int = 0  # The size of its frames, if they are those of a part whose geometry has another.
+    counts_per_photon: float = 1.0  # Another if the pixels were calibrated at another energy than counts now.
 
     @property
     def epoch_stem(self) -> str:
@@ -88,29 +89,34 @@ class Renderer:
         )
         opened = reader.geometry_from(subject.screened_with or subject.geometry)
         loaded = reader.geometry_from(subject.loaded or subject.geometry)
-        self._overruled = overruled_by(loaded, opened, self.geometry, epoch.indexing.replaced_ev)
-        self._screened_overruled = overruled_by(
-            loaded, opened, opened, epoch.at_version(0).indexing.replaced_ev
-        )
+        self._overruled = overruled_by(loaded, opened, self.geometry, epoch.indexing)
+        self._screened_overruled = overruled_by(loaded, opened, opened, epoch.at_version(0).indexing)
+        self.geometry = self.geometry.supplied(photon_ev=knob_energy(epoch))
         if not self._complete:
             return
         self.geometry = self.geometry.supplied(distance_of(epoch))
-        self.geometry_text = geometry_text(self.geometry, subject.energy_varies)
+        self.geometry_text = geometry_text(self.geometry, subject.energy_varies, subject.counts_per_photon)
         self.format = ChunkFormat(self.geometry_text, subject.cell())
-        self._screened = opened.supplied(distance_of(epoch))
+        self._screened = opened.supplied(distance_of(epoch), knob_energy(epoch.at_version(0)))
         self._screener, self._min_peaks = Screener(self._screened), reader.min_peaks_of(epoch)
+        self._is_corrected = bool(subject.screened_with) or (
+            epoch.indexing.energy_from != epoch.at_version(0).indexing.energy_from
+        )
         self._rules = epoch.screening_rules
 
-    def render(self, hits: Hits, first_event: int) -> Rendered:
-        rows, peaks = hits.rows, hits.peaks
+    def energies(self, rows: Table) -> Array:
+        """The photon energy in eV that counts for each frame."""
         own_ev = own_energies(rows["photon_ev"], self._overruled)
-        photon_ev = np.where(np.isnan(own_ev), np.float64(self.geometry.photon_ev or np.nan), own_ev)
+        return np.where(np.isnan(own_ev), np.float64(self.geometry.photon_ev or np.nan), own_ev)
+
+    def render(self, hits: Hits, first_event: int) -> Rendered:
+        rows, peaks, photon_ev = hits.rows, hits.peaks, self.energies(hits.rows)
         stream, findings = b"", np.zeros(len(rows), np.uint8)
         if self._complete:
             screened = q = self.geometry.q(
                 peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"])
             )
-            if self._subject.screened_with:
+            if self._is_corrected:
                 each_ev = own_energies(rows["photon_ev"], self._screened_overruled).repeat(rows["n_peaks"])
                 screened = self._screened.q(peaks["fs"], peaks["ss"], None, each_ev)
             findings = self._screener.screen(rows, screened, None, self._min_peaks, self._rules)

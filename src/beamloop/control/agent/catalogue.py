@@ -10,9 +10,8 @@ from msgspec.structs import replace
 from beamloop.control.epoch_map import INHERITED, EpochMap, file_writes, geometry_name, geometry_writes
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.epochs import Epoch
-from beamloop.model.indexing import Indexing
+from beamloop.model.indexing import EnergySource, Indexing
 from beamloop.model.setups import Setup, content_name
-from beamloop.science.energies import same_energy
 from beamloop.science.geometry import Geometry, stored_geometry
 
 # For a camera length or photon energy that was wrong, by its name and its value: what it should have been.
@@ -85,16 +84,9 @@ class Catalogue:
         return {(name, old): new for (name, old), new in steps if old != new}
 
     def indexing_under(self, setup: Setup | None) -> Indexing:
-        """For an epoch that opens, less its indexer.
-
-        The sender's photon energy stays replaced until both the panels and the geometry's energy are others.
-        """
-        indexing = self._geometry_under(setup)
-        if not (setup and self.epochs and (last := self.epochs[-1]).indexing.replaced_ev):
-            return indexing
-        old_ev, new_ev = (self._values(it)[1] for it in (geometry_name(last), setup.geometry))
-        goes_on = indexing.layout == last.indexing.layout or same_energy(old_ev, new_ev)
-        return replace(indexing, replaced_ev=last.indexing.replaced_ev * goes_on)
+        """For an epoch that opens, less its indexer. It takes its photon energy from where the last one does."""
+        last = self.epochs[-1].indexing if self.epochs else Indexing()
+        return replace(self._geometry_under(setup), replaced_ev=0.0, energy_from=energy_source(last))
 
     def _geometry_under(self, setup: Setup | None) -> Indexing:
         """A correction lasts until the edge nodes load the corrected geometry, or other panels. In the first case its
@@ -131,6 +123,11 @@ class Catalogue:
 
     def _values(self, name: str) -> tuple[float | None, ...]:
         return _values_in(self._geometries[name]) if name in self._geometries else (None, None)
+
+
+def energy_source(indexing: Indexing) -> EnergySource:
+    """Its `energy_from`. If an earlier release stored it, the geometry counts if the sender had been found wrong."""
+    return indexing.energy_from or ("geometry" if indexing.replaced_ev else "frames")
 
 
 def layout_of(geometry: Geometry) -> str:

@@ -5,6 +5,7 @@ before it. It applies to all epochs with that geometry or indexer, and to those 
 A command that names its epochs changes only those, and only by what it gives. Either way they get the indexer in force.
 An offer names those that are known to have its fault, and the later ones join them that were taken alike.
 A camera length or photon energy replaces one old value too, and epochs that had another keep theirs.
+`energy_from` goes to the epochs whose geometry has the photon energy of the current one.
 
 An outcome names only its version. So an epoch that another past may share leaves out the versions that that has used.
 """
@@ -17,7 +18,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.control.agent.catalogue import VALUES, Catalogue, Replacements, layout_of, with_values
+from beamloop.control.agent.catalogue import (
+    VALUES,
+    Catalogue,
+    Replacements,
+    energy_source,
+    layout_of,
+    with_values,
+)
 from beamloop.control.epoch_map import (
     MAX_GEOMETRY_BYTES,
     basis_of,
@@ -29,18 +37,23 @@ from beamloop.control.readable import storable_cell
 from beamloop.control.reduction import Surveyed
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
-from beamloop.model.indexing import NO_CELL, Indexing, Reindex, Revision
+from beamloop.model.indexing import NO_CELL, EnergySource, Indexing, Reindex, Revision
 from beamloop.model.records import MAX_VERSION
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
-from beamloop.science.energies import bears_out, same_energy
+from beamloop.science.energies import same_energy
 from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.shifting import shifted
 
 MAX_GEOMETRIES = 48  # With the limit on their bytes, this keeps a correction within one commit.
 NOTHING_TO_DO = (
     "That would change nothing: the epochs have this indexer, geometry and cell already. To index some again all the "
-    "same, name them. Where the distance is a knob or stands under [detector], correct it by `coffset`, not `clen`."
+    "same, name them. Where the distance is a knob or stands under [detector], correct it by `coffset`, not `clen`. "
+    "Such a `photon_ev` likewise replaces the file's `photon_energy`."
+)
+SAY_WHICH_ENERGY = (
+    "This changes the photon energy from {:g} to {:g} eV. Say which counts for a frame that was sent with an energy "
+    "of its own: give --energy-from geometry or --energy-from frames. If the sender gives none, either will do."
 )
 OUTDATED_OFFER = (
     "That offer has been applied already, or the geometry, distance, sample or cell has changed since it was measured. "
@@ -98,6 +111,7 @@ def plan(
     epochs = catalogue.epochs
     named = None if request.epochs is None else _named(request.epochs, epochs)
     current, in_force = epochs[-1], request == Reindex()
+    gives_file = request.geometry is not None
     if request.basis not in ("", basis_of(current)):
         raise InputError(OUTDATED_OFFER)
     if request.stretches and not request.basis:
@@ -142,12 +156,12 @@ def plan(
         new_cell = _with_old(alike, cell_of, wanted) if gives_cell else []
         chosen = _with_old(epochs, indexer_of, current.indexing.indexer) * in_force + new_geometry + new_cell
     values = _replacements(target, (named or epochs)[-1], new_geometry, catalogue) if target else {}
-    with_geometry, with_cell = ({it.number for it in each} for each in (new_geometry, new_cell))
-    as_loaded = {
-        loaded_geometry_name(it): it.at_version(0) for it in epochs if not it.at_version(0).indexing.geometry
-    }
+    new_source = (named or _with_other_source(request.energy_from, catalogue)) if request.energy_from else []
+    with_geometry, with_cell, with_source = (
+        {it.number for it in each} for each in (new_geometry, new_cell, new_source)
+    )
     groups, texts = defaultdict[tuple[Indexing, str], list[int]](list), dict[str, str]()
-    for epoch in (epochs[number] for number in sorted({it.number for it in chosen})):
+    for epoch in (epochs[number] for number in sorted({it.number for it in chosen} | with_source)):
         versions = other_past.next_versions(epoch)
         indexing = replace(epoch.indexing, indexer=current.indexing.indexer)
         if target and epoch.number in with_geometry:
@@ -155,13 +169,14 @@ def plan(
                 texts[name] = _text_for(epoch, target, values, catalogue)
             old_ev = _stored(epoch, catalogue).photon_ev
             new_ev = values.get(("photon_ev", old_ev), old_ev)
-            before = epoch, epoch.at_version(0), as_loaded.get(loaded_geometry_name(epoch), epoch)
-            indexing = replace(
-                indexing,
-                geometry=content_name(texts[name].encode()),
-                layout=target.layout,
-                replaced_ev=_replaced_ev(before, new_ev, surveyed.sender_ev, catalogue),
-            )
+            indexing = replace(indexing, geometry=content_name(texts[name].encode()), layout=target.layout)
+            if not same_energy(old_ev, new_ev):
+                if gives_file and not request.energy_from:
+                    raise InputError(SAY_WHICH_ENERGY.format(old_ev or 0, new_ev or 0))
+                with_source.add(epoch.number)
+        if epoch.number in with_source:
+            source = request.energy_from or energy_source(current.indexing)
+            indexing = replace(indexing, energy_from=source, replaced_ev=0.0)
         its_cell = cell if epoch.number in with_cell else epoch.cell
         for version in versions:
             groups[replace(indexing, version=version), its_cell].append(epoch.number)
@@ -235,7 +250,7 @@ def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue, s
         raise InputError(f"The geometry cannot be used: {error}") from None
     old = _stored(newest, catalogue)
     is_set = "distance_mm" in cluster.instrument.knobs or cluster.detector.distance_mm is not None
-    set_elsewhere = is_set, cluster.detector.photon_ev is not None
+    set_elsewhere = is_set, "photon_ev" in cluster.instrument.knobs or cluster.detector.photon_ev is not None
     gives = tuple(
         name
         for name, ignored in zip(VALUES, set_elsewhere, strict=True)
@@ -283,19 +298,13 @@ def _replacements(
     }
 
 
-def _replaced_ev(
-    before: Sequence[Epoch], new_ev: float | None, sender_ev: float | None, catalogue: Catalogue
-) -> float:
-    """For an epoch whose geometry gets `new_ev`. `before` holds it as it is, and then what an undoing goes back to.
-
-    If the sender's energy is not known, it is taken to be the one that has been wrong so far.
-    """
-    for epoch in before:
-        if same_energy(_stored(epoch, catalogue).photon_ev, new_ev):
-            return epoch.indexing.replaced_ev
-    old_ev = _stored(before[0], catalogue).photon_ev
-    wrong_ev = sender_ev or before[0].indexing.replaced_ev or old_ev
-    return wrong_ev if wrong_ev and not bears_out(wrong_ev, old_ev, new_ev) else 0.0
+def _with_other_source(source: EnergySource, catalogue: Catalogue) -> list[Epoch]:
+    """The epochs that have another `energy_from`, and whose geometry has the photon energy of the current one."""
+    others = [it for it in catalogue.epochs if it.indexing.energy_from != source]
+    by_name = {geometry_name(it): it for it in (*others, catalogue.epochs[-1])}
+    energies = {name: _stored(epoch, catalogue).photon_ev for name, epoch in by_name.items()}
+    current_ev = energies[geometry_name(catalogue.epochs[-1])]
+    return [it for it in others if same_energy(energies[geometry_name(it)], current_ev)]
 
 
 def _text_for(epoch: Epoch, target: _Target, values: Replacements, catalogue: Catalogue) -> str:

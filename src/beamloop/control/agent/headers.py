@@ -1,8 +1,8 @@
 """Checks each steady epoch's geometry against the header of its series. Pure.
 
 Either may be the wrong one, so the epoch keeps its geometry, and gets a warning and a doubt about its resolution.
-A header is written when the detector is armed. A later move of the knob `distance_mm` is therefore no disagreement:
-the header's distance moves with it.
+A header is written when the detector is armed. A later move of the knob `distance_mm` or `photon_ev` is therefore no
+disagreement: the header's value moves with it.
 """
 
 import math
@@ -10,11 +10,13 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from beamloop.control.instrument import Setting
 from beamloop.model.epochs import Epoch
 from beamloop.model.header import DetectorHeader
+from beamloop.science.energies import knob_energy
 from beamloop.science.geometry import Geometry, Panel
 
 SAME_LENGTH = 0.002  # Relative. Closer lengths differ only in their rounding.
@@ -41,14 +43,17 @@ class HeaderCheck:
         self.seen: tuple[int, DetectorHeader] | None = None  # The newest header, after its run.
         self._geometry_of = geometry_of
         self._steady_mm = _knob_mm(setting)
+        self._steady_ev = setting.get("photon_ev")
 
     def opened(self, epoch: Epoch, previous: Epoch | None) -> Epoch:
         """The new epoch with the header of its run, as far as that is known."""
         if previous and previous.run == epoch.run and previous.header:
-            header, knob_mm = previous.header, previous.header_knob_mm
-            return self.checked(replace(epoch, header=header, header_knob_mm=knob_mm))
+            epoch = replace(
+                epoch, header_knob_mm=previous.header_knob_mm, header_knob_ev=previous.header_knob_ev
+            )
+            return self.checked(replace(epoch, header=previous.header))
         seen = self.seen[1] if self.seen and self.seen[0] == epoch.run else None
-        return self.checked(replace(epoch, header=seen, header_knob_mm=None))
+        return self.checked(replace(epoch, header=seen, header_knob_mm=None, header_knob_ev=UNSET))
 
     def checked(self, epoch: Epoch) -> Epoch:
         """With the doubt and the warning that follow from its `header`."""
@@ -57,6 +62,7 @@ class HeaderCheck:
         if epoch.kind != "steady":
             return epoch
         before_mm, self._steady_mm = self._steady_mm, _knob_mm(epoch.setting)
+        before_ev, self._steady_ev = self._steady_ev, knob_energy(epoch)
         if epoch.header is None or (geometry := self._geometry_of(epoch)) is None:
             return epoch
         beam = min(map(_beam_point, geometry.panels))
@@ -66,6 +72,11 @@ class HeaderCheck:
             epoch = replace(
                 epoch, header_knob_mm=min(max(epoch.header.distance_mm - beam.offset_mm, low), high)
             )
+        if epoch.header_knob_ev is UNSET and epoch.header and epoch.header.photon_ev and self._steady_ev:
+            low, high = sorted(
+                [self._steady_ev, before_ev if isinstance(before_ev, float) else self._steady_ev]
+            )
+            epoch = replace(epoch, header_knob_ev=min(max(epoch.header.photon_ev, low), high))
         if not (differences := list(_differences(epoch, geometry, beam))):
             return epoch
         doubt = math.prod(factor for factor, _ in differences) - 1
@@ -102,9 +113,12 @@ def _differences(epoch: Epoch, geometry: Geometry, beam: _BeamPoint) -> Iterator
         )
     if header.pixel_mm and (factor := max(map(_factor, header.pixel_mm, beam.pixel_mm))) > 1 + SAME_LENGTH:
         yield factor, f"pixels of {_pair(header.pixel_mm)} mm where the geometry has {_pair(beam.pixel_mm)}"
-    energies = header.photon_ev, geometry.photon_ev
-    if energies[0] and energies[1] and (factor := _factor(energies[0], energies[1])) > 1 + SAME_LENGTH:
-        yield factor, f"a photon energy of {energies[0]:.5g} eV where beamloop has {energies[1]:.5g}"
+    knob_ev = knob_energy(epoch)
+    if header.photon_ev and (ours_ev := knob_ev or geometry.photon_ev):
+        armed_ev = epoch.header_knob_ev if knob_ev and epoch.header_knob_ev is not UNSET else ours_ev
+        factor = _factor(header.photon_ev, armed_ev)
+        if min(factor, _factor(header.photon_ev, ours_ev)) > 1 + SAME_LENGTH:
+            yield factor, f"a photon energy of {header.photon_ev:.5g} eV where beamloop has {armed_ev:.5g}"
 
 
 def _beam_point(panel: Panel) -> _BeamPoint:

@@ -39,7 +39,7 @@ byId("trying").addEventListener("keydown", (event) => event.key === "Enter" && e
 byId("reindex").addEventListener("submit", async (event) => {
   event.preventDefault();
   const [geometry, cell] = await Promise.all(["geometry", "cell"].map((name) => byId(`reindex-${name}`).files[0]?.text()));
-  if ((await reindex({ geometry, cell }))?.status === "accepted") byId("reindex").reset();
+  if ((await reindex({ geometry, cell, energy_from: byId("reindex-energy").value || undefined }))?.status === "accepted") byId("reindex").reset();
 });
 // The second click of a double click, and the repeats of a key that is held down, press nothing.
 byId("steering").addEventListener("click", (event) => event.detail > 1 && event.target.closest("button") && ignore(event), true);
