@@ -48,7 +48,8 @@ def test_a_peak_lies_where_the_corrected_geometry_puts_it(monkeypatch, correctio
         await shift.moves(1, 3)
         first = next(it for it in (await shift.results()).values() if it.kind == "steady" and it.edge.hits)
         check(await plots_of(shift, first.epoch), GEOMETRY)
-        assert await shift.reindex(geometry=CORRECTIONS[correction].text())
+        source = "geometry" if correction == "photon energy" else None
+        assert await shift.reindex(geometry=CORRECTIONS[correction].text(), energy_from=source)
         results = await shift.until(lambda it: it[first.epoch].indexing.version)
         check(plots := await plots_of(shift, first.epoch), CORRECTIONS[correction])
         hits = results[first.epoch].edge.hits

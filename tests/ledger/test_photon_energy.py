@@ -21,6 +21,7 @@ from beamloop.control.readable import readable_epoch
 from beamloop.errors import InputError
 from beamloop.ledger.reading import reader_for
 from beamloop.ledger.sent_energies import SentEnergies
+from beamloop.ledger.warnings import warnings_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL, Indexing
@@ -33,6 +34,8 @@ from tests.api.support import make_cluster
 from tests.control.test_corrections import Shift
 from tests.control.test_headers import GEOMETRY, checked
 from tests.ledger.corrections import shifted
+from tests.ledger.hutch import frame_records
+from tests.ledger.test_tally import mark, tally_of
 
 OPENED = Epoch(0, "steady", 1, 0, 9, {"photon_ev": 11000.0}, cell=NO_CELL)
 TEXTS = {INHERITED: GEOMETRY.text(), "corrected": dataclasses.replace(GEOMETRY, photon_ev=12800.0).text()}
@@ -208,3 +211,10 @@ def test_an_export_says_what_a_photon_counts_if_it_was_calibrated_at_another_ene
     rows["photon_ev"] = own_ev
     subject = replace(subject, counts_per_photon=asyncio.run(PixelScales(source).of(subject, rows)))
     assert parse_geometry(Renderer(subject).geometry_text).panels[0].adu_per_photon == counts
+
+
+def test_the_warning_of_a_disagreement_is_among_the_epochs_own():
+    records = frame_records(np.arange(100))
+    records.rows["photon_ev"] = 9000
+    [book] = tally_of([at_knob(11000.0, end_frame=None)], mark(100), records).books
+    assert any("9000 eV where the knob gives 11000" in it for it in warnings_of(book))

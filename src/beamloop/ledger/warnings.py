@@ -29,6 +29,7 @@ def warnings_of(book: Book) -> tuple[str, ...]:
     return (
         *book.epoch.warnings,
         *_on_screening(book),
+        *book.findings.energies.warnings(book.epoch),
         *_on_counts(book),
         *_on_coverage(book),
         *_on_lattices(book),

@@ -9,6 +9,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.instrument import KnobReading, Series, Setting
 from beamloop.control.readable import MAX_NAME_CHARS, RUN_LIMIT, distance_in, shortened
 from beamloop.errors import InputError, Refused
+from beamloop.science.geometry.layout import PHOTON_EV
 
 HIGHEST_OWN_RUN = RUN_LIMIT - (1 << 24)  # That a counter may list. Later runs need room above it.
 HIGHEST_FIRST_FRAME = 1 << 61
@@ -39,6 +40,12 @@ def require_iocs(config: InstrumentConfig) -> None:
         raise InputError(
             f"Each PV needs the address of its IOC. In the cluster file, add {' and '.join(missing)}, with a value "
             'such as "10.0.0.7". Do not give that of a Channel Access gateway, which can deliver a move after a stop.'
+        )
+    knob = config.knobs.get("photon_ev")
+    if knob and not (knob.limits and PHOTON_EV[0] <= knob.limits[0] and knob.limits[1] <= PHOTON_EV[1]):
+        raise InputError(
+            "The knob photon_ev takes a number of eV, from 100 up. Give it `limits` in the cluster file, as in "
+            "limits = [6000, 14000]. A knob in another unit needs another name."
         )
 
 
