@@ -37,6 +37,7 @@ from beamloop.science.reducer import Reducer
 from beamloop.storage.offline import read_folder
 from benchmarks.dectris_mock import CELL, N_BLANKS, PHOTON_EV, MockDetector
 from benchmarks.ledger_rig import cpu_s
+from tests.adapters.simplon import serving_time
 from tests.adapters.stream2 import end, start
 from tests.science.frames import numbered
 
@@ -64,7 +65,7 @@ def counted(cluster):
     return np.sum(counts, 0).tolist() if all(it.state == "final" for it in results) else None
 
 
-async def measure(path, socket, detector, options):
+async def measure(path, socket, detector, simplon, options):
     async def all_saved():
         while True:
             with suppress(Unreachable):
@@ -79,7 +80,8 @@ async def measure(path, socket, detector, options):
         cluster, stream = supervisor.cluster, socket.last_endpoint.decode()
         supervisor.start_all()
         await supervisor.wait_ready(with_results=False)
-        supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", stream, str(path)])
+        gateway = ["gateway", stream, str(path), "--simplon", simplon]
+        supervisor.start("gateway", [sys.executable, "-m", "beamloop", *gateway])
         with closing(Caller(host_in(cluster, "benchmark"), cluster.instrument.counter)) as caller:
             await asyncio.to_thread(socket.send, start(incident_energy=PHOTON_EV))
             await asyncio.to_thread(detector.send, socket, WARM_UP_HZ, WARM_UP_S)
@@ -150,6 +152,7 @@ def main():
         tempfile.TemporaryDirectory() as folder,
         zmq.Context(8) as context,
         context.socket(zmq.PUSH) as socket,
+        serving_time() as simplon,
     ):
         socket.linger, socket.sndhwm = 0, 16
         socket.bind(f"tcp://{next(addresses)}")
@@ -159,7 +162,7 @@ def main():
         write_cluster(
             Cluster(DetectorConfig("a.geom", options.rate), instrument, IndexingConfig("a.cell"), nodes), path
         )
-        asyncio.run(measure(path, socket, detector, options))
+        asyncio.run(measure(path, socket, detector, simplon, options))
         check_stored(read_cluster(path), detector)
 
 

@@ -8,7 +8,7 @@ import zmq
 
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
-from tests.adapters.stream2 import TICKS_HZ, image
+from tests.adapters.stream2 import TICKS_HZ, date_of, detector_time, image
 from tests.science import patterns
 from tests.science.frames import add_spots, water
 
@@ -36,11 +36,13 @@ class MockDetector:
         with ThreadPoolExecutor(8) as threads:
             count = N_BLANKS + N_HITS
             self.frames = list(threads.map(expose, range(count), self._random.spawn(count)))
-        self.messages = [image(_SOME_ID, it, _SOME_TIME_S, encoding="bslz4") for it in self.frames]
+        self._began, date = time.monotonic(), date_of(detector_time())
+        self.messages = [
+            image(_SOME_ID, it, _SOME_TIME_S, encoding="bslz4", series_date=date) for it in self.frames
+        ]
         self._id_at = self.messages[0].index(_SOME_ID.to_bytes(4))
         self._time_at = self.messages[0].index((_SOME_TIME_S * TICKS_HZ).to_bytes(8))
         self._buffers = [[] for _ in self.messages]  # Each with what tells when ZeroMQ has done with it.
-        self._began = time.monotonic()
 
     def draw(self, random):
         hit = random.random() < self._hit_share

@@ -1,5 +1,9 @@
 """Stream V2 messages, written from the format's description. Chunks come from HDF5's own filters."""
 
+import asyncio
+import time
+from datetime import UTC, datetime
+
 import cbor2
 from cbor2 import CBORTag
 
@@ -7,6 +11,18 @@ from tests.science.test_chunks import compressed
 
 _TYPE_TAGS = {"uint8": 64, "uint16": 69, "uint32": 70}
 TICKS_HZ = 50_000_000
+
+
+def detector_time():
+    """The detector's wall clock. It runs in the event loop's time, which may be virtual, and is years off."""
+    try:
+        return 1e9 + asyncio.get_running_loop().time()
+    except RuntimeError:
+        return 1e9 + time.monotonic()
+
+
+def date_of(unix_s):
+    return datetime.fromtimestamp(round(unix_s, 3), UTC)
 
 
 def _message(kind, series, **fields):
@@ -24,6 +40,8 @@ def end(series=1):
 
 
 def image(number, frame, time_s=0.0, series=1, encoding=None, **fields):
+    """Unless `series_date` is given, it is dated as having been taken just now."""
+    fields = {"series_date": date_of(detector_time() - time_s)} | fields
     content = frame.tobytes()
     if encoding:
         content = CBORTag(

@@ -11,6 +11,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from beamloop.adapters.dectris import gateway, receiver
+from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.adapters.dectris.messages import End, parse_message
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
@@ -27,7 +28,7 @@ from beamloop.science.chunks import expand
 from beamloop.sim.seeded.standins import CELL, GEOMETRY, OnePixelReducer
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
-from tests.adapters.stream2 import end, image, start
+from tests.adapters.stream2 import detector_time, end, image, start
 
 RATE_HZ = 100
 BLANK = np.zeros((1, 1), np.uint16)
@@ -36,7 +37,7 @@ BLANK = np.zeros((1, 1), np.uint16)
 class Beamline:
     """The detector's socket is a queue. Whoever asks next gets the next message."""
 
-    def __init__(self, buffer_bytes=1 << 30, standby=False, seed=0):
+    def __init__(self, buffer_bytes=1 << 30, standby=False, seed=0, stream_delay_s=None):
         self.world, self.seen = World(seed), Published()
         self.queue, self.stalled = deque(), False
         self.jet_um, self.number, self.began = 0.0, 0, None
@@ -52,7 +53,7 @@ class Beamline:
             standby_counters=("standby:1",) * standby,
         )
         self.cluster = Cluster(
-            DetectorConfig("", RATE_HZ, resend_window_s=1.0),
+            DetectorConfig("", RATE_HZ, resend_window_s=1.0, stream_delay_s=stream_delay_s),
             instrument,
             IndexingConfig("", at_hutch=False),
             nodes,
@@ -77,7 +78,13 @@ class Beamline:
 
     def start_gateway(self, name, first_lane, place=None):
         options = {"place": place, "first_lane": first_lane, "buffer_bytes": self._buffer_bytes}
-        self.world.start(name, lambda host: gateway.run(host, self.cluster, self.sources, **options))
+        self.world.start(
+            name, lambda host: gateway.run(host, self.cluster, self.sources, self.read_clock, **options)
+        )
+
+    async def read_clock(self):
+        await asyncio.sleep(0.002)
+        return ClockReading(detector_time(), 0.001)
 
     async def expose(self, count, wanted=lambda number: True, series=1):
         for _ in range(count):
@@ -528,7 +535,7 @@ def test_a_counter_lag_too_short_to_be_true_is_refused():
     cluster = Cluster(DetectorConfig("", 1), InstrumentConfig("gateway:1"), IndexingConfig(""), ())
     world = World()
     with pytest.raises(InputError, match="counter_lag_s"):
-        world.run(gateway.run(world.host("gateway"), cluster, []))
+        world.run(gateway.run(world.host("gateway"), cluster, [], Beamline().read_clock))
 
 
 @given(st.integers(0, 160), st.binary(max_size=6))

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
 from tests.adapters.stream2 import end, start
@@ -136,7 +137,7 @@ def test_lost_images_are_soon_missing_after_a_gateway_starts_again_with_other_re
 
 
 def held_after(silence_s):
-    book = SeriesBook(0.1, Random(0), None, 0.0)
+    book = SeriesBook(Lateness(0.1), Random(0), None, 0.0)
     book.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)
     return book.read(silence_s)[0].unsaved_from
 

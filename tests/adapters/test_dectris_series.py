@@ -8,6 +8,7 @@ from random import Random
 import pytest
 
 from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.control.instrument import series_id
@@ -28,7 +29,7 @@ class Dealt(Beamline):
             return [socket.popleft()] if socket else []
 
         socket, options = self.sockets[name], {"place": place, "first_lane": first_lane}
-        options["buffer_bytes"] = self._buffer_bytes
+        options |= {"buffer_bytes": self._buffer_bytes, "read_clock": self.read_clock}
         self.world.start(name, partial(gateway.run, cluster=self.cluster, sources=[fetch], **options))
 
     async def deal(self, numbers, series):
@@ -139,11 +140,13 @@ def test_late_news_of_an_earlier_series_does_not_end_the_running_one(images):
 
 
 @pytest.mark.parametrize("running", [True, False])
-def test_series_that_only_a_paused_gateway_got_never_count_under_a_later_setting(running):
-    beamline = Dealt()
+@pytest.mark.parametrize("stream_delay_s", [None, 0.05])
+def test_series_that_only_a_paused_gateway_got_never_count_under_a_later_setting(running, stream_delay_s):
+    beamline = Dealt(stream_delay_s=stream_delay_s)
 
     async def story():
         beamline.world.pause("standby")
+        taken = {series: image(0, BLANK, series=series) for series in (1, 2, 3)}
         await asyncio.sleep(5)
         beamline.sockets["gateway"].append(start(4))
         for number in range(200):
@@ -153,7 +156,7 @@ def test_series_that_only_a_paused_gateway_got_never_count_under_a_later_setting
         beamline.sockets["gateway"] += [end(4)] * (not running)
         beamline.world.resume("standby")
         for series in 1, 2, 3:
-            beamline.sockets["standby"] += [start(series, number_of_images=1), *frames(0, series=series)]
+            beamline.sockets["standby"] += [start(series, number_of_images=1), taken[series]]
             await asyncio.sleep(0.2)
         beamline.sockets["gateway"].append(end(4))
         await asyncio.sleep(3)
@@ -164,11 +167,15 @@ def test_series_that_only_a_paused_gateway_got_never_count_under_a_later_setting
 
 
 @pytest.mark.parametrize("restarts", [True, False], ids=["the leader restarts", "`end` is lost"])
-def test_series_of_a_paused_gateway_are_saved_in_transitions_though_no_book_has_seen_the_last_end(restarts):
-    beamline = Dealt()
+@pytest.mark.parametrize("stream_delay_s", [None, 0.05])
+def test_series_of_a_paused_gateway_are_saved_in_transitions_though_no_book_has_seen_the_last_end(
+    restarts, stream_delay_s
+):
+    beamline = Dealt(stream_delay_s=stream_delay_s)
 
     async def story():
         beamline.world.pause("standby")
+        taken = {series: image(0, BLANK, series=series) for series in (1, 2, 3)}
         await asyncio.sleep(5)
         beamline.sockets["gateway"].append(start(4))
         for number in range(200):
@@ -183,7 +190,7 @@ def test_series_of_a_paused_gateway_are_saved_in_transitions_though_no_book_has_
             await asyncio.sleep(3)
         beamline.world.resume("standby")
         for series in 1, 2, 3:
-            beamline.sockets["standby"] += frames(0, series=series)
+            beamline.sockets["standby"].append(taken[series])
             await asyncio.sleep(0.2)
         await beamline.until(lambda: sum(it.edge.coverage.included for it in beamline.results) == 203)
 
@@ -239,7 +246,7 @@ def test_a_standby_that_takes_over_with_an_old_series_on_its_disk_carries_on_the
 
 
 def test_a_series_that_is_told_again_after_a_later_one_is_not_taken_for_a_reboot():
-    book = SeriesBook(0.25, Random(0), None, 0.0)
+    book = SeriesBook(Lateness(0.25), Random(0), None, 0.0)
     for now, sighting in enumerate([Sighting("a/7", start=1), Sighting("a/6", images=1, retold=True)]):
         book.note(ReportSightings(0, [sighting], drained=True), now)
         assert [it.id for it in book.read(now)] == [series_id("a/7", 1)]
@@ -247,11 +254,13 @@ def test_a_series_that_is_told_again_after_a_later_one_is_not_taken_for_a_reboot
 
 def test_a_series_that_was_noted_on_disk_before_it_was_listed_gets_the_id_that_another_gateway_gives_it():
     copy = BookCopy([Noted(Arming("a/7", "a/7", start=5, listed_as=""), 0)], 1, [])
-    assert [it.id for it in SeriesBook(0.25, Random(0), copy, 0.0).read(0.0)] == [series_id("a/7", 5)]
+    assert [it.id for it in SeriesBook(Lateness(0.25), Random(0), copy, 0.0).read(0.0)] == [
+        series_id("a/7", 5)
+    ]
 
 
 def test_a_series_after_a_reboot_becomes_punctual_though_a_new_socket_has_its_first_image():
-    book = SeriesBook(0.25, Random(0), None, 0.0)
+    book = SeriesBook(Lateness(0.25, declared_s=0.05), Random(0), None, 0.0)
     book.note(ReportSightings(0, [Sighting("a/7", start=1), Sighting("a/7", end=True)], drained=True), 0.0)
     book.read(0.0)
     for number in range(300):
@@ -291,7 +300,7 @@ def test_the_count_goes_on_while_only_the_gateway_that_serves_it_is_full():
 
 
 def test_a_series_after_a_reboot_is_listed_though_a_waking_receiver_tells_of_it_first():
-    book = SeriesBook(0.25, Random(0), None, 0.0)
+    book = SeriesBook(Lateness(0.25), Random(0), None, 0.0)
 
     def tell(lane, now, *sightings):
         book.note(ReportSightings(lane, list(sightings), drained=True), now)
@@ -323,3 +332,25 @@ def test_overdue_series_are_saved_though_their_images_come_long_after_their_star
         assert sum(it.edge.coverage.included for it in beamline.results) == 100 + count
 
     beamline.run(story)
+
+
+@pytest.mark.parametrize("break_s", [0.2, 3])
+def test_only_a_series_that_is_short_of_its_announced_images_says_so(break_s):
+    beamline = Beamline()
+
+    async def story():
+        for series, announced in enumerate([7, 10, 7], 1):
+            beamline.queue += [
+                start(series, number_of_images=announced),
+                *frames(*range(7), series=series),
+                end(series),
+            ]
+            await asyncio.sleep(break_s)
+            assert not await beamline.alarms()
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    warned = {
+        (it.run, warning.partition(" announced")[0]) for it in beamline.results for warning in it.warnings
+    }
+    assert warned == {(2, "series: it ended after 7 of 10")}

@@ -17,7 +17,12 @@ class Stoppable(Beamline):
         host = self.world.host(name)
         self.task = host.spawn(
             gateway.run(
-                host, self.cluster, self.sources, buffer_bytes=self._buffer_bytes, hang_up=self._hang_up
+                host,
+                self.cluster,
+                self.sources,
+                self.read_clock,
+                buffer_bytes=self._buffer_bytes,
+                hang_up=self._hang_up,
             )
         )
 

@@ -18,6 +18,7 @@ from beamloop.deploy.supervisor import Supervisor
 from beamloop.model.records import Kind
 from beamloop.science.geometry import tiled_geometry
 from beamloop.storage.offline import read_folder
+from tests.adapters.simplon import serving_time
 from tests.adapters.stream2 import image, start
 from tests.adapters.test_dectris_system import CELL
 
@@ -44,7 +45,7 @@ def test_every_queued_image_is_saved_before_the_cluster_stops(tmp_path, options)
         async with Supervisor(path) as supervisor:
             supervisor.start_all(node for node in nodes if node.role in ("store", "agent", "edge"))
             command = [sys.executable, "-m", "beamloop", "gateway", stream, str(path), *options.split()]
-            supervisor.start("gateway", command)
+            supervisor.start("gateway", [*command, "--simplon", simplon])
             await asyncio.to_thread(detector.send, start())
             detector.send(image(0, blank))
             while not await saved_any(supervisor):
@@ -54,7 +55,7 @@ def test_every_queued_image_is_saved_before_the_cluster_stops(tmp_path, options)
                 detector.send(image(number, blank, number / 100), zmq.NOBLOCK)
             await asyncio.sleep(0.5)
 
-    with zmq.Context() as context, context.socket(zmq.PUSH) as detector:
+    with zmq.Context() as context, context.socket(zmq.PUSH) as detector, serving_time() as simplon:
         detector.linger = 0
         detector.bind(f"tcp://{stream}")
         asyncio.run(story(detector))

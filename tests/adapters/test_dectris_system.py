@@ -23,6 +23,7 @@ from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
+from tests.adapters.simplon import serving_time
 from tests.adapters.stream2 import end, image, start
 from tests.refine.test_plugins import needs_indexamajig
 from tests.science import patterns
@@ -33,7 +34,7 @@ CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212")
 PHOTON_EV = EV_ANGSTROM / patterns.WAVELENGTH_A
 
 
-def run_with_gateway(folder, geometry, addresses, stream, feed, expected, indexer="builtin"):
+def run_with_gateway(folder, geometry, addresses, stream, feed, expected, indexer="builtin", simplon=None):
     """Calls `feed`, and waits until each run's (included, captured, indexed) are `expected`."""
     (folder / "a.geom").write_text(geometry.text())
     (folder / "a.cell").write_text(CELL.text())
@@ -61,14 +62,16 @@ def run_with_gateway(folder, geometry, addresses, stream, feed, expected, indexe
     async def story():
         async with Supervisor(path) as supervisor:
             supervisor.start_all()
-            supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", stream, str(path)])
+            gateway = ["gateway", stream, str(path), "--simplon", simplon or own_simplon]
+            supervisor.start("gateway", [sys.executable, "-m", "beamloop", *gateway])
             await asyncio.to_thread(feed)
             while (seen := await asyncio.to_thread(counts)) != expected:
                 assert not supervisor.crashes
                 print(seen)
                 await asyncio.sleep(0.5)
 
-    asyncio.run(story())
+    with serving_time() as own_simplon:
+        asyncio.run(story())
 
 
 @pytest.mark.parametrize("indexer", ["builtin", pytest.param("indexamajig", marks=needs_indexamajig)])
@@ -139,7 +142,7 @@ def test_two_series_from_the_eiger_of_tickit_devices(tmp_path):
     ) as tickit:
         try:
             geometry = tiled_geometry((4362, 4148), 0.075, 237.0, 13500.0)
-            run_with_gateway(tmp_path, geometry, addresses, stream, acquire, [[5, 5, 0]] * 2)
+            run_with_gateway(tmp_path, geometry, addresses, stream, acquire, [[5, 5, 0]] * 2, simplon=control)
         finally:
             tickit.kill()
 

@@ -24,7 +24,9 @@ class WithWorkers(Beamline):
         self.queues, self.hung_up, self.exits = [deque(), deque(), deque()], {}, {}
         host = self.world.host(name)
         workers = [Worker(host, partial(self._run_process, number)) for number in range(3)]
-        self.task = host.spawn(gateway.run_with_workers(host, self.cluster, workers, "gateway:9"))
+        self.task = host.spawn(
+            gateway.run_with_workers(host, self.cluster, workers, "gateway:9", self.read_clock)
+        )
 
     async def stop(self):
         began = self.world.now()

@@ -10,6 +10,7 @@ from rich.console import Console
 
 from beamloop.adapters.export.tables import write_csv, write_report
 from beamloop.api.history import LOOKS, history
+from beamloop.api.timeline import timeline
 from beamloop.cli._render import EpochTable, result_line, result_view
 from beamloop.cli.steer import parse_moves
 from beamloop.model.results import Interval, JetStep
@@ -55,6 +56,22 @@ def test_a_whole_shift_is_sampled_from_end_to_end_with_bounded_work(stays_s):
     points, read = points_of(stays_s, 0, 42_700)
     assert 0.9 * LOOKS < len(points) <= len(read) <= LOOKS + 1
     assert points[0].unix_s < START_UNIX_S + 120 < START_UNIX_S + 42_500 < points[-1].unix_s
+
+
+def test_an_epoch_at_another_rate_has_its_true_times_in_the_history_the_timeline_and_the_tables(tmp_path):
+    result, windows = next(iter(shift([60])))
+    results = {0: replace(result, rate_hz=RATE_HZ / 8)}
+    points = history(
+        results, lambda _, page: pages(windows).get(page, []), RATE_HZ, START_UNIX_S + 400, START_UNIX_S + 424
+    )
+    assert [point.unix_s - START_UNIX_S for point in points] == [404, 412, 420]
+    (stretch,) = timeline(results, lambda _, last: windows[-last:], RATE_HZ, span_s=600)
+    assert (stretch.start_s, stretch.seconds[-1].at_s) == (-480, -4)
+    write_csv([results[0]], RATE_HZ, tmp_path / "epochs.csv")
+    write_report([results[0]], RATE_HZ, tmp_path / "report.html")
+    (row,) = csv.DictReader((tmp_path / "epochs.csv").read_text().splitlines())
+    assert float(row["seconds"]) == 480
+    assert "in 8.0 minutes of beam" in (tmp_path / "report.html").read_text()
 
 
 def test_the_table_and_the_report_give_local_clock_times(tmp_path):

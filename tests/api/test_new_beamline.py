@@ -114,7 +114,14 @@ def test_up_keeps_a_dectris_gateway_running(tmp_path):
     cluster, stream = initialised(tmp_path, addresses), next(addresses)
     nodes = tuple(replace(node, machine=node.name) for node in cluster.node)
     write_cluster(replace(cluster, node=nodes), tmp_path / "cluster.toml")
-    command = *BEAMLOOP, "up", "--machine", "store0", "--gateway", f"{stream} --receivers 1"
+    command = (
+        *BEAMLOOP,
+        "up",
+        "--machine",
+        "store0",
+        "--gateway",
+        f"{stream} --receivers 1 --simplon {next(addresses)}",
+    )
     with socket.create_server(split_address(stream)) as detector, running(tmp_path, *command) as up:
         read_until(up, "Ready")
         detector.settimeout(120)

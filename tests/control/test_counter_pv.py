@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.control.agent.evidence import Span
@@ -31,7 +32,7 @@ def test_a_pv_that_counts_only_what_its_ioc_receives_is_named(pv_at, warns):
 
 
 def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
-    book, count = SeriesBook(0.1, Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
+    book, count = SeriesBook(Lateness(0.1), Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
     for tick in range(100):
         now, first = tick / 50, 5000 + 10 * tick
         sighting = Sighting(

@@ -24,6 +24,7 @@ from beamloop.errors import BeamloopError
 from beamloop.net.credentials import make_credentials
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
+from tests.adapters.simplon import serving_time
 from tests.adapters.stream2 import end, image, start
 
 
@@ -72,6 +73,7 @@ def test_each_site_works_with_its_own_secrets_and_a_standby_gateway_carries_on_t
                 )
                 sites[site].start_all([node])
             gateway = [sys.executable, "-m", "beamloop", "gateway", stream, str(hutch / "cluster.toml")]
+            gateway += ["--simplon", stack.enter_context(serving_time())]
             sites["HUTCH"].start("first", gateway)
             sites["HUTCH"].start("second", [*gateway, "--standby=1"])
 

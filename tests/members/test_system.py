@@ -27,7 +27,8 @@ from beamloop.net.credentials import make_credentials
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from beamloop.storage.offline import read_folder
-from tests.adapters.stream2 import end, image, start
+from tests.adapters.simplon import serving_time
+from tests.adapters.stream2 import date_of, detector_time, end, image, start
 
 HUTCH, CENTRE, NEW = "127.0.0.1", "127.0.0.2", "127.0.0.3"
 BEAMLOOP = [sys.executable, "-m", "beamloop"]
@@ -86,12 +87,12 @@ class Machines:
             hit[row : row + 2, column : column + 2] += 60
 
         def send():
-            began = time.monotonic()
+            began, date = time.monotonic(), date_of(detector_time())
             for self.sent in itertools.count():
                 if stop.wait(began + self.sent / self.rate_hz - time.monotonic()):
                     return
                 frame = blank if self.sent % 10 else np.roll(hit, random.integers(hit.size))
-                detector.send(image(self.sent, frame, self.sent / self.rate_hz))
+                detector.send(image(self.sent, frame, self.sent / self.rate_hz, series_date=date))
 
         detector.send(start())
         (sender := threading.Thread(target=send)).start()
@@ -117,7 +118,8 @@ def replace_nodes_under_load(machines):
         detector = stack.enter_context(stack.enter_context(zmq.Context()).socket(zmq.PUSH))
         detector.linger, detector.sndtimeo = 0, 200_000
         detector.bind(f"tcp://{stream}")
-        stack.enter_context(machines.running(HUTCH, "up", "--machine", HUTCH, "--gateway", stream))
+        gateway = f"{stream} --simplon {stack.enter_context(serving_time())}"
+        stack.enter_context(machines.running(HUTCH, "up", "--machine", HUTCH, "--gateway", gateway))
         stack.enter_context(machines.running(CENTRE, "up", "--machine", CENTRE))
         machines.wait_for(
             lambda it: all(one["state"] == "ready" for one in it.get("nodes") if one["role"] == "edge")

@@ -10,6 +10,13 @@ import typer
 def gateway(
     detector: Annotated[str, typer.Argument(metavar="HOST[:PORT]", help="The detector's Stream V2 socket.")],
     cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
+    simplon: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST[:PORT]",
+            help="The detector's HTTP interface, for its clock. By default, HOST's port 80.",
+        ),
+    ] = None,
     receivers: Annotated[
         int | None,
         typer.Option(
@@ -50,5 +57,7 @@ def gateway(
     place = standby or (None if first_lane else next(here, 0))
     first_lane, cores = first_lane or (place or 0) * receivers, cores or len(os.sched_getaffinity(0))
     shares = Shares(int(buffer_gib * 2**30) // receivers, channel, -(-cores // receivers))
-    setup = Setup(detector, str(cluster_file.resolve()), f"gateway{first_lane}", shares)
+    simplon = simplon or detector.removeprefix("tcp://").rsplit(":", 1)[0]
+    simplon = simplon.removeprefix("http://").rstrip("/")
+    setup = Setup(detector, simplon, str(cluster_file.resolve()), f"gateway{first_lane}", shares)
     run_gateway(cluster, setup, place, range(first_lane, first_lane + receivers), cores)

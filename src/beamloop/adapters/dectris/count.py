@@ -7,12 +7,12 @@ meanwhile. So the start of a series goes to no transition merely because nothing
 import math
 from typing import NamedTuple
 
-from beamloop.adapters.dectris.lateness import PATIENCE_S, QUIET_S, UNKNOWN_DELAY_S, Lateness, Origin
+from beamloop.adapters.dectris.lateness import PATIENCE_S, UNKNOWN_DELAY_S, Lateness, Origin
 from beamloop.adapters.dectris.protocol import Sighting
 from beamloop.control.instrument import BEHIND_KEPT_S
 
-_PUNCTUAL_S = 0.07  # Behind the promptest image. The rest of the counter's lag may be a delay that all share.
-_SPARE_S = 0.03  # What that lag is taken to have beyond such a delay.
+_SPARE_S = 0.03  # Of the counter's lag: the next image may be this much later than the last.
+_JITTER_S = 0.1  # What the counter's lag is meant to have beyond one exposure and its usual way.
 _WORST_KEPT_S = 30.0  # For an agent that has missed some readings.
 _WILD_STEP = 1 << 17  # An id so far beyond the count needs a second one near it.
 
@@ -29,49 +29,41 @@ class _Stamp(NamedTuple):
         )
 
 
-def _lateness_s(delay_s: float) -> float:
-    """Beyond the counter's lag, nearly all of which even the promptest image may have taken."""
-    return delay_s - _SPARE_S if delay_s > _PUNCTUAL_S else 0.0
-
-
 class Count:
-    def __init__(self, first_frame: int, patience_s: float, stream: Lateness) -> None:
+    """`captured` never falls, and never passes `seen`."""
+
+    def __init__(self, first_frame: int, stream: Lateness) -> None:
         self.seen = self.captured = (
             first_frame  # One more than the highest id that came, and that is counted.
         )
         self.late_below, self.worst_s = 0, 0.0
-        self._patience_s, self._stream = patience_s, stream  # The first is for an image that was overtaken.
+        self.warnings: tuple[str, ...] = ()  # About the images that were counted last.
+        self._stream = stream
         self._newest = _Stamp(None, 0.0)
         # The first image that is not counted was taken no earlier than this, and exactly then if it has come itself.
         self._next, self._next_came = self._newest, False
         self._waits_since = math.inf
-        # Timestamps that stand still say nothing, so our own clock goes on for them.
-        self._stamped_s = self._stood_s = 0.0
         self._late: list[tuple[float, float]] = []  # Recent late steps: when, and how late.
         self._wild = -_WILD_STEP  # The newest id that lay far beyond the count.
 
-    def note(self, sighting: Sighting, now: float, *, in_turn: bool) -> None:
-        """`in_turn`: no image of a later series has come."""
+    def note(self, sighting: Sighting, idle_at: float, now: float, *, in_turn: bool) -> None:
+        """Take in some images, whose receiver last had nothing to read at `idle_at`.
+
+        `in_turn`: no image of a later series has come.
+        """
         (lowest, highest), (first_s, last_s) = sighting.numbers, sighting.times_s
         if not self._is_believed(lowest, highest):
             highest, last_s = lowest if lowest < self.seen + _WILD_STEP else -1, first_s
         origin = self._newest.origin
         if highest >= self.seen:
-            self._stood_s += now - origin.seen_at if origin and last_s == self._stamped_s else 0.0
-            self._stamped_s, last_s = last_s, last_s + self._stood_s
-            if (
-                origin is None
-                or last_s < self._newest.time_s
-                or (in_turn and origin is not self._stream.origin)
-            ):
-                unknown = Origin(-math.inf, now - last_s, -math.inf, last_s, now)
-                origin = self._stream.begin(last_s, sighting.series_date_s, now) if in_turn else unknown
-            self._stream.note(origin, last_s, now)
+            if origin is None or last_s <= self._newest.time_s:
+                origin = self._stream.begin(last_s, sighting.series_date_s, now, in_turn=in_turn)
+            self._stream.note(origin, last_s, idle_at, now)
             self._newest, self.seen = _Stamp(origin, last_s), highest + 1
             if self._next.origin is None:
                 self._next = _Stamp(origin, 0.0)
         if lowest <= self.captured <= highest and not self._next_came:
-            self._next, self._next_came = _Stamp(self._newest.origin, first_s + self._stood_s), True
+            self._next, self._next_came = _Stamp(self._newest.origin, first_s), True
 
     def note_undated(self, seen: int, *, sure: bool = False) -> None:
         """Another book was told of these images. `sure`: it believed their ids."""
@@ -83,10 +75,15 @@ class Count:
         if self.captured == self.seen:
             return True
         self._waits_since, origin = min(self._waits_since, now), self._newest.origin
-        if origin and origin.doubt_s > QUIET_S and now < self._stream.doubted_since + PATIENCE_S:
-            return False
-        if late_s := _lateness_s(self._next.delay_s(now)):
-            if origin and not self._next_came and now < self._waits_since + self._patience_s:
+        if origin:
+            self._stream.date(origin)
+            self._stream.date(self._next.origin or origin)
+            if self._stream.awaits_clock(origin) and now < self._waits_since + PATIENCE_S:
+                return False
+            self.warnings = self._stream.warnings(origin, now)
+        if late_s := self._lateness_s(self._next, now):
+            # The next image may only have been overtaken.
+            if origin and not self._next_came and now < self._waits_since + self._stream.counter_lag_s / 2:
                 return False
             recent = self._late and now < self._late[-1][0] + _WORST_KEPT_S
             self.late_below, self.worst_s = self.seen, max(late_s, self.worst_s if recent else 0.0)
@@ -101,23 +98,35 @@ class Count:
 
     @property
     def in_doubt(self) -> bool:
-        return self._newest.origin is None or self._newest.origin.doubt_s > QUIET_S
+        return self._newest.origin is None or self._newest.origin.doubt_s > self._stream.counter_lag_s
 
-    def delay_s(self, time_s: float, now: float) -> float:
-        """The most that an image with this timestamp, which has just been noted, can have been on its way."""
-        origin = self._newest.origin
-        return _Stamp(origin if time_s <= self._newest.time_s else None, time_s).delay_s(now)
+    def newest_age(self, now: float) -> tuple[int, float] | None:
+        """The id of the newest image, and about how long ago it was taken. An undated one counts as prompt."""
+        if (origin := self._newest.origin) is None:
+            return None
+        doubt_s = origin.doubt_s if origin.doubt_s < math.inf else 0.0
+        return self.seen - 1, now - origin.latest - origin.time_s + doubt_s
+
+    def is_punctual(self, time_s: float, now: float) -> bool:
+        """Whether the image with this timestamp, which has just been noted, came too soon to have lain in a queue."""
+        origin, stream = self._newest.origin, self._stream
+        usual_s = max(stream.counter_lag_s - _JITTER_S, (stream.declared_s or 0.0) + _JITTER_S)
+        return _Stamp(origin if time_s <= self._newest.time_s else None, time_s).delay_s(now) <= usual_s
 
     def waiting_s(self, now: float) -> float:
         """How late the images that have come, and are not counted, are by now."""
-        return _lateness_s(self._next.delay_s(now)) if self.captured < self.seen else 0.0
+        return self._lateness_s(self._next, now) if self.captured < self.seen else 0.0
 
     def behind_s(self, now: float, *, quiet: bool) -> float:
         """The worst lateness of the last moment, and of images that may still be queued behind the latest."""
         late_s = [late_s for at, late_s in self._late if at > now - BEHIND_KEPT_S]
         if not quiet and (origin := self._newest.origin):
-            late_s.append(_lateness_s(self._newest.delay_s(origin.seen_at)))
+            late_s.append(self._lateness_s(self._newest, origin.seen_at))
         return max(self.waiting_s(now), *late_s, 0.0)
+
+    def _lateness_s(self, stamp: _Stamp, now: float) -> float:
+        """How much older the image may be than the counter's lag allows."""
+        return max(stamp.delay_s(now) + _SPARE_S - self._stream.counter_lag_s, 0.0)
 
     def _is_believed(self, lowest: int, highest: int) -> bool:
         """The count never comes back, so one damaged id must not take it beyond the rest of the series."""

@@ -12,7 +12,9 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from beamloop.adapters.dectris.clock import ReadClock
 from beamloop.adapters.dectris.group import Group
+from beamloop.adapters.dectris.lateness import PATIENCE_S, UNDATED, Lateness
 from beamloop.adapters.dectris.lead import ANSWER_WITHIN_S, Lead
 from beamloop.adapters.dectris.protocol import (
     Arming,
@@ -24,9 +26,9 @@ from beamloop.adapters.dectris.protocol import (
     ReportSightings,
     SeriesKnown,
 )
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.cluster import Cluster
 from beamloop.control.instrument import Series, serve_counter
-from beamloop.errors import NotListening, Refused, Unreachable
+from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -36,6 +38,9 @@ log = logging.getLogger(__name__)
 _SERIES_FILE, _HOLDERS_FILE = "series-1.msgpack", "holders-1.msgpack"  # The number is the format's version.
 _LOOK_EVERY_S = 0.02
 _REPORT_TIMEOUT_S = 0.5
+_READ_CLOCK_EVERY_S = (
+    0.17  # It does not divide a second, so a clock of whole seconds is soon read just as it ticks.
+)
 
 
 def copy_on_disk(host: Host) -> BookCopy | None:
@@ -51,16 +56,19 @@ class Counter:
     def __init__(
         self,
         host: Host,
-        config: InstrumentConfig,
+        cluster: Cluster,
         place: int | None,
         groups: Sequence[Group],
         copy: BookCopy | None,
         lanes: range | None,
     ) -> None:
+        config = cluster.instrument
         self._lanes = (lanes.start, lanes.stop) if lanes else None
         self._host, self._place, self._groups = host, place, groups
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
-        self._lead = Lead(place, config.counter_lag_s, host.random, copy, host.now())
+        self._stream = Lateness(config.counter_lag_s, cluster.detector.stream_delay_s)
+        self._clock_alarm = ""
+        self._lead = Lead(place, self._stream, host.random, copy, host.now())
         if not self._others:
             self._lead.lead_alone(host.now())
         self._written = self._files(copy.entries[-1].arming, copy.holders) if copy else self._files(None, {})
@@ -86,6 +94,24 @@ class Counter:
         finally:
             for caller in self._others.values():
                 caller.close()
+
+    async def keep_reading_clock(self, read_clock: ReadClock) -> None:
+        """Runs until cancelled. A standby reads it too, so that it can date images as soon as it takes over."""
+        if self._place is None or self._stream.declared_s is not None:
+            await asyncio.Future()
+        clock, began = self._stream.clock, self._host.now()
+        while True:
+            sent = self._host.now()
+            try:
+                clock.note(await read_clock(), sent, self._host.now())
+            except BeamloopError as error:
+                clock.failure = str(error)
+            cause = clock.trouble(sent) if sent > began + PATIENCE_S else ""
+            alarm = cause and UNDATED.format(cause=cause)
+            if alarm and not self._clock_alarm:
+                log.warning("%s", alarm)
+            self._clock_alarm = alarm
+            await asyncio.sleep(_READ_CLOCK_EVERY_S)
 
     async def report(self, report: ReportSightings) -> SeriesKnown:
         report = replace(report, place=self._place, lanes=self._lanes)
@@ -149,6 +175,7 @@ class Counter:
             "unsaved_bytes": sum(it.unsaved_bytes for it in states),
         }
         alarms = [alarm for it in states for alarm in it.alarms]
+        alarms += filter(None, [self._clock_alarm])
         for series in book.read(self._host.now())[-1:] if book else ():
-            alarms += series.warnings
+            alarms += (it for it in series.warnings if it.startswith("detector: "))
         return Health(active=bool(book), gauges=gauges, alarms=tuple(dict.fromkeys(alarms)))

@@ -9,6 +9,7 @@ import logging
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, nullcontext
 
+from beamloop.adapters.dectris.clock import ReadClock
 from beamloop.adapters.dectris.counter import Counter, copy_on_disk
 from beamloop.adapters.dectris.group import Group, LocalGroup
 from beamloop.adapters.dectris.protocol import Stage
@@ -32,6 +33,7 @@ async def run(
     host: Host,
     cluster: Cluster,
     sources: Sequence[Fetch],
+    read_clock: ReadClock,
     *,
     place: int | None = 0,
     first_lane: int = 0,
@@ -43,14 +45,14 @@ async def run(
 ) -> None:
     """One receiver for each source. `place` says which of the counter's addresses is this gateway's, if any.
 
-    `on_stop` is told the longest that stopping can take.
+    `read_clock` asks the detector for its time. `on_stop` is told the longest that stopping can take.
     """
     groups: list[Group] = []
     lanes = range(first_lane, first_lane + len(sources))
     async with _serving(host, cluster, place, groups, lanes) as counter:
         shares = Shares(buffer_bytes // len(sources), channel, threads)
         groups.append(LocalGroup(host, cluster, first_lane, sources, counter.report, shares, hang_up))
-        await _run_and_drain(host, groups, counter, on_stop)
+        await _run_and_drain(host, groups, counter, read_clock, on_stop)
 
 
 async def run_with_workers(
@@ -58,6 +60,7 @@ async def run_with_workers(
     cluster: Cluster,
     workers: Sequence[Worker],
     address: str,
+    read_clock: ReadClock,
     *,
     place: int | None = 0,
     lanes: range | None = None,
@@ -68,7 +71,7 @@ async def run_with_workers(
         _serving(host, cluster, place, workers, lanes) as counter,
         host.listen(address, router_for(workers, counter.report)),
     ):
-        await _run_and_drain(host, workers, counter, on_stop)
+        await _run_and_drain(host, workers, counter, read_clock, on_stop)
 
 
 @asynccontextmanager
@@ -80,7 +83,7 @@ async def _serving(
             "The gateway counts frames as they arrive, which is some time after their exposure began. Under "
             f"[instrument], set counter_lag_s to one exposure plus at least {LEAST_LAG_S:g} s, and restart the agent."
         )
-    counter = Counter(host, cluster.instrument, place, groups, await host.offload(copy_on_disk, host), lanes)
+    counter = Counter(host, cluster, place, groups, await host.offload(copy_on_disk, host), lanes)
     async with (
         nullcontext() if place is None else host.listen(cluster.instrument.counters[place], counter.router)
     ):
@@ -88,10 +91,17 @@ async def _serving(
 
 
 async def _run_and_drain(
-    host: Host, groups: Sequence[Group], counter: Counter, on_stop: Callable[[float], None]
+    host: Host,
+    groups: Sequence[Group],
+    counter: Counter,
+    read_clock: ReadClock,
+    on_stop: Callable[[float], None],
 ) -> None:
     running = {asyncio.create_task(group.run()): group for group in groups}
-    tasks = [asyncio.create_task(counter.keep_looking()), *running]
+    tasks = [
+        *map(asyncio.create_task, (counter.keep_looking(), counter.keep_reading_clock(read_clock))),
+        *running,
+    ]
     try:
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
             task.result()

@@ -15,8 +15,10 @@ from pathlib import Path
 import msgspec
 
 from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris.clock import ReadClock
 from beamloop.adapters.dectris.group import Group, LocalGroup
 from beamloop.adapters.dectris.receiver import Fetch, Report, Shares
+from beamloop.adapters.dectris.simplon import clock_at
 from beamloop.adapters.dectris.stream import pull_from
 from beamloop.adapters.dectris.workers import Worker, work
 from beamloop.config.cluster import Cluster
@@ -35,6 +37,7 @@ class Setup(msgspec.Struct, frozen=True):
     """What all processes of a gateway have in common."""
 
     detector: str
+    simplon: str
     cluster_file: str
     name: str
     shares: Shares
@@ -57,12 +60,13 @@ def default_receivers(cluster: Cluster) -> int:
 def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range, cores: int) -> None:
     host, n_workers = host_in(cluster, setup.name), min(len(lanes), cores // _CORES_A_WORKER)
 
-    async def alone() -> None:
+    async def alone(read_clock: ReadClock) -> None:
         with _sockets(setup.detector, len(lanes)) as (sources, hang_up):
             await gateway.run(
                 host,
                 cluster,
                 sources,
+                read_clock,
                 place=place,
                 first_lane=lanes.start,
                 buffer_bytes=setup.shares.buffer_bytes * len(lanes),
@@ -72,7 +76,7 @@ def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range,
                 on_stop=postpone_forced_exit,
             )
 
-    async def with_workers() -> None:
+    async def with_workers(read_clock: ReadClock) -> None:
         with socket.socket() as reserved:
             reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reserved.bind(("127.0.0.1", 0))
@@ -82,13 +86,22 @@ def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range,
                 task = _Task(setup, address, number, own.start, len(own))
                 workers.append(Worker(host, partial(_run_worker, task)))
             await gateway.run_with_workers(
-                host, cluster, workers, address, place=place, lanes=lanes, on_stop=postpone_forced_exit
+                host,
+                cluster,
+                workers,
+                address,
+                read_clock,
+                place=place,
+                lanes=lanes,
+                on_stop=postpone_forced_exit,
             )
 
+    async def program() -> None:
+        async with clock_at(setup.simplon) as read_clock:
+            await (with_workers if n_workers > 1 else alone)(read_clock)
+
     keep_freed_memory()
-    run_process(
-        host.name, with_workers if n_workers > 1 else alone, host.folder, starts_of(cluster, host.name)
-    )
+    run_process(host.name, program, host.folder, starts_of(cluster, host.name))
 
 
 @contextmanager

@@ -9,6 +9,7 @@ import math
 from collections.abc import Mapping
 from random import Random
 
+from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import BookCopy, LeadState
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.errors import Refused
@@ -22,12 +23,12 @@ _ASKED_IN_VAIN_S = 1.2
 
 class Lead:
     def __init__(
-        self, place: int | None, counter_lag_s: float, random: Random, copy: BookCopy | None, now: float
+        self, place: int | None, stream: Lateness, random: Random, copy: BookCopy | None, now: float
     ) -> None:
         """`place` is among the counter's addresses. A gateway without one never leads."""
         self.book: SeriesBook | None = None
         self.leader: int | None = None  # The place of another gateway that leads.
-        self._place, self._counter_lag_s, self._random, self._copy = place, counter_lag_s, random, copy
+        self._place, self._stream, self._random, self._copy = place, stream, random, copy
         self._read_at = self._looked_at = self._asked_since = self._asked_at = -math.inf
         self._led_at = now
 
@@ -84,5 +85,5 @@ class Lead:
         return both_unread and place < (self._place or 0)
 
     def _open(self, now: float) -> None:
-        self.book = SeriesBook(self._counter_lag_s, self._random, self._copy, now)
+        self.book = SeriesBook(self._stream, self._random, self._copy, now)
         self._asked_since = self._asked_at = -math.inf

@@ -50,7 +50,7 @@ class SeriesKnown(Message, frozen=True):
     # Those of the sighted and held series whose frames may be sent: their run and saturation.
     ready: dict[str, tuple[int, float]]
     waiting: list[str]  # Those whose frames must be held a little longer.
-    delay_s: float = math.inf  # The most that the last image of the report can have been on its way.
+    punctual: bool = False  # The last image of the report came too soon to have lain in a queue.
 
 
 class Arming(msgspec.Struct):

@@ -150,12 +150,12 @@ class Receiver:
         return not self.full
 
     async def _take(self, batch: Sequence[Buffer], drained: bool) -> None:
-        if drained:
-            self.backlog.on_empty(self._host.now())
-        for _, messages in groupby(self._parsed(batch), _kind):
+        parsed = list(self._parsed(batch))
+        if batch or drained:
+            self.backlog.on_fetched(self._host.now(), images=any(isinstance(it, Image) for it in parsed))
+        for _, messages in groupby(parsed, _kind):
             group = list(messages)
             if isinstance(newest := group[-1], Image):
-                self.backlog.on_image(newest.key, newest.time_s, newest.series_date_s, self._host.now())
                 self._overload.on_image(newest.key, newest.time_s, self._host.now())
             self._held.append(_Held(self._sighting(group), self._readable(group)))
         unnamed = [it for it in self._held if not it.series_id]
@@ -168,7 +168,7 @@ class Receiver:
             )
         )
         if any(it.images for it in sightings):
-            self.backlog.on_judged(known.delay_s, self._host.now())
+            self.backlog.on_judged(self._host.now(), punctual=known.punctual)
         for it, series_id in zip(unnamed, known.ids, strict=True):
             it.series_id, it.book = series_id, known.book
             if it.sighting.images:

@@ -17,7 +17,7 @@ from random import Random
 from msgspec.structs import astuple, replace
 
 from beamloop.adapters.dectris.count import Count
-from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S, Lateness
+from beamloop.adapters.dectris.lateness import QUIET_S, UNKNOWN_DELAY_S, Lateness
 from beamloop.adapters.dectris.protocol import (
     Arming,
     BookCopy,
@@ -39,6 +39,7 @@ _RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
 # Then what it held may be called missing. A machine that is gone looks like one that is paused or cut off.
 _RECEIVER_GONE_S, _STOPPING_RECEIVER_GONE_S = 600.0, 20.0
 _UNFED_S = 0.5  # A receiver that reads reports far more often.
+_REFILL_S = 1.0  # A socket that was not being read gets its backlog within this time.
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 
@@ -88,19 +89,39 @@ class _Progress:
     reached: _Entry | None = None
     unsaved_from: tuple[_Entry, int] | None = None  # It has nothing older, and will get nothing older.
     place: int | None = None
+    idle_at: float = -math.inf  # When it last had nothing to read, with nothing queued at the detector.
+    reading_since: float = math.inf
+
+    def hear(self, report: ReportSightings, now: float) -> None:
+        """A socket that is new, or was not being read, seems empty for a moment before its backlog comes."""
+        if now > self.heard_at + QUIET_S or not (report.drained or report.sightings):
+            self.reading_since = now
+        self.reading_since, self.heard_at, self.place = min(self.reading_since, now), now, report.place
+        if report.drained and now >= self.reading_since + _REFILL_S:
+            self.idle_at = now
 
     def may_hold_images(self, now: float) -> bool:
         hung_up = self.drained_at == math.inf
         return now <= self.heard_at + (_STOPPING_RECEIVER_GONE_S if hung_up else _RECEIVER_GONE_S)
 
 
+def _if_short(entry: _Entry) -> tuple[str, ...]:
+    """A warning for a series that is over, if it has fewer images than its `start` announced."""
+    if not 0 < entry.count.seen < entry.arming.announced < math.inf:
+        return ()
+    return (
+        f"series: it ended after {entry.count.seen:,} of {entry.arming.announced:,.0f} announced images. It was "
+        "cut short, or its last images were lost, which are then neither captured nor listed as missing.",
+    )
+
+
 class SeriesBook:
-    def __init__(self, counter_lag_s: float, random: Random, copy: BookCopy | None, now: float) -> None:
-        self._patience_s = counter_lag_s / 2
+    def __init__(self, stream: Lateness, random: Random, copy: BookCopy | None, now: float) -> None:
         self._id = random.getrandbits(62)
         copy = copy or BookCopy([], 0, [])
-        self._stream, self._quiet, self._fed_at = Lateness(), False, now
+        self._stream, self._quiet, self._fed_at = stream, False, now
         self._imaged: _Entry | None = None  # The latest series that has images.
+        self._imaged_at = -math.inf  # When it last had one.
         self._entries: list[_Entry] = []
         self._listed = copy.listed  # How many of the entries a reading has shown.
         self._overdue: list[_Entry] = []  # Those with images follow the running series.
@@ -154,7 +175,7 @@ class SeriesBook:
         if report.joins or report.lane not in self._receivers:
             self._receivers[report.lane] = _Progress(now)
         progress = self._receivers[report.lane]
-        progress.heard_at, progress.place = now, report.place
+        progress.hear(report, now)
         if report.place is not None and report.lanes:
             self.note_dead(report.place, now, but=range(*report.lanes))
         if report.drained or report.sightings:
@@ -166,7 +187,7 @@ class SeriesBook:
         sighted = [self._note(sighting, progress, now) for sighting in report.sightings]
         if report.drained:
             progress.drained_at = now
-            self._quiet = self._stream.on_empty(min(it.drained_at for it in self._awake(now)))
+            self._quiet = min(it.drained_at for it in self._awake(now)) >= self._imaged_at + QUIET_S
         if report.hung_up:
             progress.drained_at = math.inf
         self._note_unsaved(report, progress, sighted)
@@ -180,8 +201,8 @@ class SeriesBook:
         to_come = {*self._entries, *self._overdue}
         waiting = [it.arming.id for it in asked if it.arming.id not in ready and (it.run or it in to_come)]
         imaged = (pair for pair in zip(sighted, report.sightings, strict=True) if pair[1].images)
-        delays_s = [math.inf, *(entry.count.delay_s(it.times_s[1], now) for entry, it in imaged)]
-        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, delays_s[-1])
+        punctual = [False, *(entry.count.is_punctual(it.times_s[1], now) for entry, it in imaged)]
+        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, punctual[-1])
 
     def note_dead(self, place: int, now: float, but: range = range(0)) -> None:
         """The process that has this gateway's port, if any, has no other receivers. So they hold nothing any more."""
@@ -252,13 +273,14 @@ class SeriesBook:
             late_s=count.worst_s,
             behind_s=min(behind_s, UNKNOWN_DELAY_S),
             misjudged=count.misjudged or entry.overdue or (out_of_turn and count.in_doubt),
-            warnings=tuple(entry.warnings.values()),
+            warnings=(*entry.warnings.values(), *count.warnings, *_if_short(entry) * (over or not is_last)),
             may_grow=may_grow,
             header=entry.arming.header,
             joined_late=entry.arming.first_frame > 0,
             rearmed=entry.arming.id != entry.arming.key,
             unsaved_from=unsaved_from,
             remembered=entry.remembered and count.seen == entry.arming.first_frame,
+            frame_age=count.newest_age(now),
         )
 
     def _note_unsaved(self, report: ReportSightings, progress: _Progress, sighted: list[_Entry]) -> None:
@@ -309,11 +331,16 @@ class SeriesBook:
             if entry is not self._imaged and not entry.overdue and entry in self._entries:
                 later = self._entries[self._entries.index(entry) :]
                 self._imaged = self._imaged if self._imaged in later else entry
-            entry.count.note(sighting, now, in_turn=entry is self._imaged)
+            if entry is self._imaged:
+                self._imaged_at = now
+            # A series that comes after a later one has been held up, whatever delay is declared.
+            held_up = sighting.retold or entry.overdue
+            idle_at = -math.inf if held_up else progress.idle_at
+            entry.count.note(sighting, idle_at, now, in_turn=entry is self._imaged)
         return entry
 
     def _remember(self, arming: Arming, now: float) -> _Entry:
-        entry = _Entry(arming, Count(arming.first_frame, self._patience_s, self._stream), now, now)
+        entry = _Entry(arming, Count(arming.first_frame, self._stream), now, now)
         self._by_id[arming.id] = self._by_key[arming.key] = entry
         for known in self._by_id, self._by_key:
             if len(known) > _MAX_REMEMBERED:

@@ -18,6 +18,10 @@ from beamloop.model.header import DetectorHeader
 
 MAX_WARNINGS = 8
 MAX_WARNING_CHARS = 400
+_OF_ONE_SERIES = (
+    "detector: ",
+    "series: ",
+)  # The counter repeats those of these warnings that hold for the next one too.
 
 # Each term's beats start above those of all earlier terms, even if the store has forgotten the latest.
 _BEATS_PER_TERM = 1 << 28
@@ -43,6 +47,7 @@ class Timeline:
         dating.rate.measured_hz = epoch.rate_hz if epoch else None
         self.unix_time = dating.unix_time
         self._headers = headers
+        self._count_ago_s = 0.0  # The age of the newest counted frame at the latest reading.
         self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
         self._unwritten: dict[int, Epoch] = {}
 
@@ -65,10 +70,14 @@ class Timeline:
     def begin(self, like: Epoch) -> None:
         """End the open epoch at the watermark, and begin one there. Only `like`'s place is ignored."""
         times = self.dating.taking_over(self.epoch if self.open else None, self.frame, self.counts.captured)
+        if self.epoch is None and self.frame < self.counts.captured:
+            times = self.dating.starting_at(self.frame, self.counts.captured, self._count_ago_s)
         self.end()
         number = self.epoch.number + 1 if self.epoch else 0
+        new_run = self.epoch is not None and self.epoch.run != self.run
         placed = msgspec.structs.replace(
             like,
+            warnings=tuple(it for it in like.warnings if not (new_run and it.startswith(_OF_ONE_SERIES))),
             number=number,
             run=self.run,
             first_frame=self.frame,
@@ -122,6 +131,7 @@ class Timeline:
 
     def date(self, captured_before: int, ended: Ended) -> bool:
         """After a reading of the counter. True if the open epoch's clock times or rate no longer held."""
+        self._count_ago_s = ended.least_s
         if (epoch := self.epoch) is None or not self.open or self.counts.captured <= captured_before:
             return False
         self.dating.rate.note(self.run, self.counts.captured, self.unix_time() - ended.least_s)
