@@ -2,29 +2,12 @@
 
 import asyncio
 
-import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from beamloop.storage.client import LogClient
+from beamloop.control.agent.leaps import Leaps
 from tests.control.bench import RATE_HZ, Bench
-from tests.control.test_leaps import Leaping
-from tests.ledger.hutch import frame_records
-
-
-def start_lane(bench, offset=lambda: 0):
-    """Twenty times a second it saves the newest frames, under their true numbers plus `offset()`."""
-
-    async def lane(host):
-        log = LogClient(host, bench.cluster.nodes("edge"))
-        while True:
-            await asyncio.sleep(0.05)
-            captured = bench.instrument.armings[-1].captured(bench.world.now()) + offset()
-            await log.save(frame_records(captured - np.arange(3, 0, -1), hit=False))
-
-    bench.world.start("lane", lane)
-
-
-LIKE_A_TRAIN = pytest.mark.xfail(strict=True, reason="So small a step looks like a pulse train.")
+from tests.control.test_leaps import Leaping, start_lane
 
 
 @pytest.mark.parametrize(
@@ -33,7 +16,7 @@ LIKE_A_TRAIN = pytest.mark.xfail(strict=True, reason="So small a step looks like
         (30 * RATE_HZ, 0.1),
         (30 * RATE_HZ, 0.5),
         (10**9, 0.5),
-        pytest.param(int(1.5 * RATE_HZ), 0.1, marks=LIKE_A_TRAIN),
+        (int(1.5 * RATE_HZ), 0.1),
     ],
 )
 def test_the_watermark_does_not_follow_a_glitch(size, for_s):
@@ -50,7 +33,7 @@ def test_the_watermark_does_not_follow_a_glitch(size, for_s):
     bench.run(story)
 
 
-@pytest.mark.parametrize(("size", "for_s"), [(int(1.5 * RATE_HZ), 0.1), (30 * RATE_HZ, 2), (10**9, 2)])
+@pytest.mark.parametrize(("size", "for_s"), [(int(1.5 * RATE_HZ), 2), (30 * RATE_HZ, 2), (10**9, 2)])
 def test_nothing_is_moved_while_the_counter_is_below_the_watermark(size, for_s):
     bench = Leaping()
     bench.check = lambda: None  # The truth knows nothing of the glitch.
@@ -71,12 +54,7 @@ def test_nothing_is_moved_while_the_counter_is_below_the_watermark(size, for_s):
     bench.run(story)
 
 
-NOTHING_REFUTES_IT = pytest.mark.xfail(
-    strict=True, reason="While no frame is saved, a glitch looks like a real step of the counter."
-)
-
-
-@pytest.mark.parametrize("saving", [True, pytest.param(False, marks=NOTHING_REFUTES_IT)])
+@pytest.mark.parametrize("saving", [True, False])
 @pytest.mark.parametrize("size", [30 * RATE_HZ, 10**9])
 def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken_at(size, saving):
     bench = Leaping()
@@ -93,7 +71,10 @@ def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken
         await asyncio.sleep(3)
         frame = bench.instrument.series()[0].captured - RATE_HZ
         epoch = [it for it in bench.map.epochs if it.first_frame <= frame][-1]
-        assert (epoch.kind, epoch.setting["jet_um"]) == ("steady", 5.0)
+        assert (epoch.kind, epoch.setting["jet_um"]) == ("steady", 5.0) or (epoch.leap and not saving)
+        await asyncio.sleep(35)  # By then real frames have taken all numbers of the smaller glitch.
+        if saving or size < 10**9:
+            Bench.check(bench)
 
     bench.run(story)
 
@@ -148,6 +129,63 @@ def test_a_step_that_the_frames_make_too_is_followed_at_once(size):
         assert any(bench.sizes(leap=True)) == (size == 10**9)
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+def test_the_transition_of_an_unproven_step_lasts_until_a_frame_is_saved(takeover):
+    bench = Leaping()
+
+    async def story():
+        bench.offset = 30 * RATE_HZ
+        await asyncio.sleep(2)
+        if takeover:
+            bench.world.kill(await bench.active_agent())
+        await asyncio.sleep(10)
+        assert bench.map.current.leap
+        assert bench.map.watermark.frame > 41 * RATE_HZ
+        start_lane(bench, lambda: bench.offset)
+        await bench.until(lambda: bench.map.current.kind == "steady", within_s=0.5)
+
+    bench.run(story)
+
+
+def test_a_lost_last_burst_is_captured_and_keeps_nobody_from_moving():
+    bench = Leaping()
+
+    async def story():
+        last = bench.instrument.series()[0].captured + 5 * RATE_HZ
+        bench.instrument.extra = lambda series: replace(series, captured=last)
+        await asyncio.sleep(4)
+        assert bench.map.watermark.frame == last
+        assert (await bench.change(set={"jet_um": 5.0})).first_frame == last
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("period_s", [0.5, 1, 5])
+def test_saved_frames_confirm_a_pulse_train_at_once(period_s):
+    bench, train = Leaping(), int(period_s * RATE_HZ)
+
+    def ahead():
+        """Each train is taken at the start of its period."""
+        return -bench.instrument.series()[0].captured % train
+
+    async def story():
+        steady = bench.map.current
+        bench.instrument.extra = lambda series: replace(series, captured=series.captured + ahead())
+        start_lane(bench, ahead)
+        for _ in range(40):
+            captured = bench.instrument.series()[0].captured + ahead()
+            await asyncio.sleep(0.2)
+            assert bench.map.watermark.frame >= captured
+        assert bench.map.current.number == steady.number
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("rate_hz", [120, 1000, 100_000])
+def test_a_glitch_of_a_second_is_doubted_at_any_rate(rate_hz):
+    assert Leaps(0.0).judge(5000, 5000 + rate_hz, 0.025, rate_hz, 0.0) == "doubted"
 
 
 def test_a_counter_that_has_forgotten_its_series_vouches_for_the_age_of_none_of_its_frames():

@@ -2,10 +2,26 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.storage.client import LogClient
 from tests.control.bench import RATE_HZ, Bench
+from tests.ledger.hutch import frame_records
+
+
+def start_lane(bench, offset=lambda: 0):
+    """Twenty times a second it saves the newest frames, under their true numbers plus `offset()`."""
+
+    async def lane(host):
+        log = LogClient(host, bench.cluster.nodes("edge"))
+        while True:
+            await asyncio.sleep(0.05)
+            captured = bench.instrument.armings[-1].captured(bench.world.now()) + offset()
+            await log.save(frame_records(captured - np.arange(3, 0, -1), hit=False))
+
+    bench.world.start("lane", lane)
 
 
 class Leaping(Bench):
@@ -31,6 +47,7 @@ def test_a_leap_lies_in_one_transition_and_the_work_goes_on(size, when):
     bench = Leaping(counter_lag_s=0.1)
 
     async def story():
+        start_lane(bench, lambda: bench.offset)
         await asyncio.sleep(1)
         if when == "moving":
             await bench.send(set={"jet_um": 5.0})
@@ -99,6 +116,7 @@ def test_a_counter_that_keeps_leaping_does_not_flood_the_map():
             bench.offset += 10**9
             await asyncio.sleep(0.1)
         assert len(bench.map.epochs) < 8
+        start_lane(bench, lambda: bench.offset)
         await bench.until(lambda: bench.map.current.kind == "steady")
 
     bench.run(story)

@@ -1,8 +1,9 @@
 """Tells a leap of the frame counter from frames that the detector can really have taken. Pure.
 
-The watermark can never come back. So a step beyond the time that has passed is believed only once it has lasted, and
-not while frames are being saved under numbers that have made no such step. A counter that falls back below the
-watermark even so is noticed.
+The watermark can never come back. So a steady epoch grows only as far as elapsed time or a saved frame allows.
+A larger step of the counter is doubted, and is not believed while frames are being saved that have made no such step.
+If it lasts and no frame is saved, it is unproven: its numbers go to a transition, and so do all that follow until a
+frame is saved. A counter that falls back below the watermark is noticed.
 """
 
 import math
@@ -20,8 +21,13 @@ AHEAD = (
     "The frame counter is far ahead of the frames that are being saved, so nothing new is counted. "
     "If this lasts, arm the detector again."
 )
+UNPROVEN = (
+    "The frame counter has made a step, and no frame has been saved since. Its frames count under no setting "
+    "until one is. Check the lanes, or arm the detector again."
+)
 
-PROMPT_S, PROMPT_FRAMES = 2.0, 1024  # A pulse train or a burst may be so far ahead of the declared rate.
+# Counters rise in blocks. A reading may be one block ahead: the frames of so long, but within these bounds.
+BLOCK_S, LEAST_BLOCK_FRAMES, MOST_BLOCK_FRAMES = 0.25, 16, 1024
 SLACK_S = 600.0  # Of frames. A smaller step is taken for missing frames, which costs little.
 LEAST_LEAP_FRAMES = 1 << 17  # A replay is far faster than the frame rate that it declares.
 LONGEST_UNREAD_S = 3600.0
@@ -31,50 +37,81 @@ RISING_S = 2.0  # A counter that stands still for longer may only have restarted
 
 
 class Leaps:
-    """What one agent has seen of leaps."""
+    """What one agent has seen of the counter's steps. All counts are of the current run."""
 
-    def __init__(self, rate_hz: float, lag_s: float) -> None:
-        self.calm_at = -math.inf  # No steady epoch begins before this.
-        self._rate_hz, self._lag_s = rate_hz, lag_s
+    def __init__(self, lag_s: float) -> None:
         self.refuted = False  # The step has lasted long enough, but the frames do not bear it out.
+        self.unproven_from: int | None = (
+            None  # The count after an unproven step, until such a frame is saved.
+        )
+        self._lag_s = lag_s
         self._doubted_since = math.inf
-        self._saved_step, self._saved_at = (
-            0,
-            -math.inf,
-        )  # Of the newest frame that was saved during the doubt.
-        self._leapt_at = self._rose_at = -math.inf
+        self._saved = 0  # One more than the number of the newest frame that was saved during the doubt.
+        self._saved_at = self._unproven_rose_at = -math.inf
+        self._calm_at = self._leapt_at = self._rose_at = -math.inf
         self._below_since, self._reading = math.inf, 0
 
     @property
     def doubting(self) -> bool:
         return self._doubted_since < math.inf
 
-    def note_saved(self, step: int, now: float) -> None:
-        """An edge node has the frame that would raise the last reading that was believed by `step`."""
-        if step > self._saved_step:
-            self._saved_step, self._saved_at = step, now
+    @property
+    def calm_at(self) -> float:
+        """No steady epoch begins before this time. One may while an unproven counter rests, so that knobs can move."""
+        return max(self._calm_at, self._unproven_rose_at + RISING_S)
+
+    @property
+    def trouble(self) -> str | None:
+        return AHEAD if self.refuted else None if self.unproven_from is None else UNPROVEN
+
+    def await_proof(self, count: int, now: float) -> None:
+        """A predecessor has followed a step to `count`, which may have been unproven."""
+        self.unproven_from, self._unproven_rose_at = count, now
+
+    def trust_again(self) -> None:
+        """From now on elapsed time vouches for the counter again."""
+        self.unproven_from, self._unproven_rose_at = None, -math.inf
+
+    def begin_run(self) -> None:
+        """Nothing that was unproven or saved in the run before bears on this one."""
+        self.trust_again()
+        self._saved, self._saved_at = 0, -math.inf
+
+    def note_saved(self, frame: int, now: float) -> None:
+        """An edge node has this frame."""
+        if self.unproven_from is not None and frame >= self.unproven_from:
+            self.trust_again()
+        if self.doubting and frame >= self._saved:
+            self._saved, self._saved_at = frame + 1, now
 
     def judge(
-        self, step: int, unread_s: float, now: float
+        self, believed: int, reading: int, unread_s: float, rate_hz: float, now: float
     ) -> Literal["frames", "doubted", "unproven", "leap"]:
-        """The counter has risen by `step` since the last reading that was believed, `unread_s` ago.
-
-        A step that is "unproven" has lasted, but no frame was saved meanwhile. So the counter may yet fall back.
-        """
-        unread_s = min(unread_s, LONGEST_UNREAD_S)
-        possible = max(PROMPT_FRAMES, self._rate_hz * (unread_s + self._lag_s + PROMPT_S))
-        if step > possible:
+        """What to make of a reading. The last one that was `believed` was taken `unread_s` before."""
+        step, unread_s = reading - believed, min(unread_s, LONGEST_UNREAD_S)
+        block = min(max(rate_hz * BLOCK_S, LEAST_BLOCK_FRAMES), MOST_BLOCK_FRAMES)
+        possible = block + rate_hz * (unread_s + self._lag_s)
+        if self.unproven_from is not None and now >= self.calm_at:
+            possible = (
+                0  # A steady epoch may have begun, and time proves nothing from a count that may be wrong.
+            )
+        # Frames are saved a little after they are counted. Those that outrun time trail the counter by more.
+        saved_step = max(self._saved - believed, 0)
+        borne_out = saved_step > 0 and step - saved_step <= max(block, saved_step - possible)
+        if unproven := step > possible and not borne_out:
             self._doubted_since = min(self._doubted_since, now)
             lasted = now >= self._doubted_since + DOUBT_S
-            self.refuted = lasted and self._saved_step <= possible and now < self._saved_at + DOUBT_S
+            self.refuted = lasted and now < self._saved_at + DOUBT_S
             if self.refuted or not lasted:
                 return "doubted"
-        unproven = step > possible and not self._saved_step
-        self._doubted_since, self._saved_step, self._saved_at, self.refuted = math.inf, 0, -math.inf, False
-        if step <= max(possible, LEAST_LEAP_FRAMES, self._rate_hz * (unread_s + SLACK_S)):
+            self.unproven_from = reading
+        if step > 0 and self.unproven_from is not None:
+            self._unproven_rose_at = now
+        self._doubted_since, self._saved, self._saved_at, self.refuted = math.inf, 0, -math.inf, False
+        if step <= max(possible, LEAST_LEAP_FRAMES, rate_hz * (unread_s + SLACK_S)):
             return "unproven" if unproven else "frames"
         if now < self._leapt_at + CALM_S:
-            self.calm_at = now + CALM_S
+            self._calm_at = now + CALM_S
         self._leapt_at = now
         return "leap"
 

@@ -82,13 +82,13 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
             f"{'A knob is being moved by hand. ' * (epoch.kind == 'transition' and epoch.cause == 'hand')}"
             "Look at its setting, then send a new command against it.",
         )
+    if turn.halted and not (command.stop or command.confirm):
+        raise Rejected("blocked", turn.halted)
     if epoch.kind == "transition" and not (command.stop or command.confirm):
         raise Rejected(
             "in_transition",
             f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it.",
         )
-    if turn.halted and not (command.stop or command.confirm):
-        raise Rejected("blocked", turn.halted)
     if epoch.kind == "steady" and turn.move:
         raise Rejected(
             "wrong_epoch",

@@ -18,8 +18,10 @@ from beamloop.storage.batch import parse_lots
 from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange
 from beamloop.storage.streams import stream_kind
 
-ASK_EVERY_S = 0.1
-ASK_FOR_A_PV_EVERY_S = 0.02  # The answer must come before the next series is armed.
+ASK_EVERY_S = (
+    0.02  # A pulse train waits for the answer. For a PV it must come before the next series is armed.
+)
+ASK_SLOWLY_EVERY_S = 0.1
 TIMEOUT_S = 1.0
 
 
@@ -40,7 +42,8 @@ async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount
                 with suppress(BeamloopError):
                     if await _newest_frame(caller, run, 0) >= 0:
                         images.on_frame_saved(run, host.now())
-            await asyncio.sleep(ASK_FOR_A_PV_EVERY_S if images.counts_alone else ASK_EVERY_S)
+            can_wait = sequencer.counter_trouble or (run is not None and not images.counts_alone)
+            await asyncio.sleep(ASK_SLOWLY_EVERY_S if can_wait else ASK_EVERY_S)
 
 
 async def _newest_frame(caller: Caller, run: int, first_frame: int) -> int:

@@ -25,7 +25,7 @@ from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
-from beamloop.control.agent.leaps import AHEAD, BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
+from beamloop.control.agent.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn
@@ -74,13 +74,16 @@ class Sequencer:
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
         self._inherited_count_at = now - timeline.count_age_s()
+        self._unlisted_s = 0.0  # For so long the counter has answered, but shown no count of the current run.
         self._times = CaptureTimes(config.counter_lag_s, now)
         self._unsaved_from: tuple[int, int] | None = None
         self._series_waits_until = now
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
-        self._leaps = Leaps(cluster.detector.rate_hz, config.counter_lag_s)
+        self._leaps = Leaps(config.counter_lag_s)
+        if timeline.epoch and timeline.epoch.leap:
+            self._leaps.await_proof(timeline.counts.captured, now)
         self._rests = Rests(config, head.stamp)
         self._settled_order = 0  # Its transition may stay open, but what moves from then on is not its doing.
         growing = self.steady and (head.loading or not head.move)
@@ -103,15 +106,17 @@ class Sequencer:
 
     @property
     def doubted_from(self) -> tuple[int, int] | None:
-        """The run and the last count that was believed, while a step of the counter is not."""
+        """The run, and the number from which a saved frame is sought to judge the counter by. Else None."""
+        if (count := self._leaps.unproven_from) is not None:
+            return self.timeline.run, count
         return (self.timeline.run, self.timeline.counts.captured) if self._leaps.doubting else None
 
     @property
     def counter_trouble(self) -> str | None:
-        return AHEAD if self._leaps.refuted else None
+        return self._leaps.trouble
 
     def on_frame_saved(self, frame: int, now: float) -> None:
-        self._leaps.note_saved(frame + 1 - self.timeline.counts.captured, now)
+        self._leaps.note_saved(frame, now)
 
     def watermark(self, now: float) -> Watermark | None:
         readback = {} if self.steady else self._readback
@@ -139,6 +144,7 @@ class Sequencer:
                 if not self._count_unless_doubted(series, listed, Span(sent, span.received)):
                     return
                 still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
+        self._unlisted_s = 0.0 if still_listed else self._unlisted_s + span.sent - self._counted_at
         self._counted_at, self._counted = span.sent, True
         self._unsaved_from = _oldest_unsaved(listed, self.head.runs)
         if still_listed:
@@ -360,16 +366,23 @@ class Sequencer:
     def _count_unless_doubted(self, series: Series, listed: tuple[Series, ...], span: Span) -> bool:
         timeline = self.timeline
         unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
-        ended = when_ended(series, listed, unread_s, self._cluster.detector.rate_hz)
+        rate_hz = timeline.dating.rate.hz
+        ended = when_ended(series, listed, unread_s, rate_hz)
         if self.head.counter_rests and not self._counted:
             ended = Ended(ended.least_s, ended.least_s)
-        if series.captured > MAX_FRAME:
+        is_last = series is listed[-1]
+        if is_wild := series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
-        unread_s += series.late_s * (series.late_below > timeline.counts.captured)
-        rise = series.captured - timeline.counts.captured
-        step = "frames" if series.recorded else self._leaps.judge(rise, unread_s, span.received)
+        unread_s += self._unlisted_s + series.late_s * (series.late_below > timeline.counts.captured)
+        step = "frames"
+        if not series.recorded:
+            step = self._leaps.judge(
+                timeline.counts.captured, series.captured, unread_s, rate_hz, span.received
+            )
         if step == "doubted":
             return False
+        if timeline.epoch is None:
+            self._leaps.trust_again()  # The experiment's first count is no step.
         if step == "leap" or (step == "unproven" and self.steady):
             if timeline.epoch is None:
                 self._begin("transition", "start", {})
@@ -383,7 +396,7 @@ class Sequencer:
         if self._leaps.has_fallen(span.received):
             series = replace(series, warnings=(*series.warnings, FALLEN))
         self._count(series, span, ended)
-        return True
+        return not (is_wild and is_last)  # It shows no count, but must not hold up a later series.
 
     def _count(self, series: Series, span: Span, ended: Ended) -> None:
         counts = self.timeline.counts
@@ -433,6 +446,7 @@ class Sequencer:
             self._interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
         self._name_run(series, run)
+        self._leaps.begin_run()
         if (
             epoch is not None
             and not count_final
