@@ -106,6 +106,7 @@ class Case:
     share: float = 1.0  # Of the number of changes that its suite asks for.
     targets_s: tuple[float, float] | None = None  # For hit rate and yield.
     quantile: float = 0.99
+    declared_s: float | None = 1.2  # The knob's `upset_s`. Cases with longer upsets test a wrong declaration.
 
     @property
     def tests_only_the_jet(self) -> bool:

@@ -17,6 +17,7 @@ from beamloop.refine.long_epochs import KeptSlices
 from beamloop.refine.review import Report, Review
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY, count_slice
+from beamloop.verdicts.upset import UNSETTLED_S
 from benchmarks.verdicts.jet import Frames, Setting
 from benchmarks.verdicts.looking import TICK_S, WatchedShift
 
@@ -78,14 +79,16 @@ class Stay:
 
 
 class DirectShift(WatchedShift):
-    def __init__(self, seed: int, rate_hz: float, every_look: bool = False) -> None:
-        super().__init__(seed, rate_hz, every_look)
-        self.review = Review(self.grid, new_sample=lambda stay: stay)
+    def __init__(
+        self, seed: int, rate_hz: float, every_look: bool = False, declared_s: float | None = UNSETTLED_S
+    ) -> None:
+        super().__init__(seed, rate_hz, every_look, declared_s)
+        self.review = Review(self.grid, new_sample=lambda stay: stay, memory=self.memory)
         self._slices = 0
 
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:
         number, first = (self._epoch.number + 1, self._epoch.end_frame) if self._epoch else (0, 0)
-        self._epoch = Epoch(number, kind, 1, first, None, {})
+        self._epoch = Epoch(number, kind, 1, first, None, {"knob": number})
         self._stay = Stay(self._epoch, frames, self.grid)
         for tick in range(1, round(len(frames.hit) / self.grid.rate_hz / TICK_S) + 1):
             self._slices = round(tick * TICK_S * self.grid.rate_hz / self.grid.slice_frames)

@@ -10,9 +10,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.refine.review import Report
+from beamloop.verdicts.knob_memory import KnobMemory
 from beamloop.verdicts.upset import UNSETTLED_S
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
@@ -26,7 +28,9 @@ PUBLISH_S = 0.03
 class WatchedShift(ABC):
     """A jet and a viewer. A subclass takes the frames to the verdicts."""
 
-    def __init__(self, seed: int, rate_hz: float, every_look: bool) -> None:
+    def __init__(self, seed: int, rate_hz: float, every_look: bool, declared_s: float | None) -> None:
+        """`declared_s` is the `upset_s` of the one knob that every move turns."""
+        self.memory = KnobMemory({"knob": KnobConfig(upset_s=declared_s)})
         self.grid, self.jet = Grid.at(rate_hz), Jet(np.random.default_rng(seed), rate_hz)
         self.steps: list[tuple[float, float]] = []  # Of the jet, in the current setting.
         self.watching, self.every_look = True, every_look

@@ -23,6 +23,7 @@ from beamloop.refine.review import Report, Review
 from beamloop.refine.scheduler import Scheduler
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
+from beamloop.verdicts.upset import UNSETTLED_S
 from benchmarks.verdicts.centre import BUILT_IN, Centre, Indexer
 from benchmarks.verdicts.jet import Frames, Setting
 from benchmarks.verdicts.looking import TICK_S, WatchedShift
@@ -44,13 +45,19 @@ class Shift(WatchedShift):
     tagging = Tagging()
 
     def __init__(
-        self, indexer: Indexer, seed: int, rate_hz: float, at_hutch: bool = True, every_look: bool = False
+        self,
+        indexer: Indexer,
+        seed: int,
+        rate_hz: float,
+        at_hutch: bool = True,
+        every_look: bool = False,
+        declared_s: float | None = UNSETTLED_S,
     ) -> None:
-        super().__init__(seed, rate_hz, every_look)
+        super().__init__(seed, rate_hz, every_look, declared_s)
         self.centre = Centre(indexer, self.jet.random)
         self.tally, self.review = (
             Tally(self.grid, Reader(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
-            Review(self.grid),
+            Review(self.grid, memory=self.memory),
         )
         self.scheduler = Scheduler(self.review)
         self.hutch = HutchReview(self.review) if at_hutch else None
@@ -122,7 +129,7 @@ class Shift(WatchedShift):
             self.centre.send(self.now_s, frames, self.indexable[frames % _RING_FRAMES], order.priority)
 
     def _fail_over(self) -> None:
-        old, self.review = self.review, Review(self.grid)
+        old, self.review = self.review, Review(self.grid, memory=self.memory)
         for number in range(old.newest + 1):
             self.review.restore(number, old.checkpoint(number))
         for sample in old.samples.values():
@@ -141,9 +148,19 @@ class Shift(WatchedShift):
         if old := self._epoch:
             number, closed = (
                 old.number + 1,
-                [Epoch(old.number, old.kind, 1, old.first_frame, self._captured, {}, tagging=self.tagging)],
+                [
+                    Epoch(
+                        old.number,
+                        old.kind,
+                        1,
+                        old.first_frame,
+                        self._captured,
+                        old.setting,
+                        tagging=self.tagging,
+                    )
+                ],
             )
-        self._epoch = Epoch(number, kind, 1, self._captured, None, {}, tagging=self.tagging)
+        self._epoch = Epoch(number, kind, 1, self._captured, None, {"knob": number}, tagging=self.tagging)
         self.tally.chart([*closed, self._epoch], None)
 
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:

@@ -54,9 +54,9 @@ def play(
     random = np.random.default_rng([seed, run, *case.name.encode()])
     shift_seed = int(random.integers(1 << 62))
     if direct and case.tests_only_the_jet:
-        shift = DirectShift(shift_seed, case.rate_hz, every_look)
+        shift = DirectShift(shift_seed, case.rate_hz, every_look, case.declared_s)
     else:
-        shift = Shift(case.indexer, shift_seed, case.rate_hz, at_hutch, every_look)
+        shift = Shift(case.indexer, shift_seed, case.rate_hz, at_hutch, every_look, case.declared_s)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
     shift.watching = every_look
     for _ in range(1 + run % (case.quiet_moves + 1)):

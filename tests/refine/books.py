@@ -2,23 +2,31 @@
 
 import numpy as np
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.book import Book
 from beamloop.ledger.pages import Pages
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
+from beamloop.refine.review import Review
 from beamloop.storage.batchset import BatchSet
+from beamloop.verdicts.knob_memory import KnobMemory
 
 GRID = Grid.at(10_000)
 BLANK = (Mark.INCLUDED | Mark.USABLE).value
 HIT = BLANK | (Mark.STORED_HIT | Mark.HIT).value
 
 
+def calm_review(**options):
+    """A review of an instrument whose one knob is declared to upset the jet for no longer than any verdict waits."""
+    return Review(GRID, memory=KnobMemory({"jet_um": KnobConfig(upset_s=1.2)}), **options)
+
+
 class Hand:
-    def __init__(self, review, number=0, first_frame=0, kind="steady"):
+    def __init__(self, review, number=0, first_frame=0, kind="steady", setting=None):
         self.review, self.number = review, number
         self.pages = Pages(GRID)
-        self.book = Book(Epoch(number, kind, 1, first_frame, None, {}), GRID, self.pages)
+        self.book = Book(Epoch(number, kind, 1, first_frame, None, setting or {}), GRID, self.pages)
         review.update(self.book, [])
 
     @property

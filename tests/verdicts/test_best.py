@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.refine.review import Review
 from beamloop.verdicts.history import History, Span
-from tests.refine.books import GRID, finished
+from tests.refine.books import calm_review, finished
 
 STAY_S = 15.0
 
@@ -14,7 +13,7 @@ STAY_S = 15.0
 @pytest.fixture(scope="module")
 def kinds():
     """The evidence of a few settings, by name."""
-    review, found = Review(GRID), {}
+    review, found = calm_review(), {}
     settings = {
         "first": (0.2, 0.6, 2.0),
         "usual": (0.2, 0.6, 2.0),
@@ -79,7 +78,7 @@ def test_a_new_setting_takes_no_more_comparisons_late_in_a_shift_than_early(kind
 
 
 def test_one_sharper_setting_is_the_best_of_many_that_are_retired():
-    review = Review(GRID)
+    review = calm_review()
     for number in range(60):
         finished(review, number, 0.2, resolution_a=1.5 if number == 17 else 2.0, seconds=2)
         review.retire(number)

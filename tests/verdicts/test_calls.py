@@ -18,7 +18,7 @@ from beamloop.refine import review as review_module
 from beamloop.refine.review import Review
 from beamloop.verdicts import estimate, mixture, outcomes, rates, steps, strata, wander
 from beamloop.verdicts.upset import UNSETTLED_S
-from tests.refine.books import GRID, Hand, finished, flags
+from tests.refine.books import GRID, Hand, calm_review, finished, flags
 
 
 def calls(verdict):
@@ -38,7 +38,7 @@ def calls(verdict):
     ],
 )
 def test_a_change_gets_its_verdict(after, expected, headline):
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.2, seconds=30)
     Hand(review, 1, 900_000, "transition").capture(flags(0.9, 0.3))
     verdict = finished(review, 2, *after, seconds=30).report().verdict
@@ -46,7 +46,7 @@ def test_a_change_gets_its_verdict(after, expected, headline):
 
 
 def test_values_are_the_plain_ratios_and_the_median():
-    hand = finished(Review(GRID), 0, 0.05)
+    hand = finished(calm_review(), 0, 0.05)
     report, totals = hand.report(), hand.book.totals
     entries = np.concatenate([hand.book.entries(index) for index in range(80)])
     assert report.hit_rate.value == pytest.approx(totals["hits"] / totals["included"])
@@ -57,12 +57,12 @@ def test_values_are_the_plain_ratios_and_the_median():
 
 
 def test_no_hits_is_a_rate_of_zero_with_an_upper_limit():
-    hit_rate = finished(Review(GRID), 0, 0.0).report().hit_rate
+    hit_rate = finished(calm_review(), 0, 0.0).report().hit_rate
     assert hit_rate.value == hit_rate.low == 0 < hit_rate.high < 0.005
 
 
 def test_the_first_epoch_and_transitions_have_no_verdict():
-    review = Review(GRID)
+    review = calm_review()
     assert finished(review, 0, 0.1).report().verdict.against is None
     moving = Hand(review, 1, 900_000, "transition")
     moving.capture(flags(0.6, 2))
@@ -71,7 +71,7 @@ def test_the_first_epoch_and_transitions_have_no_verdict():
 
 @pytest.mark.parametrize("first_to_finish", [True, False])
 def test_unanswered_hits_widen_the_interval_instead_of_dropping_out(first_to_finish):
-    hand = Hand(Review(GRID))
+    hand = Hand(calm_review())
     hand.capture(flags(0.6, 10))
     sent = np.array([frame for index in range(200) for frame in hand.sample.take(index, 100)])
     indexable = np.random.default_rng(0).random(len(sent)) < 0.5
@@ -84,7 +84,7 @@ def test_unanswered_hits_widen_the_interval_instead_of_dropping_out(first_to_fin
 
 
 def test_slices_count_by_their_hits_not_by_how_many_were_sampled():
-    hand = Hand(Review(GRID))
+    hand = Hand(calm_review())
     hand.capture(flags(0.6, 2))
     for index in range(40):
         hand.answer(hand.sample.take(index, 200 if index < 20 else 20), index < 20)
@@ -92,7 +92,7 @@ def test_slices_count_by_their_hits_not_by_how_many_were_sampled():
 
 
 def test_frames_without_jet_are_left_out():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.2)
     hand = finished(review, 1, 0.2, seconds=1)
     first = hand.book.epoch.first_frame + hand.book.captured
@@ -103,7 +103,7 @@ def test_frames_without_jet_are_left_out():
 
 
 def test_repeated_crystals_widen_the_interval():
-    single, repeated = Hand(Review(GRID)), Hand(Review(GRID))
+    single, repeated = Hand(calm_review()), Hand(calm_review())
     single.capture(flags(0.02, 4))
     repeated.capture(flags(0.02, 0.2).repeat(20))
     narrow, wide = single.report().hit_rate, repeated.report().hit_rate
@@ -111,7 +111,7 @@ def test_repeated_crystals_widen_the_interval():
 
 
 def test_loss_that_picks_hits_is_not_taken_for_a_worse_setting():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.1)
     report = finished(review, 1, 0.1, arrived=~(flags(0.1, 4, 1) & flags(0.6, 4, 7))).report()
     assert report.hit_rate.value < 0.05 < 0.1 < report.hit_rate.high
@@ -125,7 +125,7 @@ def test_loss_that_picks_hits_is_not_taken_for_a_worse_setting():
 )
 def test_loss_that_lasts_widens_intervals_but_leaves_a_twofold_change_visible(arrived):
     def halved(arrived):
-        review = Review(GRID)
+        review = calm_review()
         finished(review, 0, 0.04, seconds=16, arrived=arrived)
         return finished(review, 1, 0.02, seconds=16, arrived=arrived).report()
 
@@ -135,7 +135,7 @@ def test_loss_that_lasts_widens_intervals_but_leaves_a_twofold_change_visible(ar
 
 
 def test_a_verdict_is_withdrawn_when_the_evidence_goes():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.1, seconds=10)
     hand = Hand(review, 1, 900_000)
     hand.capture(flags(0.3, 1.5))
@@ -145,7 +145,7 @@ def test_a_verdict_is_withdrawn_when_the_evidence_goes():
 
 
 def test_any_two_epochs_compare_and_the_best_is_the_one_that_is_sure():
-    review = Review(GRID)
+    review = calm_review()
     for number, (share, seconds) in enumerate([(0.05, 4), (0.3, 8), (0.1, 4), (0.32, 1.3)]):
         finished(review, number, share, seconds=seconds)
         review.retire(number)
@@ -154,7 +154,7 @@ def test_any_two_epochs_compare_and_the_best_is_the_one_that_is_sure():
 
 
 def test_a_successor_gives_the_same_reports_from_a_checkpoint_without_reading_old_entries():
-    review, successor = Review(GRID), Review(GRID)
+    review, successor = calm_review(), calm_review()
     finished(review, 0, 0.05)
     review.retire(0)
     hand = Hand(review, 1, 900_000)
@@ -171,7 +171,7 @@ def test_a_successor_gives_the_same_reports_from_a_checkpoint_without_reading_ol
 
 
 def test_a_call_near_the_threshold_does_not_flicker():
-    review, seen = Review(GRID), []
+    review, seen = calm_review(), []
     finished(review, 0, 0.05, seconds=20)
     hand = Hand(review, 1, 900_000)
     for tick in range(200):
@@ -185,7 +185,7 @@ def test_a_call_near_the_threshold_does_not_flicker():
 
 
 def test_an_epoch_without_beam_is_not_the_reference():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.05)
     Hand(review, 1, 900_000)
     verdict = finished(review, 2, 0.2).report().verdict
@@ -194,7 +194,7 @@ def test_an_epoch_without_beam_is_not_the_reference():
 
 @pytest.mark.parametrize("first_to_finish", [True, False])
 def test_a_successor_does_not_take_what_had_finished_for_a_fair_sample(first_to_finish):
-    review, successor = Review(GRID), Review(GRID)
+    review, successor = calm_review(), calm_review()
     before = finished(review, 0, 0.6, 0.5, seconds=10)
     hand = Hand(review, 1, 900_000)
     hand.capture(flags(0.6, 2, 1))
@@ -226,7 +226,7 @@ def test_the_margin_for_same_can_be_set():
 
 def test_a_successor_keeps_a_published_call_only_while_the_evidence_leans_its_way():
     def calls_with(published):
-        review, seen = Review(GRID), []
+        review, seen = calm_review(), []
         finished(review, 0, 0.05, seconds=20)
         hand = Hand(review, 1, 900_000)
         for tick in range(40):
@@ -241,7 +241,7 @@ def test_a_successor_keeps_a_published_call_only_while_the_evidence_leans_its_wa
 
 def test_a_long_epoch_is_weighed_less_often_but_always_at_its_end(monkeypatch):
     monkeypatch.setattr(review_module, "SLICES_AN_UPDATE", 10)
-    hand = finished(review := Review(GRID), 0, 0.1, seconds=5)
+    hand = finished(review := calm_review(), 0, 0.1, seconds=5)
     values = {hand.report().hit_rate.value}
     for tick in range(25):
         hand.capture(flags(0.5, 0.005, tick))
@@ -255,7 +255,7 @@ def test_a_long_epoch_is_weighed_less_often_but_always_at_its_end(monkeypatch):
 @pytest.mark.parametrize("dark_epoch", [0, 1])
 def test_lanes_in_turn_that_go_dark_or_come_back_at_the_move_leave_a_twofold_change_visible(dark_epoch):
     arrived = ~np.isin(np.arange(160_000) % 16, [2, 7])
-    review = Review(GRID)
+    review = calm_review()
     for number, share in enumerate([0.02, 0.01] if dark_epoch else [0.01, 0.02]):
         hand = finished(review, number, share, seconds=16, arrived=arrived if number == dark_epoch else True)
     verdict = hand.report().verdict
@@ -264,7 +264,7 @@ def test_lanes_in_turn_that_go_dark_or_come_back_at_the_move_leave_a_twofold_cha
 
 @pytest.mark.parametrize("share", [0.02, 0.6])
 def test_losing_nearly_every_hit_is_not_taken_for_a_dark_lane(share):
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, share, seconds=16)
     lost = flags(share, 16, 1) & flags(0.97, 16, 7)
     assert "worse" not in calls(finished(review, 1, share, seconds=16, arrived=~lost).report().verdict)
@@ -272,7 +272,7 @@ def test_losing_nearly_every_hit_is_not_taken_for_a_dark_lane(share):
 
 @pytest.mark.parametrize(("sharp_share", "best"), [(0.2, 0), (0.1, 1)])
 def test_a_blurred_setting_is_the_best_only_if_it_yields_more(sharp_share, best):
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, sharp_share, resolution_a=2.5, seconds=4)
     finished(review, 1, 0.2, resolution_a=3.7, seconds=20)
     assert review.best(range(2)) == best
@@ -291,7 +291,7 @@ def kernel_signatures():
 def test_no_kernel_is_compiled_after_the_warm_up():
     review_module.warm_up()
     gc.freeze()
-    review = Review(GRID)
+    review = calm_review()
     warm = kernel_signatures()
     finished(review, 0, 0.05)
     hand = Hand(review, 1, 900_000)
@@ -306,7 +306,7 @@ def test_no_kernel_is_compiled_after_the_warm_up():
 @pytest.mark.parametrize(("hit_share", "lost_hits"), [(0.01, 0.0), (0.02, 0.5)])
 def test_a_further_loss_that_could_be_the_missing_hits_is_named_as_the_cause(hit_share, lost_hits):
     """Both leave 1% hits and 11% of the frames missing."""
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.02, seconds=16, arrived=flags(0.91, 16, 8))
     arrived = flags(0.89 + hit_share * lost_hits, 16, 9) & ~(
         flags(hit_share, 16, 1) & flags(lost_hits, 16, 7)
@@ -327,7 +327,7 @@ def dealt(review, number, hit_share, seconds, dark_lanes=0, lost_hits=0.0):
 
 @pytest.mark.parametrize("dark_epoch", [0, 1])
 def test_a_dark_lane_is_known_by_its_number_when_its_loss_could_have_been_the_hits(dark_epoch):
-    review = Review(GRID)
+    review = calm_review()
     dealt(review, 0, 0.16 if dark_epoch else 0.08, 10, dark_lanes=0 if dark_epoch else 2)
     verdict = dealt(review, 1, 0.08 if dark_epoch else 0.16, 2, dark_lanes=2 if dark_epoch else 0)
     assert verdict.hit_rate == ("worse" if dark_epoch else "better")
@@ -336,13 +336,13 @@ def test_a_dark_lane_is_known_by_its_number_when_its_loss_could_have_been_the_hi
 @pytest.mark.parametrize("hit_share", [0.02, 0.16, 0.6])
 @pytest.mark.parametrize("dark_lanes", [0, 2])
 def test_a_dark_lane_does_not_excuse_the_hits_that_other_lanes_lose(hit_share, dark_lanes):
-    review = Review(GRID)
+    review = calm_review()
     dealt(review, 0, hit_share, 10)
     assert "worse" not in calls(dealt(review, 1, hit_share, 10, dark_lanes, lost_hits=0.6))
 
 
 def test_a_first_swing_that_a_rough_jet_could_make_is_not_called():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.05, seconds=20)
     hand = Hand(review, 1, 900_000)
     for tick, share in enumerate([0.09] * 10 + [0.06, 0.035, 0.03, 0.045, 0.065, 0.04] * 5):
@@ -354,7 +354,7 @@ def test_a_first_swing_that_a_rough_jet_could_make_is_not_called():
 
 def seconds_to_call(factor, slow_swing=0.0):
     """The jet before the change wandered by `slow_swing` over 2.5 s, and ended at its mean."""
-    review = Review(GRID)
+    review = calm_review()
     for number in range(3):
         walk = lfilter([1], [1, -0.98], 0.2 * np.random.default_rng(number).normal(size=300))
         shares = 0.1 * np.exp(slow_swing * (walk - np.linspace(walk[0], walk[-1], len(walk)))).repeat(500)

@@ -5,8 +5,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.signal import lfilter
 
-from beamloop.refine.review import Review
-from tests.refine.books import GRID, Hand, finished, flags
+from tests.refine.books import GRID, Hand, calm_review, finished, flags
 
 
 def stay(review, number, shares, kind="steady"):
@@ -35,7 +34,7 @@ def drifting(seconds, seed=0):
 
 
 def test_a_move_is_not_blamed_for_the_drift_of_the_minute_around_it():
-    review, shares = Review(GRID), 0.05 * np.exp(np.linspace(0, 1.6, 2400))
+    review, shares = calm_review(), 0.05 * np.exp(np.linspace(0, 1.6, 2400))
     stay(review, 0, shares[:1200])
     hand = stay(review, 1, shares[1200:1210])
     for seconds in np.split(shares[1210:], 17):
@@ -47,7 +46,7 @@ def test_a_move_is_not_blamed_for_the_drift_of_the_minute_around_it():
 
 @pytest.mark.parametrize(("factor", "call"), [(2, "better"), (0.5, "worse")])
 def test_a_twofold_change_on_a_drifting_jet_is_called_within_two_seconds(factor, call):
-    review, shares = Review(GRID), drifting(122)
+    review, shares = calm_review(), drifting(122)
     stay(review, 0, shares[:1200])
     stay(review, 1, shares[1200:2400])
     stay(review, 2, shares[2400:2410], "transition")
@@ -55,7 +54,7 @@ def test_a_twofold_change_on_a_drifting_jet_is_called_within_two_seconds(factor,
 
 
 def test_after_a_long_move_on_a_drifting_jet_the_verdict_says_why_waiting_cannot_help():
-    review, shares = Review(GRID), drifting(100)
+    review, shares = calm_review(), drifting(100)
     stay(review, 0, shares[:1200])
     stay(review, 1, shares[1200:1600], "transition")
     verdict = stay(review, 2, shares[1600:] * 1.5 * shares[1199] / shares[1600]).report().verdict
@@ -66,7 +65,7 @@ def test_after_a_long_move_on_a_drifting_jet_the_verdict_says_why_waiting_cannot
 
 @pytest.mark.parametrize(("after_move", "after_step", "call"), [(0.1, 0.05, None), (0.2, 0.1, "better")])
 def test_a_step_of_the_jet_is_news_and_leaves_the_verdict_alone(after_move, after_step, call):
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, level(0.1, 20))
     hand = stay(review, 1, level(after_move, 5))
     reports = [go_on(hand, level(after_step, 0.25)) for _ in range(60)]
@@ -79,13 +78,13 @@ def test_a_step_of_the_jet_is_news_and_leaves_the_verdict_alone(after_move, afte
 
 
 def test_a_move_is_judged_against_the_jet_as_its_last_step_left_it():
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, np.r_[level(0.2, 30), level(0.05, 4)])
     assert stay(review, 1, level(0.1, 3)).report().verdict.yield_ == "better"
 
 
 def test_a_successor_keeps_the_steps_that_were_published():
-    review, successor = Review(GRID), Review(GRID)
+    review, successor = calm_review(), calm_review()
     hand = stay(review, 0, np.r_[level(0.2, 20), level(0.1, 4)])
     published = go_on(hand, level(0.1, 130))
     successor.update(hand.book, [])
@@ -95,7 +94,7 @@ def test_a_successor_keeps_the_steps_that_were_published():
 
 
 def test_a_move_without_effect_says_how_large_a_change_it_can_have_made():
-    review, wander = Review(GRID), lfilter([0.0426], [1, -0.905], np.random.default_rng(0).normal(size=720))
+    review, wander = calm_review(), lfilter([0.0426], [1, -0.905], np.random.default_rng(0).normal(size=720))
     stay(review, 0, 0.1 * np.exp(wander[:240]))
     verdict = stay(review, 1, 0.1 * np.exp(wander[240:])).report().verdict
     assert verdict.yield_ == "undecided"
@@ -104,7 +103,7 @@ def test_a_move_without_effect_says_how_large_a_change_it_can_have_made():
 
 
 def test_epochs_far_apart_are_compared_by_the_moves_between_them_and_not_by_where_the_jet_has_got_to():
-    review, jet = Review(GRID), 0.25 * np.exp(np.linspace(0, -1.8, 2400))
+    review, jet = calm_review(), 0.25 * np.exp(np.linspace(0, -1.8, 2400))
     for number, (shares, effect) in enumerate(zip(np.split(jet, 4), (1, 1, 1, 2), strict=True)):
         stay(review, number, effect * shares)
     assert review.report(3).yield_.high < review.report(0).yield_.low
@@ -115,7 +114,7 @@ def test_epochs_far_apart_are_compared_by_the_moves_between_them_and_not_by_wher
 
 @pytest.mark.parametrize("unstable", [np.r_[level(0.3, 6), level(0.075, 8)], np.geomspace(0.3, 0.075, 280)])
 def test_a_setting_that_does_not_last_spoils_no_comparison_across_it(unstable):
-    review = Review(GRID)
+    review = calm_review()
     for number, shares in enumerate([level(0.3, 14), unstable, level(0.15, 14), level(0.3, 14)]):
         stay(review, number, shares)
     assert review.verdict(2, 0).yield_ != "better"
@@ -125,14 +124,14 @@ def test_a_setting_that_does_not_last_spoils_no_comparison_across_it(unstable):
 
 
 def test_the_best_setting_is_never_one_that_a_comparison_shows_to_be_beaten():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.091 / 0.6, seconds=45)
     finished(review, 1, 0.15 / 0.6, seconds=3)
     assert (review.verdict(1, 0).yield_, review.best(range(2))) == ("better", 1)
 
 
 def test_no_factor_is_given_against_an_epoch_without_yield():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.1, index_share=0.0)
     verdict = finished(review, 1, 0.1).report().verdict
     assert (verdict.yield_, "yield" in verdict.change) == ("better", False)
@@ -143,7 +142,7 @@ def test_no_factor_is_given_against_an_epoch_without_yield():
 
 @pytest.mark.parametrize(("doubt", "call"), [(0.0, "better"), (0.04, "undecided")])
 def test_resolution_gets_no_verdict_that_an_error_of_the_geometry_could_explain(doubt, call):
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.3, resolution_a=2.06, seconds=20)
     hand = finished(review, 1, 0.3, resolution_a=2.0, seconds=20)
     hand.book.epoch = replace(hand.book.epoch, resolution_doubt=doubt)
@@ -153,7 +152,7 @@ def test_resolution_gets_no_verdict_that_an_error_of_the_geometry_could_explain(
 
 def test_a_pause_of_the_detector_counts_as_time_in_which_the_jet_may_drift():
     def call(pause_s):
-        review, shares = Review(GRID), drifting(63)
+        review, shares = calm_review(), drifting(63)
         for number, (part, began_s) in enumerate([(shares[:1200], 0), (2 * shares[1200:], 60 + pause_s)]):
             hand = stay(review, number, part)
             hand.book.epoch = replace(hand.book.epoch, frame_times=((hand.book.epoch.first_frame, began_s),))
@@ -164,14 +163,14 @@ def test_a_pause_of_the_detector_counts_as_time_in_which_the_jet_may_drift():
 
 
 def test_a_jet_that_stops_giving_hits_is_news():
-    hand = Hand(Review(GRID))
+    hand = Hand(calm_review())
     hand.capture(np.r_[flags(0.05, 10), flags(0.0, 4)])
     (step,) = hand.report().jet_steps
     assert step.factor.high < 0.2
 
 
 def test_a_verdict_that_a_short_stay_holds_open_says_so():
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, level(0.02, 0.3))
     verdict = stay(review, 1, level(0.025, 10)).report().verdict
     assert verdict.yield_ == "undecided"
@@ -180,7 +179,7 @@ def test_a_verdict_that_a_short_stay_holds_open_says_so():
 
 @pytest.mark.parametrize("unstable_s", [60, 140])
 def test_a_step_in_between_is_not_put_down_to_a_fading_that_both_stays_show(unstable_s):
-    review, fading = Review(GRID), np.geomspace(1, 0.85, 280)
+    review, fading = calm_review(), np.geomspace(1, 0.85, 280)
     unstable = np.r_[level(0.255, 6), level(0.075, unstable_s - 6)]
     for number, shares in enumerate([0.3 * fading, unstable, 0.15 * fading, 0.3 * fading]):
         stay(review, number, shares)
@@ -189,18 +188,16 @@ def test_a_step_in_between_is_not_put_down_to_a_fading_that_both_stays_show(unst
     assert review.best(range(3)) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="Without a step, only the ends of a stay in between are looked at.")
 def test_a_smooth_break_up_in_between_is_not_put_down_to_a_fading_that_both_stays_show():
-    review, fading = Review(GRID), np.geomspace(1, 0.85, 280)
+    review, fading = calm_review(), np.geomspace(1, 0.85, 280)
     unstable = np.r_[np.geomspace(0.255, 0.0765, 240), level(0.075, 48)]
     for number, shares in enumerate([0.3 * fading, unstable, 0.15 * fading, 0.3 * fading]):
         stay(review, number, shares)
     assert review.verdict(3, 0).yield_ not in ("better", "worse")
 
 
-@pytest.mark.xfail(strict=True, reason="Drift is taken to wander, and this keeps one direction for minutes.")
 def test_a_jet_that_fades_for_minutes_makes_no_later_stay_worse():
-    review, jet = Review(GRID), 0.25 * np.exp(np.linspace(0, -1.2, 3600))
+    review, jet = calm_review(), 0.25 * np.exp(np.linspace(0, -1.2, 3600))
     for number, shares in enumerate(np.split(jet, 12)[:11]):
         stay(review, number, shares)
     assert review.verdict(10, 0).yield_ != "worse"

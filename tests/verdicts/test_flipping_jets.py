@@ -5,11 +5,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from beamloop.refine.review import Review
 from benchmarks.verdicts.cases import Case, twofold_hits
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID
+from tests.refine.books import calm_review
 from tests.verdicts.test_drift import level, stay
 
 FLIPPING = Setting(0.0, sigma=0.03, flip_gap_s=10, move_s=1.5)
@@ -32,7 +31,7 @@ def test_a_change_that_no_flip_could_make_is_still_called():
 
 
 def test_one_step_does_not_hide_a_change_of_its_size():
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, np.r_[level(0.4, 15), level(0.2, 15)])
     stay(review, 1, level(0.2, 1.5), "transition")
     assert stay(review, 2, level(0.1, 3)).report().verdict.hit_rate == "worse"

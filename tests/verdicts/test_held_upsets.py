@@ -7,7 +7,8 @@ import pytest
 from scipy.signal import lfilter
 
 from beamloop.refine.review import Review
-from tests.refine.books import GRID, Hand
+from beamloop.verdicts.knob_memory import NO_KNOB
+from tests.refine.books import GRID, Hand, calm_review
 
 
 class Look(NamedTuple):
@@ -44,7 +45,7 @@ def first_call_s(review, number, upset, hold_s, stay_s, after=CALM, seed=0, ever
 
 
 def called_moves(upset, hold_s, stay_s, calm=CALM, moves=8, seed=0):
-    review = Review(GRID)
+    review = calm_review()
     first_call_s(review, 0, calm, 0, 12, calm, seed)
     return [
         move
@@ -71,14 +72,14 @@ def test_an_upset_of_nine_seconds_is_called_only_at_the_first_move():
     [(Look(resolution_a=3.42), 4, 7), (Look(index_rate=0.5), 4, 7), (Look(hit_rate=0.02), 9, 13)],
 )
 def test_a_change_that_lasts_is_still_called_after_such_an_upset(changed, hold_s, most_s):
-    review = Review(GRID)
+    review = calm_review()
     first_call_s(review, 0, CALM, 0, 12)
     first_call_s(review, 1, changed, hold_s, 15)
     assert hold_s < first_call_s(review, 2, changed, 0, 15, changed) <= most_s
 
 
 def test_crystals_that_only_wander_make_nobody_wait():
-    review, random, memory = Review(GRID), np.random.default_rng(0), np.exp(-GRID.slice_s / 0.8)
+    review, random, memory = calm_review(), np.random.default_rng(0), np.exp(-GRID.slice_s / 0.8)
     for number in range(30):
         swings = lfilter([np.sqrt(1 - memory**2)], [1, -memory], random.normal(size=(2, 300)))[:, 60:]
         hand, is_hit = Hand(review, number, number * 10_000_000), random.random(240 * GRID.slice_frames) < 0.1
@@ -87,12 +88,9 @@ def test_crystals_that_only_wander_make_nobody_wait():
         limits_a = 3 * np.exp(0.015 * sharpness + 0.1 * random.normal(size=len(hits)))
         hand.answer(hits, random.random(len(hits)) < 0.6 * np.exp(0.1 * indexing), limits_a)
         hand.report()
-        assert not review.evidence(number).lessons.reversals.is_wary
+        assert review.memory.upset_s([NO_KNOB], number + 1) == 1.2
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Until it ends, the first such upset of a shift is just like a change."
-)
 def test_the_first_upset_that_holds_for_under_two_seconds_gets_no_verdict():
     for seed in range(4):
         review, calm = Review(GRID), Look(hit_rate=0.2)
@@ -110,7 +108,7 @@ def test_any_upset_that_is_large_enough_to_be_called_makes_the_next_verdicts_wai
 
 
 def test_a_small_change_that_lasts_is_still_called_after_a_small_upset():
-    review, calm, changed = Review(GRID), Look(hit_rate=0.2), Look(hit_rate=0.15)
+    review, calm, changed = calm_review(), Look(hit_rate=0.2), Look(hit_rate=0.15)
     first_call_s(review, 0, calm, 0, 12, calm)
     first_call_s(review, 1, changed, 4, 12, calm)
     assert 4 < first_call_s(review, 2, changed, 0, 12, changed) <= 8

@@ -6,8 +6,7 @@ import pytest
 from beamloop.model.results import Verdict
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.hutch_sample import FIRST_HITS, LATER_HITS
-from beamloop.refine.review import Review
-from tests.refine.books import BLANK, GRID, HIT, Hand, flags
+from tests.refine.books import BLANK, HIT, Hand, calm_review, flags
 
 
 def share_of(share):
@@ -17,7 +16,7 @@ def share_of(share):
 
 class Scene:
     def __init__(self):
-        self.review = Review(GRID)
+        self.review = calm_review()
         self.hutch = HutchReview(self.review)
         self.hands, self.hits, self.indexed_here = [], [], []
 

@@ -1,13 +1,10 @@
 """An upset that outlasts what the rule waits for."""
 
-import pytest
-
 from beamloop.refine.review import Review
 from tests.refine.books import GRID
 from tests.verdicts.test_drift import level, stay
 
 
-@pytest.mark.xfail(strict=True, reason="What a jet does for over 10 s after a move is taken for its level.")
 def test_an_upset_of_twelve_seconds_that_every_move_has_shown_gets_no_verdict():
     review = Review(GRID)
     stay(review, 0, level(0.2, 15))

@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from beamloop.refine.review import Review
-from tests.refine.books import GRID, Hand, finished, flags
+from tests.refine.books import GRID, Hand, calm_review, finished, flags
 
 TOO_FEW = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="The least wait for a verdict counts only slices with frames."
@@ -12,7 +11,7 @@ TOO_FEW = pytest.mark.xfail(
 
 
 def seconds_to_call_a_surge(one_slice_in):
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.02)
     hand = Hand(review, 1, 1_000_000)
     for tick in range(round(10 / GRID.slice_s)):

@@ -8,7 +8,7 @@ from beamloop.refine.review import Review
 from benchmarks.verdicts.cases import ODD_SPEED, Case, twofold_hits
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID, Hand, finished, flags
+from tests.refine.books import GRID, Hand, calm_review, finished, flags
 from tests.verdicts.test_calls import seconds_to_call
 from tests.verdicts.test_drift import level, stay
 
@@ -19,9 +19,6 @@ def times_s(case, runs):
     )
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Until it ends, the first such upset of a shift is just like a change."
-)
 def test_the_first_upset_that_holds_for_three_seconds_gets_no_verdict():
     review = Review(GRID)
     stay(review, 0, level(0.2, 15))
@@ -51,7 +48,7 @@ def test_a_twofold_change_is_called_at_once_and_a_smaller_one_soon_after(factor,
 @pytest.mark.xfail(strict=True, reason="A rough jet is feared as much after a calm shift.")
 def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
     def wait_s(earlier_swing):
-        review = Review(GRID)
+        review = calm_review()
         for number, swing in enumerate([earlier_swing] * 3 + [0.0] * 2):
             hand = Hand(review, number, number * 1_000_000)
             walk = lfilter([1], [1, -0.98], 0.2 * np.random.default_rng(number).normal(size=400))
@@ -71,7 +68,7 @@ COULD_BE_THE_HITS = pytest.mark.xfail(strict=True, reason="A loss that picks hit
 @pytest.mark.parametrize("block", [4, 2, 1])
 @pytest.mark.parametrize("lossy_epoch", [0, 1])
 def test_a_random_loss_that_begins_or_ends_at_the_move_leaves_a_twofold_change_visible(block, lossy_epoch):
-    review, arrived = Review(GRID), flags(0.9, 16 // block, 9).repeat(block)
+    review, arrived = calm_review(), flags(0.9, 16 // block, 9).repeat(block)
     for number, share in enumerate([0.02, 0.01] if lossy_epoch else [0.01, 0.02]):
         hand = finished(review, number, share, seconds=16, arrived=arrived if number == lossy_epoch else True)
     verdict = hand.report().verdict
@@ -80,7 +77,7 @@ def test_a_random_loss_that_begins_or_ends_at_the_move_leaves_a_twofold_change_v
 
 @COULD_BE_THE_HITS
 def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible():
-    review = Review(GRID)
+    review = calm_review()
     finished(review, 0, 0.02, seconds=16, arrived=flags(0.91, 16, 8))
     verdict = finished(review, 1, 0.01, seconds=3, arrived=flags(0.89, 3, 9)).report().verdict
     assert verdict.hit_rate == verdict.yield_ == "worse"

@@ -5,10 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from beamloop.refine.review import Review
 from benchmarks.verdicts.cases import ODD_TRUST
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID
+from tests.refine.books import GRID, calm_review
 from tests.verdicts.test_drift import drifting, go_on, level, stay
 
 AGES_S = np.arange(240) * GRID.slice_s
@@ -31,7 +30,7 @@ def called_s(review, number, shares):
 
 
 def after_one_hold(seconds=2, share=0.05):
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, level(0.1, 15))
     stay(review, 1, held(seconds, share))
     return review
@@ -76,7 +75,7 @@ def test_the_wait_ends_once_many_changes_have_lasted():
     ids=["back over 6 s", "sinks first"],
 )
 def test_a_smooth_upset_that_looks_like_drift_is_called_only_in_the_first_moves(upset):
-    review, jet = Review(GRID), drifting(15 + 12 * 10, seed=1)
+    review, jet = calm_review(), drifting(15 + 12 * 10, seed=1)
     stay(review, 0, jet[:300])
     stays = np.split(jet[300:], 10)
     times_s = [called_s(review, 1 + n, shares * np.exp(-1.2 * upset)) for n, shares in enumerate(stays)]
@@ -89,7 +88,7 @@ def test_a_slow_upset_at_every_move_keeps_the_shift_wary():
 
 
 def test_a_step_that_undoes_nothing_makes_nobody_wait():
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, level(0.1, 15))
     stay(review, 1, np.r_[level(0.1, 2), level(0.05, 10)])
     assert called_s(review, 2, level(0.15, 3)) < 2

@@ -51,7 +51,7 @@ def test_moves_without_effect_are_seldom_called(crystals, rate_hz, monkeypatch):
 @pytest.mark.parametrize(("rate_hz", "indexing"), [(120, 1.0), (1000, 0.95), (10_000, 1.0)])
 def test_one_collapse_of_indexing_is_a_step_and_its_cure_is_called(rate_hz, indexing, monkeypatch):
     monkeypatch.setattr(books, "GRID", Grid.at(rate_hz))
-    review, random = Review(books.GRID), np.random.default_rng(0)
+    review, random = books.calm_review(), np.random.default_rng(0)
 
     def go_on(hand, seconds, share):
         hits = hand.capture(random.random(round(seconds * rate_hz)) < 0.2)
@@ -66,7 +66,7 @@ def test_one_collapse_of_indexing_is_a_step_and_its_cure_is_called(rate_hz, inde
 @pytest.mark.parametrize("seed", range(3))
 def test_indexing_that_drops_out_twice_is_not_blamed_on_the_next_move(seed, monkeypatch):
     monkeypatch.setattr(books, "GRID", Grid.at(240))
-    review, random = Review(books.GRID), np.random.default_rng(seed)
+    review, random = books.calm_review(), np.random.default_rng(seed)
     for number, shares in enumerate([[0.95] * 18 + [0] * 3 + [0.95] * 5 + [0] * 4, [0] * 10]):
         hand = books.Hand(review, number, number * 10**6)
         for share in shares:

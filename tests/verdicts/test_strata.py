@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from beamloop.refine.review import Review
-from tests.refine.books import GRID, Hand
+from tests.refine.books import Hand, calm_review
 
 FRAMES = np.arange(100_000)
 RANDOM_LANES = np.random.default_rng(0).integers(4, size=len(FRAMES))
@@ -41,7 +40,7 @@ def stay(review, number, loss, dark_from, share=0.1, richer_index_better=False):
 @pytest.mark.parametrize("richer_index_better", [False, True])
 @pytest.mark.parametrize("dark_from", [(np.inf, 3000, np.inf), (0, np.inf, 0)], ids=["goes dark", "was dark"])
 def test_a_move_without_effect_gets_no_verdict(loss, richer_index_better, dark_from):
-    review = Review(GRID)
+    review = calm_review()
     for number, first in enumerate(dark_from):
         report = stay(review, number, loss, first, richer_index_better=richer_index_better)
         calls = {report.verdict[metric] for metric in ("hit_rate", "index_rate", "yield", "resolution")}
@@ -53,7 +52,7 @@ def test_a_move_without_effect_gets_no_verdict(loss, richer_index_better, dark_f
 @pytest.mark.parametrize("loss", LOSSES)
 @pytest.mark.parametrize(("share", "call"), [(0.2, "better"), (0.05, "worse")])
 def test_a_twofold_change_is_still_called(loss, share, call):
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, loss, np.inf)
     verdict = stay(review, 1, loss, 0, share).verdict
     assert verdict.yield_ == call

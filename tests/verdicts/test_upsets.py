@@ -9,12 +9,11 @@ from functools import cache
 import numpy as np
 import pytest
 
-from beamloop.refine.review import Review
 from beamloop.verdicts.moves import Memory, priors
 from beamloop.verdicts.wander import CRYSTALS, JET
 from benchmarks.verdicts.cases import ODD_SPEED, ODD_TRUST
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID, Hand, flags
+from tests.refine.books import GRID, Hand, calm_review, flags
 from tests.verdicts.test_drift import go_on, level, stay
 
 CASES = {case.name: case for case in ODD_TRUST + ODD_SPEED}
@@ -74,7 +73,7 @@ def test_nine_twofold_changes_in_ten_are_called_within_six_seconds_behind_the_fi
 
 
 def test_the_verdict_gives_the_level_that_the_upset_leaves():
-    review, ages_s = Review(GRID), np.arange(120) * GRID.slice_s
+    review, ages_s = calm_review(), np.arange(120) * GRID.slice_s
     stay(review, 0, level(0.1, 15))
     report = stay(review, 1, 0.2 * np.exp(-1.2 * np.exp(-ages_s))).report()
     assert report.hit_rate.value < 0.175 < 0.2 < report.hit_rate.high
@@ -82,7 +81,7 @@ def test_the_verdict_gives_the_level_that_the_upset_leaves():
 
 
 def test_after_an_upset_that_held_for_seconds_the_next_move_waits_for_as_long():
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, level(0.2, 15))
     assert stay(review, 1, np.r_[level(0.1, 3), level(0.2, 10)]).report().verdict.hit_rate == "undecided"
     hand = stay(review, 2, level(0.1, 0.25))
@@ -91,7 +90,7 @@ def test_after_an_upset_that_held_for_seconds_the_next_move_waits_for_as_long():
 
 
 def test_a_call_stands_while_the_change_is_likely_though_no_longer_sure():
-    review = Review(GRID)
+    review = calm_review()
     stay(review, 0, level(0.1, 15))
     hand = stay(review, 1, level(0.2, 1.5))
     swings = 0.16 * np.exp(0.35 * np.cos(np.arange(200) * GRID.slice_s * 2.5))
@@ -101,7 +100,7 @@ def test_a_call_stands_while_the_change_is_likely_though_no_longer_sure():
 
 def test_a_tenfold_change_is_called_against_a_short_stay_with_few_hits():
     for seed in range(10):
-        review = Review(GRID)
+        review = calm_review()
         for number, (share, seconds) in enumerate([(0.003, 0.5), (0.0013, 1.4), (0.016, 6)]):
             hand = Hand(review, number, number * 1_000_000)
             hand.capture(flags(share, seconds, [seed, number]))

@@ -7,14 +7,13 @@ from msgspec.structs import replace
 from beamloop.ledger.book import Book
 from beamloop.ledger.pages import Pages
 from beamloop.model.indexing import Indexing
-from beamloop.refine.review import Review
-from tests.refine.books import GRID, Hand
+from tests.refine.books import GRID, Hand, calm_review
 from tests.verdicts.test_drift import level
 
 
 def captured(review, number, shares, version=0):
     """A stay with one indexing rate for each slice, and a function that gives its hits their outcomes."""
-    hand = Hand(Review(GRID), number, number * 10_000_000)
+    hand = Hand(calm_review(), number, number * 10_000_000)
     epoch = replace(hand.book.epoch, indexing=Indexing(version))
     hand.review, hand.book = review, Book(epoch, GRID, Pages(GRID))
     random = np.random.default_rng(number)
@@ -32,7 +31,7 @@ def captured(review, number, shares, version=0):
 @pytest.mark.parametrize("again", [False, True])
 def test_an_upset_of_the_indexing_rate_that_every_move_has_shown_gets_no_verdict(again):
     review, stays = (
-        Review(GRID),
+        calm_review(),
         [level(0.6, 14), *[np.r_[level(0.3, 4), level(0.6, 10)]] * 4, level(0.6, 10)],
     )
     for number, shares in enumerate(stays):

@@ -20,6 +20,7 @@ from beamloop.model.results import Result, TagResult, Verdict
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
 from beamloop.refine.tag_review import judged_tags
+from beamloop.verdicts.knob_memory import KnobMemory
 
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
 LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
@@ -45,7 +46,7 @@ class Judge:
         knobs: Mapping[str, KnobConfig] | None = None,
     ) -> None:
         tolerances = {name: knob.tolerance for name, knob in (knobs or {}).items()}
-        self.review = Review(tally.grid, config)
+        self.review = Review(tally.grid, config, memory=KnobMemory(knobs))
         self.hutch = HutchReview(self.review, config) if at_hutch else None
         self.best = BestSetting(tally, self.review, self.hutch, tolerances)
         self.retired: dict[int, Assessment] = {}  # Also those that rest.

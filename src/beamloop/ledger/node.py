@@ -35,6 +35,7 @@ from beamloop.ledger.history import History
 from beamloop.ledger.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
 from beamloop.ledger.indexing_watch import IndexingWatch, unavailable_alarm
 from beamloop.ledger.keeper import Keeper, Overtaken
+from beamloop.ledger.kept_moves import MOVES_KEY, KeptMoves
 from beamloop.ledger.lending import Lending
 from beamloop.ledger.losses import watch_for_losses
 from beamloop.ledger.reading import Reader, reader_for
@@ -165,6 +166,7 @@ class Ledger:
         )
         self._rivals = Rivals(host, _others(cluster, node), accounts.following.nodes, floor, self._fitness)
         self._history = History(host, cluster, accounts, edge_log, floor)
+        self._moves = KeptMoves(host, cluster, accounts.judge.review.memory)
         self._tenure = tenure = Tenure(
             host,
             store,
@@ -194,6 +196,7 @@ class Ledger:
             stack.callback(self._rivals.close)
             await stack.enter_async_context(host.listen(self._address, router))
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
+            await self._moves.restore()
             await self._keeper.restore(self._edge_log)
             await self._history.plan(self._store)
             for work in (
@@ -203,6 +206,7 @@ class Ledger:
                 watch_for_losses(accounts, self._edge_log, self._survey),
                 keep_expiring(accounts, self._edge_log, lambda: self._tenure.active),
                 self._keeper.run(self._frames_to_beat),
+                self._moves.run(self._store, lambda: self._tenure.active),
                 self._keep_folding(),
                 self._keep_hearing_published(),
                 self._keep_vouching(),
@@ -244,8 +248,10 @@ class Ledger:
             await asyncio.sleep(wait_s)
 
     async def _keep_hearing_published(self) -> None:
-        async with aclosing(self._store.watch(published.PREFIX, PROGRESS_KEY)) as updates:
+        async with aclosing(self._store.watch(published.PREFIX, PROGRESS_KEY, MOVES_KEY)) as updates:
             async for update in updates:
+                if update.whole or MOVES_KEY in update.entries:
+                    self._moves.hear(update.entries.pop(MOVES_KEY, None))
                 self._floor.hear(update)
 
     async def _keep_reading_beat(self) -> NoReturn:

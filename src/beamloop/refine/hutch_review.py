@@ -63,7 +63,7 @@ class HutchReview:
 
     def __init__(self, centre: Review, config: VerdictConfig | None = None) -> None:
         self._centre = centre
-        self._review = Review(centre.grid, config, self._new_sample, own_indexer=True)
+        self._review = Review(centre.grid, config, self._new_sample, own_indexer=True, memory=centre.memory)
         self._near = round(NEAR_S / centre.grid.slice_s)
         self._samples: dict[int, HutchSample] = {}
         self._books: dict[int, ExpiringBook] = {}

@@ -14,8 +14,9 @@ from beamloop.model.records import Table
 from beamloop.refine.hash_order import Integers, sample_key
 from beamloop.science.jit import kernel
 from beamloop.verdicts.evidence import KEPT_STEPS, Evidence, Lessons, Step, weigh
+from beamloop.verdicts.reversals import WATCHED_SLICES
 
-END_SLICES = 6000
+END_SLICES = WATCHED_SLICES
 MOST_SPREAD_SLICES = 24_000
 GROUP_SLICES = 20  # Kept or left out together, so that a pattern within the second cannot bias the means.
 THIN_EVERY_SLICES = 2000
@@ -84,10 +85,11 @@ def weigh_kept(
     slice_s: float,
     *,
     steady: bool,
+    upset_s: float = 0.0,
 ) -> Evidence:
     """`weigh`, for tallies that may have been thinned out."""
     if not kept.dropped:
-        return weigh(tallies, sent, earlier, steps, slice_s, steady=steady)
+        return weigh(tallies, sent, earlier, steps, slice_s, steady=steady, upset_s=upset_s)
     indices = kept.indices(len(tallies) + kept.dropped)
     spread = weigh(
         *_part(tallies, sent, indices, kept.are_spread(indices)), earlier, (), slice_s, steady=False
@@ -100,10 +102,12 @@ def weigh_kept(
     joined = [_moved(step, -gap) for step in steps if step not in between]
     joined += [step._replace(place=END_SLICES) for step in between[:1]]
     at_ends = (indices < END_SLICES) | (indices >= kept.tail_start)
-    ends = weigh(*_part(tallies, sent, indices, at_ends), earlier, joined, slice_s)
+    ends = weigh(*_part(tallies, sent, indices, at_ends), earlier, joined, slice_s, upset_s=upset_s)
     found = sorted([*between, *(_moved(step, gap) for step in ends.steps if step.place != END_SLICES)])
     mean = dataclasses.replace(spread.mean, seconds=ends.mean.seconds) if spread.mean.estimates else ends.mean
-    return dataclasses.replace(ends, mean=mean, steps=(*found[:1], *found[1:][1 - KEPT_STEPS :]))
+    return dataclasses.replace(
+        ends, mean=mean, steps=(*found[:1], *found[1:][1 - KEPT_STEPS :]), left_out_s=gap * slice_s
+    )
 
 
 def _moved(step: Step, slices: int) -> Step:

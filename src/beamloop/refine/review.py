@@ -25,6 +25,7 @@ from beamloop.verdicts.contrast import tag_ratios
 from beamloop.verdicts.dropouts import dropouts_at_ends
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.history import History, Span
+from beamloop.verdicts.knob_memory import KnobMemory, Moves
 from beamloop.verdicts.likeness import Indexed
 from beamloop.verdicts.outcomes import SENT
 
@@ -53,6 +54,7 @@ class _Checkpoint(msgspec.Struct, frozen=True):
     verdict: Verdict
     tallies: bytes = b""
     tags: bytes = b""
+    moves: Moves = {}
 
 
 class _Weighed(NamedTuple):
@@ -72,15 +74,20 @@ class Review:
         new_sample: Callable[[Book], Sample] = Sample,
         *,
         own_indexer: bool = False,
+        memory: KnobMemory | None = None,
     ) -> None:
-        """With `own_indexer`, its samples' outcomes are not from the indexer that their epochs name."""
+        """With `own_indexer`, its samples' outcomes are not from the indexer that their epochs name.
+
+        `memory` says how long each knob may upset the jet, and learns from the moves. By default none is declared.
+        """
+        self.memory = memory or KnobMemory()
         self._own_indexer = own_indexer
         self._new_sample = new_sample
         self.grid = grid
         self.samples: dict[int, Sample] = {}
         self.resting: dict[int, Book] = {}  # Epochs with shed hits that have no sample for now.
         self.newest = -1
-        self._history = History(config := config or VerdictConfig())
+        self._history = History(config := config or VerdictConfig(), self.memory)
         self._tags = TagReview(self._history, self.samples, grid.slice_s, config)
         self._outdated: set[int] = set()
         self._weighed: dict[int, _Weighed] = {}
@@ -234,7 +241,9 @@ class Review:
         )
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.saved_tallies())
-        return msgspec.msgpack.encode(replace(saved, tags=self._tags.checkpoint(number)))
+        return msgspec.msgpack.encode(
+            replace(saved, tags=self._tags.checkpoint(number), moves=self.memory.of_epoch(number))
+        )
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
@@ -242,6 +251,7 @@ class Review:
         self._history.record(number, saved.evidence)
         self._history.standing[number] = saved.verdict
         self._tags.restore(number, saved.tags)
+        self.memory.learn(saved.moves)
         if saved.tallies:
             self._restored[number] = saved
 
@@ -264,7 +274,10 @@ class Review:
                 past = history.lessons_before(each), history.evidence(each).steps
                 steady = history.is_steady(each)
                 tables = sample.kept, sample.tallies, sample.sent
-                evidence = weigh_kept(*tables, *past, self.grid.slice_s, steady=steady)
+                evidence = weigh_kept(
+                    *tables, *past, self.grid.slice_s, steady=steady, upset_s=history.upset_s(each)
+                )
+                history.learn_from(each, evidence)
                 before = history.evidence(history.reference_of(each)).end.dropouts
                 dropouts = dropouts_at_ends(sample.book.slices, self.grid.slice_s, before)
                 history.record(each, evidence.with_dropouts(*dropouts))
@@ -290,6 +303,7 @@ class Review:
             epoch.header,
             Indexed.of(epoch).by_any_indexer() if self._own_indexer else Indexed.of(epoch),
             bool(book.totals["usable"]),
+            epoch.setting,
         )
 
 

@@ -156,7 +156,11 @@ class TagReview:
             lossy = with_own_loss(tallies[tag], sample.tallies)
             tables = sample.kept, lossy, sent_with(sample.sent, tag)
             steps = sorted([*shared_steps, *own], key=lambda step: step.place)
-            evidence = weigh_kept(*tables, lessons, steps, self._slice_s, steady=steady)
+            evidence = weigh_kept(
+                *tables, lessons, steps, self._slice_s, steady=steady, upset_s=history.upset_s(number)
+            )
+            if any(jump.sudden for jump in evidence.jumps):  # An upset of one tag may not show in all frames.
+                history.learn_from(number, evidence)
             weighed.evidence[tag] = evidence.with_dropouts(*dropouts)
             if steady and 0 < tag < len(tagging.names):
                 weighed.ratios[tag] = tag_ratios(lossy, with_own_loss(tallies[0], sample.tallies))

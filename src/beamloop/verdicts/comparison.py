@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.results import Call, Interval, Verdict
-from beamloop.verdicts.estimate import Estimate
+from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate
 from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.explanation import Question, explain
 from beamloop.verdicts.mixture import Errors
@@ -39,7 +39,7 @@ WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )
 
-_ANYTHING = Errors.normal(100.0)
+_ANYTHING = Errors.normal(ANY_VARIANCE)
 
 
 class Pair(NamedTuple):
@@ -140,7 +140,7 @@ def jump(pair: Pair) -> Mapping[str, Estimate]:
         ratios_between(pair.later.start, pair.earlier.end, pair.later.lessons.profile),
         _gap_errors(pair),
     )
-    if pair.later.mean.seconds < pair.earlier.lessons.reversals.unsettled_s:
+    if not pair.later.has_settled:
         gap = dict.fromkeys(gap, _ANYTHING)
     return {metric: replace(ratio, errors=ratio.errors.plus(gap[metric])) for metric, ratio in ratios.items()}
 

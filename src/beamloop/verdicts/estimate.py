@@ -22,6 +22,7 @@ TYPICAL_DEVIATIONS = 3.3
 HOLDING_DEVIATIONS = 0.7
 # For the limits of a change, and for an epoch's own intervals, which are wide enough for all four to hold together.
 CHANGE_ODDS, INTERVAL_ODDS = 20.0, 100.0
+ANY_VARIANCE = 100.0  # Of a value that could be anything.
 
 # Where the truth may lie if it is not the value tested: a weight, and a distance either way and a spread in units of
 # `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest. Changes between the small

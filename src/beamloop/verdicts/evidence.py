@@ -6,7 +6,7 @@ any ledger that holds the same records agrees.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -17,16 +17,17 @@ import zstandard
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
 from beamloop.verdicts.dropouts import Dropouts
-from beamloop.verdicts.estimate import Standard
+from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
+from beamloop.verdicts.knob_memory import PROMPT_S
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.moves import Memory, priors, remember
 from beamloop.verdicts.outcomes import agreement_of, dispersion_of
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, last_turn, turn_of
+from beamloop.verdicts.reversals import SETTLED_S, Jump, find_jumps
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.study import Levels, Noise, Stretch
-from beamloop.verdicts.upset import SETTLING_S, shapes
+from beamloop.verdicts.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
 from beamloop.verdicts.wander import CRYSTALS, JET
 
 FIT_SLICES = (
@@ -63,7 +64,7 @@ class Lessons:
     profile: Profile = field(default_factory=Profile)
     steps: int = 0
     watched_s: float = 0.0  # The time in which those steps were seen.
-    reversals: Reversals = field(default_factory=Reversals)
+    log_values: dict[str, float] = field(default_factory=dict)  # Of each metric, at the end of the epoch.
     # Of the newest steps, on the log scale. 0 if one is unsure, or may be the end of an upset.
     step_sizes: tuple[float, ...] = ()
     agreement: float = 0.0  # The chance that two hits close together show the same crystal.
@@ -83,6 +84,18 @@ class Evidence:
     start: Levels = field(default_factory=Levels)
     end: Levels = field(default_factory=Levels)
     steps: tuple[Step, ...] = ()
+    jumps: tuple[Jump, ...] = ()  # That the move made.
+    wait_s: float = UNSETTLED_S  # How long the stay must last to say anything of its level.
+    left_out_s: float = 0.0  # The middle of a very long stay, which `mean.seconds` does not count.
+
+    @property
+    def seconds(self) -> float:
+        """The length of the stay, without the times that are known to have lacked beam or jet."""
+        return self.mean.seconds + self.left_out_s
+
+    @property
+    def has_settled(self) -> bool:
+        return self.seconds >= self.wait_s
 
     def with_dropouts(self, start: Dropouts, end: Dropouts) -> "Evidence":
         return replace(self, start=replace(self.start, dropouts=start), end=replace(self.end, dropouts=end))
@@ -119,8 +132,12 @@ def weigh(
     slice_s: float,
     *,
     steady: bool = True,
+    upset_s: float = 0.0,
 ) -> Evidence:
-    """`earlier` is what the steady epochs before have taught. `steps` are those that this epoch has shown so far."""
+    """The evidence of one epoch, whose move may have upset the jet for `upset_s`.
+
+    `earlier` is what the steady epochs before have taught. `steps` are those that this epoch has shown so far.
+    """
     if not tallies["frames"].any():
         return Evidence(earlier)
     hits, repeat = hit_counts(tallies, earlier.repeat)
@@ -150,23 +167,19 @@ def weigh(
     start = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
     last = whole.between(bounds[-2], size).at_end(newest)
     step_s = (bounds[1] - first) * slice_s if places else math.inf
-    reversals, settled = _watch(
-        whole,
-        range(first, end),
-        bounds[1:-1],
-        oldest,
-        lambda part: part.learn(before, profile, [])[0],
-        start,
-        last,
-        earlier.reversals,
+    stay, cuts, wait_s = (
+        whole.between(first, end),
+        [place - first for place in bounds[1:-1]],
+        wait_for(upset_s),
     )
+    jumps = find_jumps(stay, cuts, earlier.log_values, start, lambda part: part.learn(before, profile, [])[0])
     sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
-    if sizes and step_s < WATCHED_S and earlier.reversals.jumps_to(start.estimates):
+    if sizes and jumps and step_s < max(PROMPT_S, wait_s):
         sizes[0] = 0.0
-    if earlier.reversals.is_wary:
-        start = _reaching_to(start, settled)
+    if UNSETTLED_S < wait_s <= mean.seconds:
+        start = _also_once_settled(start, stay, cuts, oldest, upset_s)
     elif step_s < SETTLING_S:
-        start = _reaching_to(start, whole.between(*bounds[1:3]).at_start(oldest, may_grow=False))
+        start = _reaching_to(start, _log_values(whole.between(*bounds[1:3]).at_start(oldest, may_grow=False)))
     lessons = Lessons(
         remember(earlier.jet, newest.jet.beliefs, [each.beliefs for each in oldest]),
         newest.index_rate.beliefs.wander,
@@ -175,52 +188,42 @@ def weigh(
         profile,
         earlier.steps + len(found),
         earlier.watched_s + mean.seconds,
-        reversals,
+        _log_values(last),
         (*earlier.step_sizes, *sizes)[-KEPT_SIZES:],
         agreement,
     )
     start = replace(start, ends_at_step=bool(found))
-    return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]))
+    if wait_s > UNSETTLED_S and mean.seconds < wait_s:
+        # The stay may end while it is still upset, so the next call must also hold against the level before it.
+        last = _reaching_to(last, earlier.log_values)
+    return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]), jumps, wait_s)
 
 
-def _watch(
-    whole: Stretch,
-    data: range,
-    steps: list[int],
-    noise: Noise,
-    learn: Callable[[Stretch], Noise],
-    start: Levels,
-    last: Levels,
-    earlier: Reversals,
-) -> tuple[Reversals, Levels]:
-    """Scores the move's jumps. Also returns the level that the epoch has settled at, if anything needs it."""
-    first, settling = data.start, math.ceil(SETTLED_S / whole.slice_s)
-    watched = min(data.stop, first + math.ceil(WATCHED_S / whole.slice_s))
-    held, settled = dict(start.estimates), Levels()
-    # An upset may end in stages, and holds until the last.
-    steps = [place for place in steps if place < watched]
-    ends = dict.fromkeys(held, steps[-1]) if steps else {}
-    for metric, series in whole.crystal_series().items():
-        # Where no step cuts the epoch, its start is blurred with what came after the turn.
-        if first < (turn := turn_of(series, watched + settling)) < watched:
-            part = whole.between(first, turn)
-            if before := part.at_start(learn(part), may_grow=False).estimates.get(metric):
-                held[metric] = before
-                ends[metric] = max(ends.get(metric, turn), last_turn(series, turn, watched, settling))
-    jumps = earlier.jumps_to(held)
-    if earlier.is_wary or jumps:
-        back = max((ends.get(metric, first) for metric in jumps), default=first)
-        low, high = max((first + 3 * watched) // 4, back), min(max(watched, back + settling), data.stop)
-        settled = whole.between(low, high).at_end(noise)
-    steps_s = {metric: (place - first) * whole.slice_s for metric, place in ends.items()}
-    return earlier.after(held, settled, last, steps_s, len(data) * whole.slice_s), settled
+def _also_once_settled(
+    start: Levels, stay: Stretch, steps: Sequence[int], noise: Noise, upset_s: float
+) -> Levels:
+    """`start`, with limits that take in the level after the upset, and after any steps that may have ended it."""
+    watched = min(len(stay), math.ceil(max(PROMPT_S, wait_for(upset_s) + SETTLED_S) / stay.slice_s))
+    first = max(math.ceil(upset_s / stay.slice_s), 3 * watched // 4, *(it for it in steps if it < watched))
+    end = min((it for it in steps if it > first), default=len(stay))
+    settled = _log_values(stay.between(first, end).at_start(noise, may_grow=False))
+    unseen = {
+        metric: it.widened(variance=ANY_VARIANCE)
+        for metric, it in start.estimates.items()
+        if metric not in settled
+    }
+    return _reaching_to(replace(start, estimates=start.estimates | unseen), settled)
 
 
-def _reaching_to(levels: Levels, other: Levels) -> Levels:
-    """The same estimates, with limits that take in the values of `other` too."""
+def _log_values(levels: Levels) -> dict[str, float]:
+    return {metric: estimate.log_value for metric, estimate in levels.estimates.items()}
+
+
+def _reaching_to(levels: Levels, log_values: Mapping[str, float]) -> Levels:
+    """The same estimates, with limits that take in these other values too."""
     estimates = dict(levels.estimates)
-    for metric in estimates.keys() & other.estimates.keys():
-        rise = other.estimates[metric].log_value - estimates[metric].log_value
+    for metric in estimates.keys() & log_values.keys():
+        rise = log_values[metric] - estimates[metric].log_value
         estimates[metric] = estimates[metric].reaching(max(-rise, 0.0), max(rise, 0.0))
     return replace(levels, estimates=estimates)
 

@@ -16,8 +16,10 @@ from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.best import Merit, Ranking, merit_of
 from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
+from beamloop.verdicts.knob_memory import LATE_S, PRESUMED_UPSET_S, KnobMemory, Move
 from beamloop.verdicts.likeness import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.upset import wait_for
 
 UNPACKED_EPOCHS = 96
 
@@ -37,6 +39,7 @@ class Span(msgspec.Struct, frozen=True):
     header: DetectorHeader | None
     indexed: Indexed = Indexed()
     has_frames: bool | None = None  # With beam and jet. Checkpoints of 0.3.0 leave that to the evidence.
+    setting: dict[str, float | str] = {}
 
 
 class Part(NamedTuple):
@@ -58,7 +61,8 @@ class _Holds(NamedTuple):
 class History:
     """Judges epochs against each other, and remembers each one's own verdict so that its calls can stand."""
 
-    def __init__(self, config: VerdictConfig) -> None:
+    def __init__(self, config: VerdictConfig, memory: KnobMemory | None = None) -> None:
+        self.memory = memory or KnobMemory()
         self.spans: dict[int, Span] = {}
         self.standing: dict[int, Verdict] = {}
         self._config = config
@@ -135,6 +139,23 @@ class History:
         if (reference := self.reference_of(number)) in self._former:
             return self._unpacked(self._former[reference]).lessons
         return self.evidence(reference).lessons
+
+    def upset_s(self, number: int) -> float:
+        """For how long the move that led to this epoch may have upset the jet."""
+        return self.memory.upset_s(knobs, number) if (knobs := self._moved(number)) else 0.0
+
+    def learn_from(self, number: int, evidence: Evidence) -> None:
+        """Tell the memory what became of this epoch's jumps. A short stay teaches nothing unless one went back."""
+        held_s, sudden = max(((jump.held_s, jump.sudden) for jump in evidence.jumps), default=(0.0, False))
+        if held_s or evidence.seconds >= wait_for(PRESUMED_UPSET_S):
+            move = Move(float(min(evidence.seconds // 1, LATE_S)), bool(evidence.jumps), held_s, sudden)
+            self.memory.learn({knob: {number: move} for knob in self._moved(number)})
+
+    def _moved(self, number: int) -> tuple[str, ...]:
+        """The knobs whose move led to this epoch. None for a transition, or for the first epoch with frames."""
+        if not self.is_steady(number) or (reference := self.reference_of(number)) is None:
+            return ()
+        return self.memory.moved(self.spans[reference].setting, self.spans[number].setting)
 
     def is_steady(self, number: int) -> bool:
         return number in self.spans and self.spans[number].steady

@@ -22,7 +22,7 @@ ROUGHER = 1.6
 # That any jet turns rough at its own pace, and that a calm one turns rough and slow.
 ROUGH_FEAR, SLOW_FEAR = 0.02, 0.1
 # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts. With a drift or a slow
-# wander of this size the fear of an upset is halved, and `reversals` has to show it over several moves.
+# wander of this size the fear of an upset is halved, and `knob_memory` has to learn it from the moves.
 STRONG_DRIFT = 0.16
 CRYSTAL_SHARE = (
     0.1  # A move upsets the indexing rate or the resolution this much less often than the hit rate.

@@ -131,15 +131,12 @@ class Stretch:
             Learned(CRYSTALS, priors[2].after(resolution), resolution, RESOLUTION_WANDER),
         ), steps
 
-    def crystal_series(self) -> dict[str, Series]:
-        """The indexing rate and the resolution, slice by slice, each on a scale of its own."""
-        outcomes = self._outcomes
-        indexed, answered, dispersion = outcomes.index_counts()
-        variance = dispersion * outcomes.rate_guess * (1 - outcomes.rate_guess)
-        noise = np.divide(variance, answered, out=np.full(len(answered), np.inf), where=answered > 0)
+    def series(self) -> dict[str, Series]:
+        """The hit rate and the indexing rate as plain shares, and the resolution on a scale of its own, by slice."""
         return {
-            "index_rate": Series(indexed / np.maximum(answered, 1), noise),
-            "resolution": outcomes.resolution_series(),
+            "hit_rate": _shares(self.hits),
+            "index_rate": _shares(self._outcomes.index_counts()),
+            "resolution": self._outcomes.resolution_series(),
         }
 
     def mean(self, noise: Noise) -> Levels:
@@ -198,6 +195,14 @@ class Stretch:
             estimates["yield"] = estimates["hit_rate"]  # No yield can exceed the hit rate.
         seconds = np.count_nonzero(frames) * self.slice_s
         return Levels(estimates, delivery, tuple(mixes), spread, n_frames, seconds)
+
+
+def _shares(counts: Counts) -> Series:
+    events, trials, dispersion = counts
+    share = (events.sum() + 0.5) / (trials.sum() + 1)
+    variance = dispersion * share * (1 - share)
+    noise = np.divide(variance, trials, out=np.full(len(trials), np.inf), where=trials > 0)
+    return Series(events / np.maximum(trials, 1), noise)
 
 
 class _Mean(NamedTuple):

@@ -33,6 +33,8 @@ _VARIANCES = _KINDS[:, 1:2] ** 2
 UNSETTLED_S = 1.2
 # A step this soon after a move may be the move's doing, or the end of an upset that held until then.
 SETTLING_S = 4.0
+# An upset may last this much longer than the longest that is known, and its end takes this long to show.
+LONGER_UPSET, SHOWING_S = 1.25, 0.5
 # A slice that is still upset by this much counts half towards the level at a move.
 TOLERATED = 0.1
 
@@ -43,6 +45,11 @@ class Upsets(NamedTuple):
     log_likelihood: Floats
     heights: Floats
     variances: Floats  # Of the heights.
+
+
+def wait_for(upset_s: float) -> float:
+    """How long a stay must last to say anything of its level, if the move may upset the jet for `upset_s`."""
+    return LONGER_UPSET * upset_s + SHOWING_S if upset_s > UNSETTLED_S else UNSETTLED_S
 
 
 def shapes(ages_s: Floats) -> Floats:

@@ -1,0 +1,133 @@
+"""How long each knob may upset the jet: what the site has declared, and what the knob's own moves have shown.
+
+Until it ends, an upset looks just like a real change. So a verdict waits for the longest upset that its move may have
+made. A knob without a declaration is presumed to make upsets until enough of its moves have made none.
+
+journal/upsets-by-knob.md gives the reasons for the constants.
+"""
+
+from bisect import bisect_left
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from beamloop.config.instrument import KnobConfig
+
+PRESUMED_UPSET_S = 3.2  # Of a knob that is not known to be calm.
+# However often a knob makes an upset, under 4% of its moves are the first to do so after this many calm ones.
+MOVES_TO_TRUST = 10
+REMEMBERED_MOVES = 22
+# A jet seldom undoes a jump by itself within the first of these times, now and then within the second, and often later.
+PROMPT_S, LATE_S = 10.0, 30.0
+ALIKE, CLOSELY_ALIKE = (
+    1.5,
+    1.25,
+)  # Two holds are alike within this factor. Those over `LATE_S` need the second.
+NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
+
+Setting = Mapping[str, float | str]
+
+
+class Move(NamedTuple):
+    """What the stay after one move has shown."""
+
+    watched_s: float  # The length of the stay, up to `LATE_S`.
+    jumped: bool = False  # Some metric made a jump that could be called.
+    held_s: float = 0.0  # When that jump had gone back. 0 if it has not.
+    sudden: bool = False  # It went back in a step.
+
+
+Moves = dict[str, dict[int, Move]]
+"""By knob, and by the number of the steady epoch that followed. Those of earlier experiments are negative."""
+
+
+class KnobMemory:
+    """The moves of every knob, from which `upset_s` follows.
+
+    It only gains knowledge: of two accounts of one move it keeps the one that saw the jump go back, or else the longer.
+    So accounts from both indexers, from a checkpoint and from another ledger can be given in any order, and again.
+    """
+
+    def __init__(self, knobs: Mapping[str, KnobConfig] | None = None) -> None:
+        self.changes = 0  # Counts what it has learnt, for whoever saves it.
+        self._knobs = knobs or {}
+        self._moves: Moves = {}
+
+    def moved(self, before: Setting, after: Setting) -> tuple[str, ...]:
+        """The knobs that differ between two settings by more than their tolerance, or else `NO_KNOB` alone."""
+
+        def differs(name: str) -> bool:
+            old, new = before.get(name), after.get(name)
+            if isinstance(old, int | float) and isinstance(new, int | float):
+                return abs(new - old) > self._knobs.get(name, KnobConfig()).tolerance
+            return old != new
+
+        return tuple(filter(differs, self._knobs or sorted({*before, *after}))) or (NO_KNOB,)
+
+    def upset_s(self, knobs: Sequence[str], epoch: int) -> float:
+        """The longest upset that a move of these knobs may have made, by the moves that came before this epoch."""
+        if NO_KNOB in knobs:  # Any of them may have gone away and come back.
+            knobs = [NO_KNOB, *(self._knobs or self._moves)]
+        return max(self._upset_s(knob, epoch) for knob in knobs)
+
+    def _upset_s(self, knob: str, epoch: int) -> float:
+        known = self._moves.get(knob, {})
+        epochs = sorted(known)
+        moves = tuple(known[each] for each in epochs[: bisect_left(epochs, epoch)][-REMEMBERED_MOVES:])
+        declared_s = self._knobs[knob].upset_s if knob in self._knobs else 0.0 if self._knobs else None
+        shown_s = _longest_shown_s(moves)
+        is_calm = not shown_s and (declared_s is not None or len(moves) >= MOVES_TO_TRUST)
+        return max(declared_s or 0.0, shown_s, 0.0 if is_calm else PRESUMED_UPSET_S)
+
+    def learn(self, moves: Moves) -> None:
+        for knob, of_knob in moves.items():
+            known = self._moves.setdefault(knob, {})
+            for epoch, move in of_knob.items():
+                if epoch not in known or (move.held_s > 0, move) > (known[epoch].held_s > 0, known[epoch]):
+                    known[epoch] = move
+                    self.changes += 1
+
+    def of_epoch(self, epoch: int) -> Moves:
+        return {knob: {epoch: known[epoch]} for knob, known in self._moves.items() if epoch in known}
+
+    def newest(self) -> Moves:
+        """All that the verdicts on the next moves, and on the last few, depend on."""
+        return {
+            knob: dict(sorted(known.items())[-2 * REMEMBERED_MOVES :]) for knob, known in self._moves.items()
+        }
+
+
+def for_next_experiment(moves: Moves) -> Moves:
+    """The same moves, numbered so that they come before epoch 0."""
+    return {
+        knob: dict(enumerate((known[epoch] for epoch in sorted(known)), -len(known)))
+        for knob, known in moves.items()
+    }
+
+
+@lru_cache(maxsize=64)
+def _longest_shown_s(moves: tuple[Move, ...]) -> float:
+    return max(
+        (move.held_s for move in moves if move.held_s and _is_the_knobs_doing(move, moves)), default=0.0
+    )
+
+
+def _is_the_knobs_doing(move: Move, moves: Sequence[Move]) -> bool:
+    """Whether this jump's return was the end of an upset.
+
+    A jet that drifts or steps undoes some real changes by itself, but at no particular time. So the later and the
+    smoother a return is, the more of the other moves must have gone back at about the same time.
+    """
+    factor = ALIKE if move.held_s <= LATE_S else CLOSELY_ALIKE
+    alike = [
+        it
+        for it in moves
+        if it.held_s and max(it.held_s, move.held_s) <= max(PROMPT_S, factor * min(it.held_s, move.held_s))
+    ]
+    steps = sum(it.sudden for it in alike) * move.sudden
+    jumps = sum(it.jumped and it.watched_s >= min(int(move.held_s), LATE_S) for it in moves)
+    if move.held_s > LATE_S:
+        return len(alike) >= max(3, 2 * jumps / 3)
+    if move.held_s > PROMPT_S and len(alike) < 2 * sum(it.held_s > PROMPT_S for it in moves) / 3:
+        return False
+    return steps > (move.held_s > PROMPT_S) or len(alike) > 0.5 + jumps / 4

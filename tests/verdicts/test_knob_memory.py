@@ -1,0 +1,119 @@
+"""A verdict waits for the longest upset that its knob may make. In virtual time, with fixed seeds."""
+
+import numpy as np
+import pytest
+
+from beamloop.config.instrument import KnobConfig
+from beamloop.refine.review import Review
+from beamloop.verdicts.knob_memory import MOVES_TO_TRUST, KnobMemory
+from tests.refine.books import GRID, Hand
+from tests.verdicts.test_drift import go_on, level
+
+USUAL = 0.04
+
+
+class Shift:
+    """An instrument with the knobs `jet_um` and `valve`, of which those that are named have a declared `upset_s`."""
+
+    def __init__(self, **declared_s):
+        self.knobs = {name: KnobConfig(upset_s=declared_s.get(name)) for name in ("jet_um", "valve")}
+        self.review, self.setting = (
+            Review(GRID, memory=KnobMemory(self.knobs)),
+            dict.fromkeys(self.knobs, 0.0),
+        )
+        self.move("", level(USUAL, 15))
+
+    def move(self, knob, shares, every_s=None):
+        """Turn the knob and stay for these hit rates. Returns the verdict of each look."""
+        self.setting = {name: value + (name == knob) for name, value in self.setting.items()}
+        number = self.review.newest + 1
+        hand = Hand(self.review, number, number * 10_000_000, setting=self.setting)
+        looks = round(len(shares) * GRID.slice_s / every_s) if every_s else 1
+        return [go_on(hand, part).verdict for part in np.array_split(shares, looks)]
+
+    def called_s(self, knob, shares, every_s=0.5):
+        verdicts = self.move(knob, shares, every_s)
+        looks = [n for n, it in enumerate(verdicts, 1) if {it.hit_rate, it.yield_} & {"better", "worse"}]
+        return min(looks, default=np.inf) * every_s
+
+
+def halved_for(seconds):
+    return np.r_[level(USUAL / 2, seconds), level(USUAL, 5)]
+
+
+def test_each_knob_is_mistrusted_until_its_own_moves_have_been_calm():
+    shift = Shift()
+    assert shift.called_s("jet_um", level(3 * USUAL, 6)) == 4.5
+    for _ in range(MOVES_TO_TRUST - 1):
+        shift.move("jet_um", level(3 * USUAL, 6))
+    assert shift.called_s("jet_um", level(USUAL, 6)) <= 2
+    assert shift.called_s("valve", halved_for(3)) == np.inf
+    assert shift.called_s("jet_um", level(3 * USUAL, 6)) <= 2
+
+
+def test_stays_that_are_too_short_to_show_an_upset_earn_no_trust():
+    shift = Shift()
+    for _ in range(2 * MOVES_TO_TRUST):
+        shift.move("jet_um", level(USUAL, 2))
+    shift.move("valve", level(USUAL, 10))
+    assert shift.called_s("jet_um", halved_for(3)) == np.inf
+
+
+def test_a_declared_upset_gets_no_verdict_at_the_first_move_and_a_lasting_change_does():
+    shift = Shift(valve=20.0, jet_um=1.2)
+    assert shift.called_s("valve", halved_for(20), every_s=1) == np.inf
+    assert 20 < shift.called_s("valve", level(2 * USUAL, 28), every_s=1) <= 26
+    assert shift.called_s("jet_um", level(USUAL / 2, 3)) == 1.5
+
+
+def test_a_knob_that_may_have_gone_away_and_come_back_is_waited_for():
+    assert Shift(valve=8.0, jet_um=1.2).called_s("", halved_for(8)) == np.inf
+
+
+def test_the_end_of_one_knobs_upset_is_not_put_down_to_the_next_knob():
+    shift = Shift(valve=8.0, jet_um=1.2)
+    shift.move("valve", level(USUAL / 2, 7))
+    assert shift.called_s("jet_um", level(USUAL, 6)) == np.inf
+
+
+@pytest.mark.parametrize(("hold_s", "moves"), [(12, 1), (25, 1), (70, 3)])
+def test_a_long_upset_is_learnt_though_a_shorter_one_was_declared(hold_s, moves):
+    shift = Shift(valve=1.2)
+    for _ in range(moves):
+        shift.move("valve", halved_for(hold_s))
+    assert shift.called_s("valve", halved_for(hold_s), every_s=2) == np.inf
+
+
+def test_a_long_upset_that_comes_now_and_then_among_real_changes_is_learnt():
+    shift = Shift(valve=1.2)
+    for _ in range(2):
+        shift.move("valve", halved_for(14))
+        for share in [2 * USUAL, USUAL] * 3:
+            shift.move("valve", level(share, 20))
+    assert shift.called_s("valve", halved_for(14), every_s=1) == np.inf
+
+
+def test_an_upset_that_wears_off_slowly_is_learnt():
+    shift, ages_s = Shift(), np.arange(900) * GRID.slice_s
+    shares = USUAL * np.exp(-0.9 * np.maximum(1 - ages_s / 30, 0))
+    shift.move("valve", shares)
+    assert shift.called_s("valve", shares, every_s=1) == np.inf
+
+
+def test_a_jet_that_undoes_real_changes_at_no_particular_time_makes_nobody_wait():
+    shift = Shift(jet_um=1.2)
+    for lasts_s in 50, 110, 18, 35, 75:
+        shift.move("jet_um", np.r_[level(2 * USUAL, lasts_s), level(USUAL, 10)])
+    assert shift.called_s("jet_um", level(4 * USUAL, 3)) == 1.5
+
+
+def test_a_successor_knows_the_upsets_from_a_checkpoint():
+    shift = Shift()
+    shift.move("valve", halved_for(8))
+    shift.move("jet_um", level(USUAL, 10))
+    successor = Review(GRID, memory=KnobMemory(shift.knobs))
+    for number in range(3):
+        shift.review.retire(number)
+        successor.restore(number, shift.review.checkpoint(number))
+    shift.review = successor
+    assert shift.called_s("valve", halved_for(8)) == np.inf
