@@ -128,6 +128,26 @@ def test_hits_of_another_size_than_their_epochs_are_written_apart(folder, expect
     assert unplaced_in(folder / "export") == {"epoch_0000_of_20480_pixels": blanks}
 
 
+def test_hits_under_disputed_numbers_leave_their_epochs_files_and_are_all_written_apart(folder, expected):
+    hit = min(map(int, expected["hits"]))
+    blank = next(frame for frame in range(10) if str(frame) not in expected["hits"])
+    strays = hits(1, [hit, blank])
+    strays.rows["time_s"] = -1.2345
+    with served(folder):
+        run(folder, "export")
+        save(folder, strays)
+        for _ in range(2):
+            assert "Wrote 3 hits that share their numbers" in run(folder, "export")
+        run(folder, "audit")
+    assert exported_hits(folder / "export") == {
+        key: it for key, it in expected["hits"].items() if key != str(hit)
+    }
+    with h5py.File(folder / "export/disputed/epoch_0000.cxi") as file:
+        frames, images = file["entry_1/beamloop/frame"][:], file["entry_1/data_1/data"][:]
+    are_strays = (images == frames[:, None, None] % 100).all(axis=(1, 2))
+    assert (sorted(frames[are_strays]), list(frames[~are_strays])) == (sorted([hit, blank]), [hit])
+
+
 def test_an_epoch_at_an_impossible_distance_or_with_a_nul_in_a_name_keeps_its_pixels(folder, expected):
     with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
         first = msgspec.json.decode(store.load()[epoch_key(0)], type=Epoch)

@@ -284,5 +284,13 @@ class Hutch:
 
 def _counts(result):
     edge, remote = result.edge, result.remote
-    indexed = result.indexing.version, remote.indexed  # Only a new version may index fewer.
-    return edge.coverage.included, edge.coverage.captured, edge.hits, remote.coverage.included, indexed
+    indexed = result.indexing.version, remote.indexed + edge.disputed  # Only a new version may index fewer.
+    hits = edge.hits + edge.disputed  # Each new dispute may take back one hit.
+    return (
+        edge.coverage.included,
+        edge.coverage.captured,
+        hits,
+        edge.disputed,
+        remote.coverage.included,
+        indexed,
+    )

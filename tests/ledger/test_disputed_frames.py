@@ -1,15 +1,28 @@
-"""Two records under one frame number: a resend is no dispute, and disputed frames enter no verdict."""
+"""Two records under one frame number: a resend is no dispute, and a disputed number is neither hit nor blank."""
 
+import asyncio
+import dataclasses
 from itertools import permutations
 
 import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from beamloop.ledger import pages
+from beamloop.ledger.counting_rules import disputed_frames, traits_of
+from beamloop.ledger.queries import FrameAnswer, FrameQuery
+from beamloop.ledger.recount import Recount
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
-from tests.ledger.hutch import READER, frame_records
+from beamloop.model.records import BatchId
+from beamloop.model.tags import Tagging
+from beamloop.user_metrics.frames import Frames
+from tests.ledger.hutch import READER, Hutch, frame_records, is_hit, is_indexable
+from tests.ledger.test_audit import audit, map_of
+from tests.ledger.test_history import run_epochs, slow_reading, until_read, wipe_ledger  # noqa: F401
 from tests.ledger.test_tally import epoch, take, tally_of
 
 
@@ -37,12 +50,112 @@ def test_stray_hits_under_the_numbers_of_real_blanks_enter_no_verdict_in_any_ord
         assert (totals["included"], totals["usable"], totals["usable_hits"]) == (50, 30, 0)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Of two records a hit beats a blank, and only their arrival tells them apart."
-)
 def test_stray_hits_are_not_among_an_epochs_hits():
     real = frame_records(np.arange(50), hit=False)
     assert tally_of([epoch(0, 0, 50)], None, strays(np.arange(20)), real).books[0].totals["hits"] == 0
+
+
+def with_a_peak_less(frame):
+    records = frame_records([frame], hit=True)
+    records.rows["n_peaks"] -= 1
+    return dataclasses.replace(records, details=records.details[:-1])
+
+
+def test_a_resent_hit_from_which_another_reducer_has_taken_a_hot_pixel_stays_a_hit():
+    again = with_a_peak_less(3)
+    again.rows["n_hot"] = 1
+    totals = tally_of([epoch(0, 0, 5)], None, frame_records([3], hit=True), again).books[0].totals
+    assert (totals["disputed"], totals["hits"], totals["usable_hits"]) == (0, 1, 1)
+
+
+RECORDS = st.tuples(
+    st.integers(1, 4),
+    st.sampled_from(["blank", "hit", "other peaks"]),
+    st.sampled_from([0, 0, 0, 0, 0, 1.5]),
+    st.integers(0, 1),
+    st.integers(0, 3),
+)
+
+
+@settings(deadline=None, max_examples=200)
+@given(st.lists(RECORDS, min_size=1, max_size=14))
+def test_the_ledger_the_recount_and_exports_find_the_same_disputes_in_any_order(drawn):
+    batches, whole = [], epoch(0, 0, 5)
+    recount = Recount(READER, [whole])
+    for frame, kind, later_s, reduction, checksum in drawn:
+        records = (
+            with_a_peak_less(frame) if kind == "other peaks" else frame_records([frame], hit=kind == "hit")
+        )
+        records.rows["time_s"] += later_s
+        records.rows["reduction"], records.rows["checksum"] = reduction, checksum
+        recount.add(BatchId(1, len(batches)), records)
+        batches.append(records)
+    by_frame = {frame: [it for it in drawn if it[0] == frame] for frame, *_ in drawn}
+    disputed = {
+        frame
+        for frame, its in by_frame.items()
+        if len({it[2] for it in its}) > 1 or {it[1] for it in its if not it[3]} >= {"hit", "other peaks"}
+    }
+    hits = {frame for frame, kind, *_ in drawn if kind != "blank"} - disputed
+    totals = tally_of([whole], None, *batches).books[0].totals
+    assert (totals["included"], totals["hits"], totals["disputed"]) == (
+        len(by_frame),
+        len(hits),
+        len(disputed),
+    )
+    assert recount.counts() == [(len(by_frame), len(hits), 0, 0, len(disputed))]
+    assert set(disputed_frames(traits_of(np.concatenate([it.rows for it in batches]), whole))) == disputed
+
+
+@pytest.mark.parametrize("state", ["open", "final"])
+def test_stray_hits_that_were_published_and_indexed_are_taken_back(monkeypatch, state):
+    monkeypatch.setattr("beamloop.user_metrics.frames.reader_for", lambda _: READER)
+    hutch, (real, frames) = Hutch(ledgers=1), np.split(np.flatnonzero(is_hit(np.arange(400))), [60])
+    hutch.epochs[0] = replace(hutch.epochs[0], tagging=Tagging(("a", "b"), "frame", (0, 1)), screening=2)
+    hutch.unsent = lambda numbers: np.isin(numbers, frames)
+
+    def check():
+        result, window = hutch.seen.results[0], hutch.seen.windows(0)[0]
+        assert result.edge.disputed == window.disputed == len(frames)
+        assert (window.edge.included, window.hits, window.indexed) == (
+            400,
+            len(real),
+            is_indexable(real).sum(),
+        )
+        assert result.edge.hits <= is_hit(np.arange(result.edge.coverage.captured)).sum() - len(frames)
+        assert sum(tag.hits for tag in result.tags) == result.edge.hits
+
+    async def story():
+        await hutch.log.save(strays(frames))
+        await run_epochs(hutch, *([2] if state == "open" else [2, 4]))
+        before = hutch.seen.results[0]
+        assert before.state == state and hutch.seen.windows(0)[0].hits_refined == len(real) + len(frames)
+        await hutch.log.save(frame_records(frames, hit=False))
+        await asyncio.sleep(1)
+        check()
+        assert (await audit(hutch)).agrees
+        assert (await audit(hutch, {0: before})).agrees == (
+            state == "open"
+        )  # Only a final result must be whole.
+        if (after := hutch.seen.results[0]).state == "final":
+            wrong = replace(after, edge=replace(after.edge, hits=after.edge.hits + 1))
+            assert not (await audit(hutch, {0: wrong})).agrees
+        told = (await hutch.ask(FrameQuery(1, int(frames[0])), FrameAnswer)).story
+        assert (told.state, told.hit, told.marks) == ("included", False, ("disputed",))
+        second = await Frames(hutch.host, hutch.cluster, await map_of(hutch)).second_again(
+            hutch.epochs[0], range(400)
+        )
+        sizes = [len(second.among(it, False)) for it in ("hits", "blanks")]
+        assert (second.missing, sizes) == (0, [len(real), 400 - len(real) - len(frames)])
+        await run_epochs(hutch, 4, 4, 4)
+        await wipe_ledger(hutch)
+        check()
+        await until_read(hutch)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        check()
+        assert (await audit(hutch)).agrees
+
+    hutch.run(story)
 
 
 def test_frames_that_are_scattered_over_a_leap_are_counted_within_bounded_memory():

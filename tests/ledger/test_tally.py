@@ -8,10 +8,11 @@ from hypothesis import strategies as st
 
 from beamloop.ledger.book import CHUNK_SLICES, Book
 from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.counting_rules import row_rank
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import OUTCOME, BatchId, Status, outcome_rank, row_rank
+from beamloop.model.records import OUTCOME, BatchId, Status, outcome_rank
 from tests.ledger.hutch import READER, frame_records, outcome_records
 
 GRID = Grid.at(100)

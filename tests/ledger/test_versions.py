@@ -56,7 +56,7 @@ def test_the_ledger_and_the_recount_agree_in_any_order_and_coverage_never_falls(
         covered = totals["covered"]
     wanted = len(FRAMES), len(HITS), 50, np.count_nonzero(HITS[:50] % 2 == 0)
     assert tuple(totals[name] for name in ("included", "hits", "refined", "indexed")) == wanted
-    assert (recount.counts(), covered) == ([wanted], len(FRAMES))
+    assert (recount.counts(), covered) == ([(*wanted, 0)], len(FRAMES))
 
 
 def test_an_epoch_whose_hits_were_lost_is_not_indexed_again_for_ever():

@@ -114,15 +114,9 @@ def test_plates_bring_no_warning_of_salt_but_salt_on_them_does(rng):
     assert (findings_of(LARGE, salted) & Finding.SALT.value != 0).mean() > 0.7
 
 
-@pytest.mark.parametrize(
-    "spots",
-    [
-        25,
-        pytest.param(15, marks=pytest.mark.xfail(strict=True, reason="Too few lie inside the salt's rings.")),
-    ],
-)
-def test_plates_with_salt_in_the_same_frame_are_hits(rng, spots):
-    patterns = [at[:spots] for _ in range(3) for at in plates(rng, LARGE)]
+def test_plates_with_salt_in_the_same_frame_pass_the_screen(rng):
+    """Weaker ones need the indexer: see tests/ledger/test_rechecks.py."""
+    patterns = [at[:25] for _ in range(3) for at in plates(rng, LARGE)]
     assert are_hits(LARGE, [np.concatenate([salt(rng, LARGE), at]) for at in patterns]).mean() > 0.9
 
 

@@ -44,6 +44,7 @@ class EpochAudit(msgspec.Struct, frozen=True):
     single_copy_frames: int
     differences: list[str]
     tags: dict[str, dict[str, int]] = {}  # The recount of each.
+    disputed: int = 0  # Numbers under which different frames are stored.
 
 
 class Audit(msgspec.Struct, frozen=True):
@@ -148,10 +149,11 @@ async def audit_records(
                 epoch.number,
                 result.state if result else "unpublished",
                 (epoch.end_frame or 0) - epoch.first_frame,
-                dict(zip(Counts._fields, stored, strict=True)),
+                _as_shown(stored),
                 stored.included - safe.included,
                 wrong,
-                {name: counts._asdict() for name, counts in zip(epoch.tagging.labels, once, strict=False)},
+                {name: _as_shown(counts) for name, counts in zip(epoch.tagging.labels, once, strict=False)},
+                stored.disputed,
             )
         )
     names = [node.name for node in nodes if node.name in unread]
@@ -190,6 +192,10 @@ def _recount_in_process(
         return await _recount(host, cluster.nodes("edge") + cluster.nodes("archive"), reader, part, silent)
 
     return uvloop.run(recount())
+
+
+def _as_shown(counts: Counts) -> dict[str, int]:
+    return {name: count for name, count in counts._asdict().items() if name != "disputed"}
 
 
 def _sum(parts: list[list[Counts]]) -> list[Counts]:

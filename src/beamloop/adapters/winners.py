@@ -5,6 +5,7 @@ from typing import IO
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.ledger.counting_rules import row_rank, winning_places
 from beamloop.model.records import (
     CRYSTAL,
     OUTCOME,
@@ -14,7 +15,6 @@ from beamloop.model.records import (
     Records,
     Table,
     outcome_rank,
-    row_rank,
 )
 from beamloop.storage.batch import Lot
 
@@ -62,15 +62,26 @@ class Winners:
             self._peaks.write(peaks.tobytes())
             self._n_peaks += len(peaks)
 
+    def take_out(self, frames: Table) -> Table:
+        """Remove the records with these frame numbers. Returns a WINNER for each distinct one, by frame."""
+        records = np.frombuffer(self._frames, WINNER)
+        taken = np.isin(records["row"]["frame"], frames)
+        if taken.any():
+            self._frames = bytearray(records.compress(~taken).tobytes())
+        records = records.compress(taken)
+        records = records.take(np.lexsort((records["sequence"], records["stream"])))
+        keys = np.column_stack([records["row"]["frame"], row_rank(records["row"]).astype(np.int64)])
+        return records.take(np.unique(keys, axis=0, return_index=True)[1])
+
     def tables(self) -> tuple[Table, Table]:
         """WINNER in the order of the frames, and the CRYSTAL table that they point into. Call it once, at the end."""
         frames, outcomes = np.frombuffer(self._frames, WINNER), np.frombuffer(self._outcomes, OUTCOME)
         self._frames = bytearray()
         # Where one record is stored in two batches, every reading must choose the same.
         ranks = row_rank(frames["row"]), frames["stream"], frames["sequence"]
-        frames = frames.take(_best(frames["row"]["frame"], *ranks))
+        frames = frames.take(winning_places(frames["row"]["frame"], *ranks))
         first_crystal = np.cumsum(outcomes["n_crystals"], dtype=np.int64) - outcomes["n_crystals"]
-        best = _best(outcomes["frame"], outcome_rank(outcomes))
+        best = winning_places(outcomes["frame"], outcome_rank(outcomes))
         _, ours, theirs = np.intersect1d(frames["row"]["frame"], outcomes["frame"][best], return_indices=True)
         frames["first_crystal"][ours] = first_crystal[best[theirs]]
         frames["n_crystals"][ours] = outcomes["n_crystals"][best[theirs]]
@@ -80,8 +91,3 @@ class Winners:
 
 def crystals_of(winner: np.void, crystals: Table) -> Table:
     return crystals[winner["first_crystal"] : winner["first_crystal"] + winner["n_crystals"]]
-
-
-def _best(frames: Table, *ranks: Table) -> npt.NDArray[np.intp]:
-    order = np.lexsort((*reversed(ranks), frames))
-    return order[np.unique(frames[order], return_index=True)[1]]

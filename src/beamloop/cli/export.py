@@ -29,20 +29,28 @@ def export(
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from rich.console import Console
 
-    from beamloop.adapters.export.render import TRANSITIONS, UNPLACED
+    from beamloop.adapters.export.render import DISPUTED, TRANSITIONS, UNPLACED
     from beamloop.adapters.export.run import export as export_all
     from beamloop.adapters.parts import NO_EPOCH
     from beamloop.deploy.process import keep_freed_memory, run_to_end
 
     keep_freed_memory()
     with Console(stderr=True).status("") as status:
-        hits, transitions, unplaced, without_geometry, unpublished, by_others, tables_kept, not_read = (
-            run_to_end(
-                "export",
-                lambda: export_all(
-                    cluster_file, out, epoch or (), run, pixels, status.update, experiment, without or ()
-                ),
-            )
+        (
+            hits,
+            transitions,
+            unplaced,
+            without_geometry,
+            unpublished,
+            by_others,
+            tables_kept,
+            not_read,
+            disputed,
+        ) = run_to_end(
+            "export",
+            lambda: export_all(
+                cluster_file, out, epoch or (), run, pixels, status.update, experiment, without or ()
+            ),
         )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
     tables = "" if tables_kept else ", epochs.csv and report.html"
@@ -58,6 +66,13 @@ def export(
     if unplaced:
         print(
             f"Wrote {unplaced:,} hits that lie in no epoch, so that their setting is unknown, into {out / UNPLACED}"
+        )
+    if disputed:
+        these = f"{disputed:,} hits that share their numbers with other frames"
+        print(
+            f"Wrote {these} into {out / DISPUTED}"
+            if pixels
+            else f"Left out {these}. Export with pixels to get them."
         )
     if by_others:
         print(f"Of these, {by_others:,} were there already, or came from another export into this folder.")

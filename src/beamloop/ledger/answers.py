@@ -6,7 +6,8 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.book import Book
-from beamloop.model.entries import FINDINGS_SHIFT, REASON_LOST, Mark
+from beamloop.ledger.counting_rules import counts_as_hit
+from beamloop.model.entries import FINDINGS_SHIFT, REASON_LOST, Fact, Mark
 from beamloop.model.records import Reason, Status, Table
 from beamloop.model.results import FrameStory
 from beamloop.refine.protocol import MISHAPS
@@ -22,7 +23,8 @@ def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str
     if not marks:
         return FrameStory(epoch.run, frame, "missing" if book.has_expired(frame) else "awaited", epoch.number)
     findings = Finding(int(entry["marks"]) >> FINDINGS_SHIFT)
-    hit, status = Mark.HIT in marks, Status(int(entry["status"]))
+    disputed = Fact(int(entry["facts"])) & Fact.DISPUTED
+    hit, status = bool(counts_as_hit(entry)), Status(int(entry["status"]))
     outcomes: dict[Status, Literal["pending", "shed", "indexed", "failed"]] = {
         Status.NONE: "pending" if pending else "shed",
         Status.INDEXED: "indexed",
@@ -38,7 +40,7 @@ def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str
         nodes=nodes,
         hit=hit,
         n_peaks=int(entry["n_peaks"]),
-        marks=tuple(str(mark.name).lower() for mark in (*(marks & ~_PLAIN), *findings)),
+        marks=tuple(str(mark.name).lower() for mark in (*(marks & ~_PLAIN), *findings, *disputed)),
         outcome=outcomes[status] if hit else None,
         reason=_name_of(int(entry["reason"])) if failed else None,
         n_crystals=int(entry["n_crystals"]) if indexed else None,
@@ -86,7 +88,7 @@ def with_gaps(
 def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray[np.int64]:
     """`shed` gives every hit without an outcome, also those on their way."""
     first = number * book.grid.window_frames
-    hit = (page["marks"] & Mark.HIT.value) != 0
+    hit = counts_as_hit(page)
     if which == "missing":
         expired = book.captured if book.sparse else book.expired_slices * book.grid.slice_frames
         chosen = page["marks"][: min(book.captured, expired) - first] == 0

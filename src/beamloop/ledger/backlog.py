@@ -22,7 +22,7 @@ from beamloop.ledger.pages import Key
 from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.vectors import spans_of
-from beamloop.model.entries import Mark
+from beamloop.model.entries import Fact, Mark
 from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.refine.protocol import Hits
 from beamloop.storage.client import LogClient
@@ -83,7 +83,8 @@ class Backlog:
                 break
             if (page := book.page(number)) is None:
                 return
-            places = np.flatnonzero((page["marks"] & Mark.HIT.value != 0) & (page["status"] == 0))
+            wanted = (page["marks"] & Mark.HIT.value != 0) | (page["facts"] & Fact.TO_RECHECK.value != 0)
+            places = np.flatnonzero(wanted & (page["status"] == 0))
             hits, peaks = hits + len(places), peaks + int(page["n_peaks"][places].sum())
             if (key := (epoch, number)) not in self._pages_asked:
                 self._pages_asked.append(key)

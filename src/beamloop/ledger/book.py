@@ -25,7 +25,15 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 
 _FIELDS = SLICE.names or ()
-_OF_OUTCOMES = "refined", "indexed", "multiple", "usable_refined", "usable_indexed"
+_OF_OUTCOMES = (
+    "refined",
+    "indexed",
+    "multiple",
+    "usable_refined",
+    "usable_indexed",
+    "rechecked",
+    "recovered_refined",
+)
 _PAGE_POLL_S = 0.001
 CHUNK_SLICES = 2000
 # An epoch that grows by more at once holds a leap, though the agent of a release before 0.3 did not mark it.
@@ -215,13 +223,14 @@ class Book:
 
     @property
     def final(self) -> bool:
-        """Closed, with every frame covered or missing, and every hit answered if there is a cell to index it with."""
+        """Closed, with every frame covered or missing, and nothing left to index if there is a cell."""
         totals = self.totals
         if not self.epoch.has_cell:
             return self.epoch.end_frame is not None and totals["included"] + self.missing == self.captured
         return (
             self.epoch.end_frame is not None
             and totals["refined"] == totals["hits"]
+            and totals["rechecked"] == totals["to_recheck"]
             and totals["covered"] + self.missing == self.captured
         )
 

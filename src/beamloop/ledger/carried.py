@@ -19,7 +19,8 @@ WARNING = (
     "history: the ledger is reading this epoch's records again. Until it is done, the counts may be too low, and the "
     "verdict, yield and resolution do not move."
 )
-_COUNTS = "included", "hits", "covered", "refined", "indexed"
+_COUNTS = "included", "hits", "covered", "refined", "indexed", "disputed"
+_LOWERED_BY_DISPUTES = np.isin(_COUNTS, ["hits", "refined", "indexed"])
 
 
 class Carried:
@@ -47,14 +48,16 @@ class Carried:
         number, totals = book.epoch.number, book.totals
         if old is None:
             return totals
-        counts = np.array([totals[name] for name in _COUNTS])
+        counts = _rising([totals[name] for name in _COUNTS])
         if totals["included"]:
             if number not in self._shortfalls:
                 self._shortfalls[number] = _Shortfall(book, self._floor)
             counts += self._shortfalls[number].total
         if old.indexing.version != book.epoch.indexing.version:
-            counts[_COUNTS.index("indexed")] = old.remote.indexed
-        return totals | dict(zip(_COUNTS, np.maximum(counts, _counts_of(old)).tolist(), strict=True))
+            counts[_COUNTS.index("indexed")] = old.remote.indexed + old.edge.disputed
+        counts = np.maximum(counts, _rising(_counts_of(old)))
+        counts = np.maximum(counts - counts[-1] * _LOWERED_BY_DISPUTES, 0)
+        return totals | dict(zip(_COUNTS, counts.tolist(), strict=True))
 
     def stands(self, book: Book, old: Result) -> bool:
         """Whether reading a closed epoch again has brought no news, for it or for the one that it is compared with."""
@@ -108,7 +111,20 @@ def _hit_rate(totals: dict[str, int], old: Result) -> Interval | None:
 
 def _counts_of(result: Result) -> tuple[int, ...]:
     edge, remote = result.edge, result.remote
-    return edge.coverage.included, edge.hits, remote.coverage.included, remote.hits_refined, remote.indexed
+    return (
+        edge.coverage.included,
+        edge.hits,
+        remote.coverage.included,
+        remote.hits_refined,
+        remote.indexed,
+        edge.disputed,
+    )
+
+
+def _rising(counts: npt.ArrayLike) -> npt.NDArray[np.int64]:
+    """Rows of `_COUNTS`, with the disputed numbers added to those that a dispute lowers. No record lowers these."""
+    counts = np.asarray(counts, np.int64)
+    return np.asarray(counts + counts[..., -1:] * _LOWERED_BY_DISPUTES)
 
 
 class _Shortfall:
@@ -128,6 +144,7 @@ class _Shortfall:
                             it.remote.included,
                             it.hits_refined,
                             it.indexed * (it.indexing_version == version),
+                            it.disputed,
                         )
                         for it in windows
                     ],
@@ -146,6 +163,6 @@ class _Shortfall:
         indices = windows[:, None] * width + np.arange(width)
         begun = indices < len(slices)
         own = np.stack([(slices[name][indices * begun] * begun).sum(axis=1) for name in _COUNTS], axis=1)
-        lacking = np.maximum(self._published[windows] - own, 0)
+        lacking = np.maximum(_rising(self._published[windows] - own), 0)
         self.total += (lacking - self._lacking[windows]).sum(axis=0)
         self._lacking[windows] = lacking

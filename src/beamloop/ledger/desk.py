@@ -10,6 +10,7 @@ from beamloop.errors import InputError, Refused
 from beamloop.ledger import answers, plots
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
+from beamloop.ledger.counting_rules import counts_as_hit
 from beamloop.ledger.guard import guarded
 from beamloop.ledger.pages import PLOTS_PAGE
 from beamloop.ledger.queries import (
@@ -33,7 +34,6 @@ from beamloop.ledger.reading import distance_of
 from beamloop.ledger.redrawing import Redrawing
 from beamloop.ledger.stays import stay_of, with_outcomes
 from beamloop.ledger.summary import summary_of
-from beamloop.model.entries import Mark
 from beamloop.model.insights import LatestHit
 from beamloop.model.records import CRYSTAL, BatchId, Table
 from beamloop.model.results import FrameList, FrameStory
@@ -153,11 +153,11 @@ class Desk:
         frame, crystals = book.findings.newest_indexed, np.frombuffer(book.findings.newest_crystals, CRYSTAL)
         if frame < max(epoch.first_frame, book.first_frame_of(index) - LATELY_S * grid.rate_hz):
             page = await _page(book, number := index // grid.window_slices)
-            place = int(np.flatnonzero(page["marks"] & Mark.HIT.value).max(initial=0))
+            place = int(np.flatnonzero(counts_as_hit(page)).max(initial=0))
             frame, crystals = epoch.first_frame + number * grid.window_frames + place, crystals[:0]
         number, place = divmod(frame - epoch.first_frame, grid.window_frames)
         entry = (await _page(book, number))[place]
-        if not entry["marks"] & Mark.HIT.value:
+        if not counts_as_hit(entry):
             return LatestHitAnswer(None)
         hit = LatestHit(
             epoch.number,

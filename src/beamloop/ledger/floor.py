@@ -2,7 +2,7 @@
 
 A successor normally holds every batch that its predecessor counted, and then the floor changes nothing. It matters
 when records were lost beyond the promise, and when the store steps back. A frame once included stays included, so the
-larger count is still a true one.
+larger count is still a true one. Only a dispute takes a hit back, so `hits + disputed` never falls.
 """
 
 import math
@@ -60,7 +60,32 @@ def result_above(new: Result, old: Result | None) -> Result:
     return tags_above(_counts_above(new, old) if old else new, old)
 
 
+def after_disputes(result: Result, disputed: int) -> Result:
+    """The least that the result can count once so many numbers are disputed: each new one may have been a hit."""
+    edge, remote, more = result.edge, result.remote, disputed - result.edge.disputed
+    if more <= 0:
+        return result
+    hits, refined, indexed = (max(it - more, 0) for it in (edge.hits, remote.hits_refined, remote.indexed))
+    return replace(
+        result,
+        edge=replace(edge, hits=hits, disputed=disputed),
+        remote=replace(
+            remote, hits_refined=refined, hits_pending=0, hits_shed=hits - refined, indexed=indexed
+        ),
+    )
+
+
+def _window_after_disputes(window: Window, disputed: int) -> Window:
+    if (more := disputed - window.disputed) <= 0:
+        return window
+    counts = {name: max(window[name] - more, 0) for name in ("hits", "hits_refined", "indexed")}
+    return replace(window, disputed=disputed, **counts)
+
+
 def _counts_above(new: Result, old: Result) -> Result:
+    old = after_disputes(old, new.edge.disputed)
+    if new.state != "final":
+        new = after_disputes(new, old.edge.disputed)
     edge = replace(new.edge, coverage=_higher(new.edge.coverage, old.edge.coverage))
     vanished = edge.coverage.included - new.edge.coverage.included
     if vanished or new.state != "final":
@@ -90,6 +115,10 @@ def _counts_above(new: Result, old: Result) -> Result:
 
 
 def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
+    pairs = (
+        (_window_after_disputes(a, b.disputed), _window_after_disputes(b, a.disputed))
+        for a, b in zip(new, old, strict=False)
+    )
     both = [
         a
         if a == b
@@ -104,7 +133,7 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
             indexing_version=max(a.indexing_version, b.indexing_version),
             lost_frames=a.lost_frames if a.edge.included >= b.edge.included else b.lost_frames,
         )
-        for a, b in zip(new, old, strict=False)
+        for a, b in pairs
     ]
     return both + new[len(both) :] + old[len(both) :]
 

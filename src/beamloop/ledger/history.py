@@ -330,13 +330,13 @@ class History:
         if shown is None:
             return True
         same_version = shown.indexing.version == book.epoch.indexing.version
-        if totals["included"] < shown.edge.coverage.included:
+        if totals["included"] < shown.edge.coverage.included or totals["disputed"] < shown.edge.disputed:
             return False
         if same_version and totals["refined"] < shown.remote.hits_refined:
             return False
         # Very late batches can hide others from the merge, and newer frames can make up the totals.
         lacking = shortfall_of(book, self._floor)
-        return not lacking["included"] and not (same_version and lacking["refined"])
+        return not (lacking["included"] or lacking["disputed"] or (same_version and lacking["refined"]))
 
     def _has_reference(self, number: int) -> bool:
         """Whether the epoch that this one is compared with is read, at least near its end."""

@@ -69,8 +69,10 @@ class IndexingWatch:
 
     def look(self, unfinished: Iterable[Book], now: float) -> None:
         totals = {book.epoch.number: book.totals for book in unfinished if book.epoch.has_cell}
-        refined = {number: it["refined"] for number, it in totals.items() if it["refined"]}
-        self._waiting = sum(it["hits"] - it["refined"] for it in totals.values())
+        answered = {number: it["refined"] + it["rechecked"] for number, it in totals.items()}
+        refined = {number: count for number, count in answered.items() if count}
+        self._waiting = sum(it["hits"] + it["to_recheck"] for it in totals.values()) - sum(answered.values())
+        self._waiting -= sum(it["recovered"] - it["recovered_refined"] for it in totals.values())
         if not self._waiting or refined != self._refined:
             self._since = math.inf
         if self._waiting:

@@ -3,7 +3,9 @@
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.model.entries import REASON_LOST, Mark
+from beamloop.ledger.counting_rules import are_rechecked, counts_as_hit, findings_in, record_rank, traits_of
+from beamloop.model.entries import REASON_LOST, Fact, Mark
+from beamloop.model.epochs import Epoch
 from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Status, Table
 from beamloop.refine.hash_order import NO_KEY, sample_key
 from beamloop.science.jit import kernel
@@ -13,7 +15,8 @@ Places = npt.NDArray[np.int64]
 _STORED_HIT, _HIT, _USABLE = Mark.STORED_HIT.value, Mark.HIT.value, Mark.USABLE.value
 _NO_BEAM, _NO_JET, _OTHER = Mark.NO_BEAM.value, Mark.NO_JET.value, Mark.OTHER_REDUCTION.value
 _INDEXED, _LOST = Status.INDEXED.value, Mark.LOST.value
-_BLANK_SEEN, _DISPUTED = 1, 2  # The bits of an entry's `once_blank`.
+_BLANK_SEEN, _DISPUTED, _TO_RECHECK = Fact.BLANK_SEEN.value, Fact.DISPUTED.value, Fact.TO_RECHECK.value
+_ONCE_ANSWERED, _ONCE_INDEXED = Fact.ONCE_ANSWERED.value, Fact.ONCE_INDEXED.value
 _FIRST_RARE_BIT = Mark.LOST.bit_length() - 1
 
 # Rare things, counted for each page and not for each slice.
@@ -28,47 +31,59 @@ NOTES = np.dtype(
 
 @kernel()
 def _row_order(marks: np.int64, checksum: np.int64, tag: np.int64) -> np.int64:
-    """`records.row_rank`, with the marks to settle ties: all blanks have one checksum."""
-    return np.int64((marks & _STORED_HIT) == 0) << 56 | checksum << 24 | tag << 16 | marks
+    """`record_rank`, with the marks to settle ties."""
+    return np.int64(record_rank(np.int64(marks & _STORED_HIT != 0), checksum, tag) << 16 | marks)
 
 
 @kernel(inline="always")
 def _unless_disputed(entry: Table, marks: int) -> int:
-    """Nobody knows which of two frames under one number was taken at this setting, so neither enters a verdict."""
-    return marks & ~_USABLE if entry["once_blank"] & _DISPUTED else marks & 0xFFFF
+    """Nobody knows which of two frames under one number was taken at this setting, so it is neither hit nor blank."""
+    return marks & ~(_USABLE | _HIT) if entry["facts"] & _DISPUTED else marks & 0xFFFF
+
+
+def fold_rows(
+    page: Table, places: Places, rows: Table, origins: Table, marks: Table, epoch: Epoch, news: Places
+) -> int:
+    """Fold rows, which have these `marks` under `epoch`, into the entries at `places`.
+
+    Sets `news` to 1 for the first record of each frame. Returns how many were another frame than the one held.
+    """
+    read = marks, epoch.tagging.of(rows), traits_of(rows, epoch), are_rechecked(findings_in(marks), epoch)
+    return _fold_rows(page, places, rows, origins, *read, news)
 
 
 @kernel()
-def fold_rows(
+def _fold_rows(
     page: Table,
     places: Places,
     rows: Table,
     origins: Table,
     marks: npt.NDArray[np.uint16],
     tags: npt.NDArray[np.uint8],
+    traits: Table,
+    rechecked: npt.NDArray[np.bool_],
     news: Places,
 ) -> int:
-    """Sets `news` to 1 for the first record of each frame. Returns how many were another frame than the one held."""
     conflicts = 0
     for i in range(len(places)):
         entry, row, origin = page[places[i]], rows[i], origins[i]
-        stamp = np.int64(row.time_s * 1e6) & 0xFFFF
+        stamp, code = traits[i].stamp, traits[i].peaks_code
         if not marks[i] & _HIT:
-            entry.once_blank |= _BLANK_SEEN
+            entry.facts |= _BLANK_SEEN
         if entry.marks == 0:
-            news[i] = 1
+            news[i], entry.stamp, entry.peaks_code = 1, stamp, code
         elif entry.marks & _LOST:
             if entry.marks & _STORED_HIT and not marks[i] & _STORED_HIT:
                 continue  # A blank has no peaks or pixels, so it does not make up for a hit.
             if entry.reason == REASON_LOST:
                 entry.status = entry.reason = 0
+            entry.stamp, entry.peaks_code = stamp, code
         else:
-            # Checksums do not tell, since a row also holds what its reducer had learnt from other frames.
-            both_hits = entry.marks & marks[i] & _STORED_HIT and not (entry.marks | marks[i]) & _OTHER
-            if entry.stamp != stamp or (both_hits and entry.n_peaks != row.n_peaks):
+            entry.peaks_code = entry.peaks_code or code
+            if entry.stamp != stamp or (code and code != entry.peaks_code):
                 conflicts += 1
-                entry.once_blank |= _DISPUTED
-                entry.marks &= ~_USABLE
+                entry.facts = (entry.facts | _DISPUTED) & ~_TO_RECHECK
+                entry.marks = _unless_disputed(entry, entry.marks)
             held = _row_order(np.int64(entry.marks), np.int64(entry.checksum), np.int64(entry.tag))
             if held <= _row_order(
                 np.int64(_unless_disputed(entry, marks[i])), np.int64(row.checksum), np.int64(tags[i])
@@ -79,7 +94,10 @@ def fold_rows(
             row.checksum,
             row.n_peaks,
         )
-        entry.stamp, entry.slot, entry.lane, entry.tag = stamp, row.slot, row.lane & 0xFF, tags[i]
+        entry.facts &= ~_TO_RECHECK
+        if rechecked[i] and not entry.facts & _DISPUTED:
+            entry.facts |= _TO_RECHECK
+        entry.slot, entry.lane, entry.tag = row.slot, row.lane & 0xFF, tags[i]
         entry.stream, entry.sequence = origin.stream, origin.sequence
         entry.row, entry.first_peak = origin.row, origin.first_detail
     return conflicts
@@ -93,8 +111,10 @@ def fold_outcomes(page: Table, places: Places, outcomes: Table, version: int, ne
     """
     for i in range(len(places)):
         entry, outcome = page[places[i]], outcomes[i]
+        if outcome.status == _INDEXED:
+            entry.facts |= _ONCE_INDEXED
         if outcome.reason >> VERSION_SHIFT < version:
-            entry.once_answered = 1
+            entry.facts |= _ONCE_ANSWERED
             continue
         if entry.status and (entry.status, entry.outcome_checksum) <= (outcome.status, outcome.checksum):
             continue
@@ -112,6 +132,9 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
         counts.included = counts.hits = counts.refined = counts.indexed = counts.multiple = 0
         counts.no_beam = counts.no_jet = counts.other_reduction = 0
         counts.usable = counts.usable_hits = counts.usable_refined = counts.usable_indexed = 0
+        counts.disputed = counts.to_recheck = counts.rechecked = counts.recovered = (
+            counts.recovered_refined
+        ) = 0
         for entry in page[index * slice_frames : (index + 1) * slice_frames]:
             usable = (entry.marks & _USABLE) != 0
             counts.included += entry.marks != 0
@@ -119,12 +142,19 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
             counts.no_beam += (entry.marks & _NO_BEAM) != 0
             counts.no_jet += (entry.marks & _NO_JET) != 0
             counts.other_reduction += (entry.marks & _OTHER) != 0
-            if entry.marks & _HIT:
-                refined, indexed = entry.status != 0, entry.status == _INDEXED
+            counts.disputed += (entry.facts & _DISPUTED) != 0
+            refined, indexed, hit = entry.status != 0, entry.status == _INDEXED, counts_as_hit(entry)
+            if entry.facts & _TO_RECHECK:
+                counts.to_recheck += 1
+                counts.rechecked += refined
+                counts.recovered += hit
+                counts.recovered_refined += hit and refined
+            if hit:
                 counts.hits += 1
                 counts.refined += refined
                 counts.indexed += indexed
                 counts.multiple += indexed and entry.n_crystals > 1
+            if entry.marks & _HIT:
                 counts.usable_hits += usable
                 counts.usable_refined += usable and refined
                 counts.usable_indexed += usable and indexed
@@ -139,15 +169,12 @@ def measure_samples(
         counts, first = slices[index], index * slice_frames
         threshold, settled, settled_run, covered = NO_KEY, 0, 0, 0
         for place in range(first, first + slice_frames):
-            if page[place].status or page[place].once_answered:
+            if page[place].status or page[place].facts & _ONCE_ANSWERED:
                 threshold = max(threshold, sample_key(run, first_frame + place))
         for place in range(first, first + slice_frames):
             entry = page[place]
             if entry.marks and (
-                entry.status
-                or entry.once_answered
-                or entry.once_blank & _BLANK_SEEN
-                or not entry.marks & _HIT
+                entry.status or entry.facts & (_ONCE_ANSWERED | _BLANK_SEEN) or not entry.marks & _HIT
             ):
                 settled += 1
                 settled_run += settled_run == place - first
@@ -168,7 +195,7 @@ def take_notes(page: Table, notes: Table) -> None:
         if marks >> _FIRST_RARE_BIT:
             for bit in range(_FIRST_RARE_BIT, 16):
                 note.marked[bit] += marks >> bit & 1
-        if marks & _HIT and reason < len(note.reasons):
+        if counts_as_hit(page[i]) and reason < len(note.reasons):
             note.reasons[reason] += 1
         if marks == 0 and 0 < i < len(page) - 1 and page[i - 1].marks and page[i + 1].marks:
             note.absent_alone += 1

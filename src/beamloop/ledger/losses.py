@@ -16,7 +16,7 @@ import numpy as np
 from beamloop.errors import BeamloopError
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.survey import Survey, of_kind, stored_in
-from beamloop.model.entries import REASON_LOST, Mark
+from beamloop.model.entries import REASON_LOST, Fact, Mark
 from beamloop.model.records import Kind, Status, Table
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -89,10 +89,11 @@ def mark_lost(page: Table, batches: BatchSet, version: int = 0) -> np.ndarray:
     """Returns the places of the entries whose record lay in one of these batches."""
     lost = stored_in(page, batches)
     page["marks"][lost] |= Mark.LOST.value
-    unanswered = lost & (page["marks"] & Mark.HIT.value != 0) & (page["status"] == Status.NONE)
+    hit, to_recheck = page["marks"] & Mark.HIT.value != 0, page["facts"] & Fact.TO_RECHECK.value != 0
+    unanswered = lost & (hit | to_recheck) & (page["status"] == Status.NONE)
     page["status"][unanswered], page["reason"][unanswered] = Status.FAILED, REASON_LOST
     page["outcome_checksum"][unanswered], page["version"][unanswered] = np.iinfo(np.uint32).max, version
     # Blanks leave with the hits, so that the loss cannot bias the hit rate.
-    if unanswered.any():
+    if (unanswered & hit).any():
         page["marks"][lost] &= ~np.uint16(Mark.USABLE.value)
     return np.flatnonzero(lost)

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from beamloop.model.entries import ENTRY, Grid
+from beamloop.model.entries import ENTRY, Fact, Grid
 from beamloop.model.records import BatchId, Table
 from beamloop.storage.batchset import BatchSet
 
@@ -52,7 +52,7 @@ def _supersede(key: Key, page: Table, version: int) -> None:
     """Take out the outcomes of earlier versions. This can be done again at every load, so it need not be saved."""
     if key[1] != PLOTS_PAGE:
         old = (page["status"] != 0) & (page["version"] < version)
-        page["once_answered"] |= old
+        page["facts"][old] |= Fact.ONCE_ANSWERED.value
         for field in ("status", "reason", "n_crystals", "outcome_checksum", "resolution_a"):
             page[field][old] = 0
 

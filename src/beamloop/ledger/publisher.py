@@ -314,6 +314,7 @@ class Publisher:
                 age_s > STALE_AFTER_S,
                 totals["hits"],
                 hit_rate,
+                totals["disputed"],
             ),
             remote=replace(remote, age_s=remote_age_s, stale=centre_stale),
             hutch=hutch,
@@ -350,7 +351,7 @@ class Publisher:
             return []
         slices, starts = book.slices[first:end], np.arange(0, end - first, grid.window_slices)
         columns = [slices[name] for name in ("covered", "captured", "included", "hits", "refined", "indexed")]
-        columns.append(slices["no_beam"] + slices["no_jet"])
+        columns += slices["no_beam"] + slices["no_jet"], slices["disputed"]
         sums = np.add.reduceat(np.stack(columns, axis=1), starts)
         windows = [
             Window(
@@ -359,9 +360,15 @@ class Publisher:
                 first_frame + captured,
                 coverage(included, captured, closed=True),
                 coverage(sampled, captured, closed=True),
-                *hits,
+                hits,
+                refined,
+                indexed,
+                lost,
+                disputed=disputed,
             )
-            for second, (sampled, captured, included, *hits) in enumerate(sums.tolist(), page * WINDOWS_A_KEY)
+            for second, (sampled, captured, included, hits, refined, indexed, lost, disputed) in enumerate(
+                sums.tolist(), page * WINDOWS_A_KEY
+            )
         ]
         return reindexing.windows_shown(windows, book, self._floor) if book.epoch.superseded else windows
 

@@ -1,7 +1,7 @@
 """Counts epochs from stored records alone, as a check on the ledger.
 
-It shares with the ledger only the meaning of a record (`reading`) and the ranks in `model.records`: no kernels, pages,
-slices, watermarks or checkpoints. Each frame keeps its best rank in a temporary file, so memory does not grow.
+It shares with the ledger only the meaning of a record (`reading`) and the `counting_rules`: no kernels, pages,
+slices, watermarks or checkpoints. What is known of each frame lies in a temporary file, so memory does not grow.
 The file has room only for the chunks of frame numbers in which there is a record, so a gap costs nothing.
 """
 
@@ -13,6 +13,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.ledger.counting_rules import (
+    are_disputed,
+    are_rechecked,
+    findings_in,
+    row_rank,
+    trait_bits,
+    traits_of,
+)
 from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.reading import Reader
 from beamloop.model.entries import Mark
@@ -25,7 +33,6 @@ from beamloop.model.records import (
     Table,
     outcome_rank,
     outcome_version,
-    row_rank,
 )
 from beamloop.model.results import Result
 from beamloop.storage.batch import Lot
@@ -33,6 +40,8 @@ from beamloop.storage.batch import Lot
 ROWS_AT_ONCE = 200_000
 CHUNK_FRAMES = 4096
 CHUNKS_A_FILE = 16_384
+# The columns of a chunk. Zero is none. The first two hold complements of ranks, so the highest wins.
+_COLUMNS = _ROW, _OUTCOME, _TRAIT_BITS, _ONCE_INDEXED = range(4)
 
 
 class Counts(NamedTuple):
@@ -40,6 +49,7 @@ class Counts(NamedTuple):
     hits: int
     refined: int
     indexed: int
+    disputed: int = 0
 
 
 def total(counts: Sequence[Counts]) -> Counts:
@@ -51,7 +61,7 @@ class Recount:
         """`epochs` are in order, and each has an `end_frame` and the indexing version to be counted."""
         self._reader = reader
         self._epochs = epochs
-        # For each epoch, by chunk: complements of ranks, for rows and for outcomes. The highest wins, and zero is none.
+        # For each epoch, its chunks by their numbers.
         self._best: list[defaultdict[int, Table]] = [defaultdict(self._new_chunk) for _ in epochs]
         self._unused: list[Table] = []
         self._batches: dict[tuple[Kind, int], list[Lot]] = {}
@@ -73,14 +83,16 @@ class Recount:
         found = []
         for epoch, chunks in zip(self._epochs, self._best, strict=True):
             sums = np.zeros((len(Counts._fields), len(epoch.tagging.labels) or 1), np.int64)
-            for rows, outcomes in chunks.values():
-                hit = (rows != 0) & (~rows & np.uint64(Mark.HIT.value) != 0)
+            for rows, outcomes, bits, once_indexed in chunks.values():
+                marks, disputed = (~rows).astype(np.uint16), are_disputed(bits)
+                recovered = are_rechecked(findings_in(marks), epoch) & (once_indexed != 0)
+                hit = (rows != 0) & ~disputed & ((marks & Mark.HIT.value != 0) | recovered)
                 answered = hit & (outcomes != 0)
                 indexed = answered & (~outcomes >> np.uint64(32) == Status.INDEXED.value)
                 tags = (~rows >> np.uint64(16)).astype(np.uint8)
                 sums += [
                     np.bincount(tags[it], minlength=sums.shape[1])
-                    for it in (rows != 0, hit, answered, indexed)
+                    for it in (rows != 0, hit, answered, indexed, disputed)
                 ]
             found.append([Counts(*counts) for counts in sums.T.tolist()])
         return found
@@ -88,7 +100,7 @@ class Recount:
     def _new_chunk(self) -> Table:
         if not self._unused:
             with tempfile.TemporaryFile() as file:
-                shape = CHUNKS_A_FILE, 2, CHUNK_FRAMES
+                shape = CHUNKS_A_FILE, len(_COLUMNS), CHUNK_FRAMES
                 self._unused = list(np.memmap(file, np.uint64, "w+", shape=shape).view(np.ndarray))
         return self._unused.pop()
 
@@ -102,16 +114,18 @@ class Recount:
                 records = parcel.records(parcel.waiting[first:end])
                 if parcel.kind == Kind.FRAMES:
                     marks = self._reader.marks(records, epoch, self._reader.vectors(records, epoch))
-                    # The tag that the epoch gives the frame takes the place of the sender's.
-                    ranks = row_rank(records.rows) & ~np.uint64(0xFF) | epoch.tagging.of(records.rows)
-                    ranks = ranks << np.uint64(16) | marks
+                    ranks = row_rank(records.rows, epoch.tagging.of(records.rows)) << np.uint64(16) | marks
+                    ranked, joined, bits = _ROW, _TRAIT_BITS, trait_bits(traits_of(records.rows, epoch))
                 else:
-                    counts = outcome_version(records.rows) == epoch.indexing.version
-                    ranks = np.where(counts, outcome_rank(records.rows), ~np.uint64(0))
+                    versions, version = outcome_version(records.rows), epoch.indexing.version
+                    ranks = np.where(versions == version, outcome_rank(records.rows), ~np.uint64(0))
+                    indexed = (records.rows["status"] == Status.INDEXED) & (versions <= version)
+                    ranked, joined, bits = _OUTCOME, _ONCE_INDEXED, indexed.astype(np.uint64)
                 numbers, places = np.divmod(frames[first:end] - epoch.first_frame, CHUNK_FRAMES)
                 for low, high in pairwise([0, *(np.flatnonzero(np.diff(numbers)) + 1), len(numbers)]):
-                    best = chunks[int(numbers[low])][int(parcel.kind == Kind.OUTCOMES)]
-                    np.maximum.at(best, places[low:high], ~ranks[low:high])
+                    chunk = chunks[int(numbers[low])]
+                    np.maximum.at(chunk[ranked], places[low:high], ~ranks[low:high])
+                    np.bitwise_or.at(chunk[joined], places[low:high], bits[low:high])
         self._batches, self._rows = {}, 0
 
 
@@ -120,7 +134,8 @@ def differences(
 ) -> Iterator[str]:
     """How a result departs from the map, and from recounts of what is stored `twice` and at least `once`, by tag.
 
-    No result may count more than is stored, and a final one must count all that is stored twice.
+    No result may count more than is stored, and a final one must count all that is stored twice. Each dispute that
+    only one side knows of may account for one hit.
     """
     if result is None:
         yield "it has no published result"
@@ -132,13 +147,24 @@ def differences(
     captured = (epoch.end_frame or 0) - epoch.first_frame
     if edge.coverage.captured > captured or (result.state != "open" and edge.coverage.captured < captured):
         yield f"{edge.coverage.captured:,} frames were published as captured, and the map has {captured:,}"
-    published = edge.coverage.included, edge.hits, remote.hits_refined, remote.indexed
-    yield from _outside(result, Counts(*published), total(twice), total(once))
+    published = Counts(edge.coverage.included, edge.hits, remote.hits_refined, remote.indexed, edge.disputed)
+    safe, stored = total(twice), total(once)
+    fewer, more = min(safe.disputed - edge.disputed, 0), max(stored.disputed - edge.disputed, 0)
+    if not (edge.disputed or epoch.rechecks):
+        safe = safe._replace(disputed=0)  # Release 0.4 and earlier published no disputes.
+    yield from _outside(result, published, _with_hits(safe, fewer), _with_hits(stored, more))
     tags = {tag.name: Counts(tag.included, tag.hits, tag.hits_refined, tag.indexed) for tag in result.tags}
     for name, least, most in zip(epoch.tagging.labels, twice, once, strict=False):
+        limits = _with_hits(least, fewer)._replace(disputed=0), _with_hits(most, more)
         yield from (
-            f"tag {name}, {it}" for it in _outside(result, tags.get(name, Counts(0, 0, 0, 0)), least, most)
+            f"tag {name}, {it}" for it in _outside(result, tags.get(name, Counts(0, 0, 0, 0)), *limits)
         )
+
+
+def _with_hits(counts: Counts, more: int) -> Counts:
+    return counts._replace(
+        hits=counts.hits + more, refined=counts.refined + more, indexed=counts.indexed + more
+    )
 
 
 def _outside(result: Result, published: Counts, twice: Counts, once: Counts) -> Iterator[str]:

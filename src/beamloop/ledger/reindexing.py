@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.ledger.book import Book
-from beamloop.ledger.floor import Floor
+from beamloop.ledger.floor import Floor, after_disputes
 from beamloop.ledger.reading import Reader
 from beamloop.ledger.tag_results import with_outcomes_of
 from beamloop.model.epochs import Epoch
@@ -62,6 +62,7 @@ def shown(new: Result, old: Result, book: Book, *, ready: bool) -> Result:
     totals = book.totals
     if ready and (totals["refined"] == totals["hits"] or not (old.remote.hits_refined or old.hutch)):
         return new
+    old = after_disputes(old, new.edge.disputed)
     warnings = [it for it in new.warnings if not it.startswith(_ON_OUTCOMES)]
     return replace(
         new,

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from beamloop.model.entries import Mark
+from beamloop.ledger.counting_rules import counts_as_hit
 from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
 
 INCLUDED, HITS, REFINED, INDEXED = range(4)
-_HIT, _INDEXED = Mark.HIT.value, Status.INDEXED.value
+_INDEXED = Status.INDEXED.value
 
 
 class TagCounts:
@@ -44,7 +44,7 @@ def _count(page: Table, counts: Table) -> None:
     for entry in page:
         if entry.marks:
             counts[entry.tag, INCLUDED] += 1
-            if entry.marks & _HIT:
+            if counts_as_hit(entry):
                 counts[entry.tag, HITS] += 1
                 counts[entry.tag, REFINED] += entry.status != 0
                 counts[entry.tag, INDEXED] += entry.status == _INDEXED

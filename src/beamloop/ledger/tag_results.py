@@ -65,6 +65,7 @@ def tags_above(result: Result, old: Result | None) -> Result:
     before, edge, final = _matching(tags, old.tags if old else ()), result.edge, result.state == "final"
     if old and old.indexing.version != result.indexing.version:
         before = [replace(tag, indexed=0) for tag in before]
+    corrects = final or bool(old and edge.disputed > old.edge.disputed)
     wholes = {
         "included": edge.coverage.included,
         "hits": edge.hits,
@@ -72,7 +73,7 @@ def tags_above(result: Result, old: Result | None) -> Result:
         "indexed": result.remote.indexed,
     }
     counts = {
-        name: _shares([tag[name] for tag in tags], [tag[name] for tag in before], whole, final=final)
+        name: _shares([tag[name] for tag in tags], [tag[name] for tag in before], whole, corrects=corrects)
         for name, whole in wholes.items()
     }
     if final and result.indexing.has_cell:
@@ -108,10 +109,10 @@ def _matching(tags: Sequence[TagResult], old: Sequence[TagResult]) -> list[TagRe
     return [known.get(tag.name) or TagResult(tag.name) for tag in tags]
 
 
-def _shares(new: list[int], old: list[int], whole: int, *, final: bool) -> list[int]:
-    """The larger of each pair, as far as they stay within the whole. Only a final count may correct an earlier one."""
+def _shares(new: list[int], old: list[int], whole: int, *, corrects: bool) -> list[int]:
+    """The larger of each pair, as far as they stay within the whole. One that `corrects` may be the smaller."""
     left = whole - sum(old)
-    if left < 0 or (final and sum(new) == whole):
+    if left < 0 or (corrects and sum(new) == whole):
         return new
     shares = []
     for now, before in zip(new, old, strict=True):

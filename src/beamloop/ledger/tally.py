@@ -279,7 +279,7 @@ class Tally:
         records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
         if parcel.kind == Kind.FRAMES:
             q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
-            read = self.reader.marks(records, book.epoch, q), book.epoch.tagging.of(records.rows)
+            read = self.reader.marks(records, book.epoch, q), book.epoch
             book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, *read, news)
             self._note_energies(book, records.rows["photon_ev"])
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):

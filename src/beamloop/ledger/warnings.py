@@ -18,6 +18,7 @@ LEAST_LOST_S = 0.25
 LEAST_FOREIGN = 4
 LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
 LEAST_OTHER_REDUCTION_SHARE = 0.05  # A few are normal just after a change of mask or thresholds.
+LEAST_RECOVERED_SHARE = 0.02  # Of the indexed frames.
 UNEXPLAINED_LATTICES = (
     "second_cell: many hits that fail to index lie on another lattice than the given cell. The beam centre, the "
     "distance or the cell file may be wrong, or the sample may have a second crystal form."
@@ -64,6 +65,11 @@ def _on_screening(book: Book) -> Iterator[str]:
             "screening: its geometry was corrected after its hits were screened, so those that do not index may "
             "be ice or salt. The limits of its hit rate and indexing rate allow for that, and its yield is unaffected."
         )
+    if totals["recovered"] > LEAST_RECOVERED_SHARE * totals["indexed"]:
+        yield (
+            f"screening: {totals['recovered']:,} frames that looked like salt or ice have a lattice. They are "
+            "among the hits and in exports, but in no rate or verdict, so the yield reads too low."
+        )
     rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
     first = max(0, len(rejected) - RECENT_WINDOWS)
     recent = book.slices[first * book.grid.window_slices :]
@@ -72,9 +78,14 @@ def _on_screening(book: Book) -> Iterator[str]:
             continue
         counts = book.marked(finding << FINDINGS_SHIFT)
         count = int(counts.sum())
-        found = warnings_for({finding: count}, totals["included"], totals["hits"] + int(rejected.sum()))
+        found = warnings_for(
+            {finding: count}, totals["included"], totals["hits"] - totals["recovered"] + int(rejected.sum())
+        )
         if not found and book.epoch.end_frame is None:
-            frames, hits = int(recent["included"].sum()), int(recent["hits"].sum() + rejected[first:].sum())
+            frames, hits = (
+                int(recent["included"].sum()),
+                int(recent["hits"].sum() - recent["recovered"].sum() + rejected[first:].sum()),
+            )
             lately = warnings_for({finding: int(counts[first:].sum())}, frames, hits)
             found = [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
         yield from found
@@ -88,10 +99,11 @@ def _on_counts(book: Book) -> Iterator[str]:
             f"{book.grid.rate_hz:g}. Times allow for that, but a window lasts "
             f"{book.grid.window_frames / book.rate_hz:.3g} s instead of one. Check the detector's setting."
         )
-    if book.findings.conflicts:
+    if disputed := totals["disputed"]:
         yield (
-            "identity: different frames arrived under one frame number. All are saved, and each number counts "
-            "once, but in no verdict. Check that the detector was not restarted or armed without beamloop seeing it."
+            f"identity: {disputed:,} frame numbers each came with different frames. All are saved, but such a number "
+            "counts as neither hit nor blank. Check that the detector was not restarted or armed without "
+            "beamloop seeing it."
         )
     if (lost_s := totals["no_beam"] / rate_hz) >= LEAST_LOST_S:
         yield f"beam off: {lost_s:.1f} s without beam. Those frames are left out of the verdicts."

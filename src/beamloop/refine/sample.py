@@ -22,6 +22,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
 from beamloop.refine.hash_order import NO_KEY, Integers, highest_answered, next_rows, sample_keys
 from beamloop.refine.long_epochs import KeptSlices
+from beamloop.refine.rechecks import Rechecks, unanswered_hits
 from beamloop.science.jit import kernel
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tag_tally import count_tag
@@ -33,6 +34,7 @@ SLICES_A_SEARCH = 1024
 TAG_CHUNK_ROWS = 400
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
+_FAILED = Status.FAILED.value
 
 Counts = npt.NDArray[np.int32]
 
@@ -92,6 +94,7 @@ class Sample:
     def __init__(self, book: Book, *more_by_row: Table) -> None:
         self.book = book
         self.kept = KeptSlices()
+        self.rechecks = Rechecks(book.entries)
         self._size = 0
         self._tags = len(book.epoch.tagging.labels)
         # Tables with a row for each kept slice. The first holds the tallies, and the last ones those of each tag.
@@ -161,14 +164,16 @@ class Sample:
         return first < self._size and bool(self._waiting[first] > 0 or self.oldest_waiting(1))
 
     def is_pending(self, frame: int) -> bool:
-        if (tickets := self._tickets.get(index := self.book.slice_of(frame))) is None:
+        if (index := self.book.slice_of(frame)) < 0:
             return False
-        row = frame - self.book.first_frame_of(index)
+        if self.rechecks.is_pending(index, row := frame - self.book.first_frame_of(index)):
+            return True
+        tickets = self._tickets.get(index, _NO_TICKETS)
         place = tickets[row] - self._front if row < len(tickets) else -1
         return bool(place >= 0 and not self._sent[place]["status"])
 
     def pending_among(self, frames: list[int]) -> list[int]:
-        if frames and not self.book.sparse:
+        if frames and not (self.book.sparse or self.rechecks.has_pending):
             first, last = self.book.slice_of(min(frames)), self.book.slice_of(max(frames))
             if not self.pending[max(first, 0) : last + 1].any():
                 return []
@@ -182,7 +187,8 @@ class Sample:
     def adopt(self, saved: bytes) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         self._restore(saved)
-        self.waiting[:] = self.book.slices["hits"] - self.book.slices["refined"]
+        self.waiting[:] = unanswered_hits(self.book.slices)
+        self.rechecks.refresh(self.book.slices, np.flatnonzero(self.book.slices["to_recheck"]))
         self._first_waiting = 0
         slices = self.book.slices[indices := self.kept.indices(self._size)]
         differs = (self.tallies["unanswered"] > 0) | (self.tallies["frames"] != slices["usable"])
@@ -209,7 +215,8 @@ class Sample:
             if (entries := self.book.entries(index)) is not None:
                 self._count(index, entries)
                 self._stale.remove(index)
-        self._waiting[touched] = slices["hits"][touched] - slices["refined"][touched] - self._pending[touched]
+        self._waiting[touched] = unanswered_hits(slices.take(touched)) - self._pending[touched]
+        self.rechecks.refresh(slices, touched)
         self._first_waiting = min([self._first_waiting, *touched[:1].tolist()])
 
     def take(self, index: int, count: int) -> list[int]:
@@ -392,7 +399,11 @@ def _note_answers(sent: Table, front: int, entries: Table, tickets: Integers) ->
         if tickets[row] >= front:
             entry, place = entries[row], sent[tickets[row] - front]
             place["status"], place["resolution"] = entry["status"], resolution_code(entry["resolution_a"])
-            unanswered += entry["status"] == 0
+            if (
+                entry["status"] == 0 and not entry["marks"] & _HIT
+            ):  # It is no hit any more, so nothing waits for it.
+                place["status"], place["usable"] = _FAILED, 0
+            unanswered += place["status"] == 0
     return unanswered
 
 

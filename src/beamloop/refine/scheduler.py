@@ -5,7 +5,8 @@ urgency:
 
 1. the current epoch until its verdict is settled, and the epoch that it is compared with if that one's sample is thin;
 2. a steady sample of the current epoch, spread evenly over its slices;
-3. backfill, oldest first. It also gets a share at each of those priorities, so that nothing can starve it.
+3. backfill, oldest first. It also gets a share at each of those priorities, so that nothing can starve it. An epoch's
+   hits are followed by its frames that were screened out as salt or ice, but those never go ahead of a verdict.
 """
 
 import heapq
@@ -81,7 +82,7 @@ class Scheduler:
 
     def has_work(self, besides: Container[int] = ()) -> bool:
         samples = (it for number, it in self._review.samples.items() if number not in besides)
-        return any(it.has_waiting() and it.book.epoch.has_cell for it in samples)
+        return any((it.has_waiting() or it.rechecks.has_waiting) and it.book.epoch.has_cell for it in samples)
 
     def urgent_epochs(self) -> list[int]:
         """The epochs that a verdict is waiting for."""
@@ -143,6 +144,10 @@ class Scheduler:
                     break
                 frames += sample.take(index, room - len(frames))
                 slices_left -= 1
+            if priority != Priority.URGENT:
+                rechecks = sample.rechecks.take(room - len(frames), slices_left)
+                frames += [sample.book.first_frame_of(index) + row for index, row in rechecks]
+                slices_left -= len(dict(rechecks))
             if frames:
                 self.backfill_at = number, frames[-1]
             orders.append(Order(number, frames, priority))

@@ -10,10 +10,11 @@ import numpy.typing as npt
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap
 from beamloop.errors import Unreachable
+from beamloop.ledger.counting_rules import disputed_frames, row_rank, traits_of, winning_places
 from beamloop.ledger.reading import Marks, reader_for
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records, Table, row_rank
+from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records, Table
 from beamloop.model.user_metrics import Population
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
@@ -144,15 +145,18 @@ class Frames:
         places["row"] = np.arange(len(rows)) - (sizes.cumsum() - sizes).repeat(sizes)
 
         inside = np.flatnonzero((rows["frame"] >= frames.start) & (rows["frame"] < frames.stop))
-        ranked = inside[np.argsort(row_rank(rows[inside]), kind="stable")]
         counts = np.zeros(len(rows), bool)
-        counts[ranked[np.unique(rows["frame"][ranked], return_index=True)[1]]] = True
+        counts[inside[winning_places(rows["frame"][inside], row_rank(rows[inside]))]] = True
         records = Records(Kind.FRAMES, epoch.run, rows[counts], peaks[counts.repeat(rows["n_peaks"])])
         places, n_peaks = places[counts], records.rows["n_peaks"].astype(np.int64)
         places["first_peak"] = n_peaks.cumsum() - n_peaks
 
         opened = epoch.at_version(0)
         marks = self._reader.marks(records, opened, self._reader.vectors(records, opened))
+        # A disputed number is included, but in no population.
+        marks[np.isin(records.rows["frame"], disputed_frames(traits_of(rows[inside], epoch)))] = (
+            Mark.INCLUDED.value
+        )
         return Second(
             records, places, marks, len(frames) - len(places), self._reader.geometry_of(opened).shape
         )

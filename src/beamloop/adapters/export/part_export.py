@@ -17,7 +17,7 @@ from beamloop.adapters.export.helpers import Helpers
 from beamloop.adapters.export.holding import frames_held
 from beamloop.adapters.export.pixel_scale import PixelScales
 from beamloop.adapters.export.receipts import Basis, Receipt, Receipts, opening_of
-from beamloop.adapters.export.render import UNPLACED, Subject, is_complete
+from beamloop.adapters.export.render import DISPUTED, UNPLACED, Subject, is_complete
 from beamloop.adapters.export.setups import SetupWriter
 from beamloop.adapters.export.source import Found, Source, work_bytes
 from beamloop.adapters.export.transitions import geometry_known
@@ -73,7 +73,7 @@ class PartExporter:
             outdated = older if older and unshown and older.basis.version < basis.version else None
             if older and not older.basis.serves(basis):
                 older = None
-            if older and older.written == older.found and older.basis.is_as_new_as(basis):
+            if older and older.is_whole and older.basis.is_as_new_as(basis):
                 return older
             self._progress(f"{subject.stem}: finding the hits")
             found = await self._source.find(part, held)
@@ -81,6 +81,7 @@ class PartExporter:
             receipt = Receipt(
                 basis, found.digest(), found.n_frames, len(found.winners), 0, found.indexed, {}, found.refined
             )
+            receipt = replace(receipt, disputed=len(found.disputed), disputed_numbers=found.disputed_numbers)
             if (
                 outdated
                 and found.refined < outdated.refined
@@ -88,7 +89,7 @@ class PartExporter:
                 and self._holds_all(outdated, found)
             ):
                 return outdated
-            if older and (older.digest, older.written) == (receipt.digest, receipt.found):
+            if older and older.is_whole and older.digest == receipt.digest:
                 basis = replace(basis, pixels=older.basis.pixels)
                 receipt = replace(
                     older,
@@ -143,7 +144,8 @@ class PartExporter:
                     other
                     for it in subjects
                     for ending in (".cxi", "_[0-9]*.cxi")
-                    for other in (self._folder / it.subfolder).glob(it.epoch_stem + ending)
+                    for subfolder in (it.subfolder, DISPUTED)
+                    for other in (self._folder / subfolder).glob(it.epoch_stem + ending)
                 )
                 if np.isin(frames, frames_held(placed)).all():
                     path.unlink(missing_ok=True)
@@ -181,9 +183,29 @@ class PartExporter:
 
     def _holds_all(self, older: Receipt, found: Found) -> bool:
         paths = (self._folder / name for name in older.files if not name.endswith(".geom"))
-        return bool(np.isin(found.frames, frames_held(paths)).all())
+        return len(found.disputed) <= older.disputed - older.disputed_unwritten and bool(
+            np.isin(found.frames, frames_held(paths)).all()
+        )
 
     async def _write(self, part: Part, subject: Subject, found: Found, receipt: Receipt) -> Receipt:
+        """Disputed hits are written first, since they may be about to leave the epoch's own files."""
+        sizes: dict[str, int] = {}
+        if len(found.disputed) and self._pixels:
+            apart = replace(subject, geometry_known=False, disputed=True)
+            its = found._replace(winners=found.disputed, disputed=found.disputed[:0])
+            count, sizes = await self._write_by_size(part, apart, its)
+            receipt = replace(receipt, disputed_unwritten=receipt.disputed - count)
+        if receipt.disputed_unwritten or not self._pixels:
+            # A file that has the only exported pixels of such a hit must not be replaced.
+            only_here = frames_held([self._folder / subject.subfolder / f"{subject.stem}.cxi"])
+            found = found._replace(
+                disputed=found.disputed[~np.isin(found.disputed["row"]["frame"], only_here)]
+            )
+        written, own_sizes = await self._write_by_size(part, subject, found)
+        return replace(receipt, written=written, files=own_sizes | sizes)
+
+    async def _write_by_size(self, part: Part, subject: Subject, found: Found) -> tuple[int, dict[str, int]]:
+        """Like `_write_files`, but frames of another size than the geometry's get files of their own."""
         misfits: dict[int, list[int]] = {}
         written, sizes = await self._write_files(part, subject, found, misfits)
         for n_pixels, places in misfits.items():
@@ -193,7 +215,7 @@ class PartExporter:
             its = found._replace(winners=found.winners[sorted(places)])
             count, its_sizes = await self._write_files(part, apart, its, {})
             written, sizes = written + count, sizes | its_sizes
-        return replace(receipt, written=written, files=sizes)
+        return written, sizes
 
     def _geometry_of(self, n_pixels: int) -> str:
         """The stored pixels of a frame say only how many they are. The last resort is the cluster file's."""
@@ -220,6 +242,7 @@ class PartExporter:
                 "Export with pixels, or into another folder."
             )
         before = np.union1d(frames_held(paths), (earlier := frames_held(outgrown))[earlier < part.end_frame])
+        before = np.setdiff1d(before, found.disputed["row"]["frame"])
 
         def require_all(frames: Array) -> None:
             if lacking := len(np.setdiff1d(before, frames)):
@@ -230,6 +253,8 @@ class PartExporter:
 
         require_all(found.frames)
         if not len(rows):
+            for path in paths if len(found.disputed) else ():  # All their hits are disputed now.
+                path.unlink(missing_ok=True)
             return 0, {}
         folder.mkdir(exist_ok=True)
         for killed in (it for path in paths for it in folder.glob(f"{path.name}.*{UNFINISHED}")):

@@ -49,6 +49,15 @@ class Receipt(msgspec.Struct, frozen=True):
     indexed: int
     files: dict[str, int]  # Their sizes, by their paths from the export's folder.
     refined: int = 0  # Hits with an outcome.
+    disputed: int = (
+        0  # Hits that share their numbers with other frames. They are in none of the counts above.
+    )
+    disputed_unwritten: int = 0  # Those of them whose pixels no node gave.
+    disputed_numbers: int = 0  # Also those with only blanks.
+
+    @property
+    def is_whole(self) -> bool:
+        return self.written == self.found and not self.disputed_unwritten
 
 
 def opening_of(epoch: Epoch) -> str:

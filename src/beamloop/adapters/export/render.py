@@ -13,6 +13,7 @@ from beamloop.adapters.export.source import Hits
 from beamloop.adapters.parts import NO_EPOCH
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
+from beamloop.ledger.counting_rules import are_rechecked
 from beamloop.ledger.reading import distance_of, reader_for
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
@@ -23,7 +24,7 @@ from beamloop.science.photons import Array
 from beamloop.science.screening import Finding, Screener
 from beamloop.science.stream import Chunk, ChunkFormat, StreamCrystal
 
-TRANSITIONS, UNPLACED = "transitions", "unplaced"
+TRANSITIONS, UNPLACED, DISPUTED = "transitions", "unplaced", "disputed"
 
 
 class Subject(msgspec.Struct, frozen=True):
@@ -40,6 +41,7 @@ class Subject(msgspec.Struct, frozen=True):
     )
     loaded: str = ""  # The geometry that the edge nodes had, if it is indexed with another.
     misfit_pixels: int = 0  # The size of its frames, if they are those of a part whose geometry has another.
+    disputed: bool = False  # Its hits share their numbers with other frames.
     counts_per_photon: float = 1.0  # Another if the pixels were calibrated at another energy than counts now.
 
     @property
@@ -56,6 +58,8 @@ class Subject(msgspec.Struct, frozen=True):
     @property
     def subfolder(self) -> str:
         """Transitions lie apart, so that nobody merges them with steady epochs unawares."""
+        if self.disputed:
+            return DISPUTED
         if self.epoch.number == NO_EPOCH or self.misfit_pixels:
             return UNPLACED
         return "." if self.epoch.kind == "steady" else TRANSITIONS
@@ -139,10 +143,11 @@ class Renderer:
             )
         ]
         chunks, headers = [], stream_headers(rows, epoch)
+        recovered = are_rechecked(findings, epoch) & (hits.n_crystals > 0)
         spans = zip(_spans(rows["n_peaks"]), _spans(hits.n_crystals), strict=True)
         for place, (own_peaks, own_crystals) in enumerate(spans):
             fields = {
-                "hit": "0" if findings[place] & Finding.NOT_A_CRYSTAL.value else "1",
+                "hit": "0" if findings[place] & Finding.NOT_A_CRYSTAL.value and not recovered[place] else "1",
                 "photon_energy_eV": f"{photon_ev[place]:f}",
                 "header/int/run": str(epoch.run),
                 "header/int/epoch": str(epoch.number),

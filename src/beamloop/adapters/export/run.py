@@ -33,6 +33,7 @@ from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, wr
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.snapshot import open_cluster
 from beamloop.errors import BeamloopError, InputError, require
+from beamloop.ledger.floor import after_disputes
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Result
 
@@ -52,6 +53,7 @@ class Exported(NamedTuple):
     by_others: int  # So many hits were written by an earlier export, or by one that ran beside this.
     tables_kept: bool  # The folder's tables are further than the results are now.
     not_read: list[str]  # The silent edge nodes that the user does without.
+    disputed: int  # Those that share their numbers with other frames. They are written only with pixels.
 
 
 async def export(
@@ -120,6 +122,7 @@ async def export(
         max(sum(written.values()) - exporter.written_here, 0),
         tables_kept,
         sorted(source.silent_edges),
+        sum(receipt.disputed for its in done.values() for receipt in its),
     )
 
 
@@ -194,6 +197,10 @@ def _name(number: int) -> str:
 
 def _lacks(number: int, its: list[Receipt], result: Result | None) -> Iterator[str]:
     written, indexed = sum(it.written for it in its), sum(it.indexed for it in its)
+    if unwritten := sum(it.disputed_unwritten for it in its):
+        yield f"{unwritten:,} disputed hits of {_name(number)}"
+    if result:  # It may not know of the latest disputes.
+        result = after_disputes(result, sum(it.disputed_numbers for it in its))
     if written < (expected := max(sum(it.found for it in its), result.edge.hits if result else 0)):
         yield f"{_name(number)} has {written:,} of {expected:,}"
     # Published hits leave out those that were screened, so they alone could not show every lack.

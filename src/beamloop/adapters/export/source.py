@@ -16,10 +16,11 @@ import xxhash
 from beamloop.adapters.parts import Part, ended_epochs
 from beamloop.adapters.snapshot import Snapshot, caught_up
 from beamloop.adapters.unplaced import Stretch, find_unplaced
-from beamloop.adapters.winners import Winners
+from beamloop.adapters.winners import WINNER, Winners
 from beamloop.config.cluster import machine_of
 from beamloop.deploy.machine import is_here
 from beamloop.errors import BeamloopError
+from beamloop.ledger.counting_rules import TRAITS, disputed_frames, traits_of
 from beamloop.ledger.reading import reader_for
 from beamloop.model.records import PEAK, BatchId, Kind, RowFlag, Table, outcome_version
 from beamloop.science.photons import Array
@@ -59,6 +60,10 @@ class Found(NamedTuple):
     n_frames: int  # Blanks too.
     batches: BatchSet  # Those that were read for it.
     refined: int = 0  # Hits with an outcome.
+    disputed: Table = np.empty(
+        0, WINNER
+    )  # Every hit that shares its number with another frame. None is a winner.
+    disputed_numbers: int = 0  # Also those with only blanks.
 
     @property
     def frames(self) -> Array:
@@ -71,6 +76,7 @@ class Found(NamedTuple):
     def digest(self) -> str:
         digest = xxhash.xxh3_128(np.ascontiguousarray(self.winners["row"]).view(np.uint8).data)
         digest.update(self.winners["n_crystals"].tobytes() + self._crystals_of(self.winners).tobytes())
+        digest.update(self.disputed["row"].tobytes())
         return digest.hexdigest()
 
     def hits(self, winners: Table, blobs: Blobs) -> Hits:
@@ -150,7 +156,7 @@ class Source:
 
     async def find(self, part: Part, held: dict[str, BatchSet]) -> Found:
         """`held` is what `locate` gave."""
-        numbers = [np.empty(0, np.int64)]
+        traits = bytearray()
         with tempfile.TemporaryFile() as peaks:
             winners = Winners(peaks)
 
@@ -159,7 +165,7 @@ class Source:
                     rows = lot.records.rows
                     chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
                     if lot.records.kind == Kind.FRAMES:
-                        numbers.append(rows["frame"][chosen])
+                        traits.extend(traits_of(rows, part.epoch).compress(chosen).tobytes())
                         chosen &= rows["flags"] & RowFlag.HIT.value != 0
                     elif lot.records.kind == Kind.OUTCOMES:
                         chosen &= outcome_version(rows) == part.epoch.indexing.version
@@ -173,9 +179,13 @@ class Source:
                 self.unread.update(listed - came)
             peaks.flush()
             mapped = np.asarray(np.memmap(peaks, PEAK, "r")) if peaks.tell() else np.empty(0, PEAK)
+        seen = np.frombuffer(traits, TRAITS)
+        disputed = _by_batch(winners.take_out(numbers := disputed_frames(seen)))
         frames, crystals = winners.tables()
-        n_frames = len(np.unique(np.concatenate(numbers)))
-        return Found(_by_batch(frames), mapped, crystals, n_frames, came, winners.n_refined)
+        n_frames = len(np.unique(seen["frame"]))
+        return Found(
+            _by_batch(frames), mapped, crystals, n_frames, came, winners.n_refined, disputed, len(numbers)
+        )
 
     async def hits(
         self, found: Found, n_pixels: int | None, misfits: dict[int, list[int]]

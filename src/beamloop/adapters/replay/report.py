@@ -8,6 +8,7 @@ import numpy as np
 from beamloop.adapters.files import FrameFile
 from beamloop.adapters.winners import Winners, crystals_of
 from beamloop.config.cluster import Cluster
+from beamloop.ledger.counting_rules import are_rechecked, findings_in
 from beamloop.ledger.reading import reader_for
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import SCREENING, Epoch
@@ -33,7 +34,7 @@ class FrameReport(msgspec.Struct):
 
 
 def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameReport]:
-    winners, reader, hits = Winners(), reader_for(cluster), set[int]()
+    winners, reader, hits, rechecked = Winners(), reader_for(cluster), set[int](), set[int]()
     # There are two edge nodes, so each holds everything.
     for stored in read_folder(
         folder_of(cluster, cluster.nodes("edge")[0].name), (Kind.FRAMES, Kind.OUTCOMES)
@@ -44,6 +45,7 @@ def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameRep
             epoch = Epoch(0, "steady", records.run, 0, None, {}, screening=SCREENING)
             marks = reader.marks(records, epoch, reader.vectors(records, epoch))
             hits.update(records.rows["frame"][marks & Mark.HIT.value != 0].tolist())
+            rechecked.update(records.rows["frame"][are_rechecked(findings_in(marks), epoch)].tolist())
     frames, crystals = winners.tables()
     places = ((file, event) for file in files for event in file.events.tolist())
     for (file, event), winner in zip(places, frames, strict=True):
@@ -56,5 +58,5 @@ def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameRep
             )
             for basis, limit_a, count in crystals_of(winner, crystals)
         ]
-        hit = int(row["frame"]) in hits
+        hit = int(row["frame"]) in hits or (int(row["frame"]) in rechecked and bool(lattices))
         yield FrameReport(str(file.path), event, int(row["frame"]), hit, int(row["n_found"]), lattices)

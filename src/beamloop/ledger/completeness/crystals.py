@@ -13,6 +13,7 @@ import numpy as np
 
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.book import Book
+from beamloop.ledger.counting_rules import counts_as_hit
 from beamloop.ledger.reading import Reader
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import BatchId, Kind, Status, Table, outcome_version
@@ -121,7 +122,7 @@ class StretchReader:
         first_frame, places, entries = book.first_frame_of_window(number * size), [], []
         for window in book.windows[number * size : (number + 1) * size]:
             page = await book.loaded_page(window)
-            own = np.flatnonzero((page["marks"] & Mark.HIT.value != 0) & (page["status"] == Status.INDEXED))
+            own = np.flatnonzero(counts_as_hit(page) & (page["status"] == Status.INDEXED))
             places.append(own + book.first_frame_of_window(window))
             entries.append(page[own])
         frames, indexed = np.concatenate(places), np.concatenate(entries, dtype=ENTRY)

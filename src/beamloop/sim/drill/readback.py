@@ -11,7 +11,8 @@ from pathlib import Path
 import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 
-from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, outcome_version, row_rank
+from beamloop.ledger.counting_rules import are_stored_hits, row_rank
+from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, outcome_version
 from beamloop.science.pixels import decompress
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.sensor import Image
@@ -100,7 +101,7 @@ def saved_table(holdings: Sequence[Holding]) -> Table:
         helds = list(threads.map(partial(_held, ranks), frames))
     saved = np.zeros(len(keys), SAVED)
     saved["run"], saved["frame"] = np.divmod(keys, 1 << _FRAME_BITS)
-    saved["hit"] = ranks >> np.uint64(40) == 0  # Below that bit lie the checksum and the tag.
+    saved["hit"] = are_stored_hits(ranks)
     saved["outcome"] = np.where(
         outcome_ranks == _NO_RANK, 0, outcome_ranks >> np.uint64(32) & np.uint64(0xFF)
     )

@@ -1,0 +1,134 @@
+"""Frames that screening takes for salt or ice are indexed too. A lattice makes one a hit, but enters no sample."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.detector import DetectorConfig
+from beamloop.control.epoch_map import revision_writes
+from beamloop.ledger.reading import Reader
+from beamloop.ledger.recount import Recount
+from beamloop.ledger.tally import Tally
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import SCREENING, Epoch
+from beamloop.model.indexing import Indexing, Revision
+from beamloop.model.records import PEAK, ROW, BatchId, Kind, Reason, Records, RowFlag
+from beamloop.refine import protocol
+from beamloop.refine.protocol import Priority
+from beamloop.refine.review import Review
+from beamloop.refine.scheduler import Scheduler
+from beamloop.science.cell import Cell
+from beamloop.science.history import Artefacts
+from beamloop.science.indexing import Indexer
+from beamloop.science.screening import Finding, Screener
+from tests.ledger.hutch import Hutch, is_hit, is_indexable
+from tests.ledger.test_audit import audit
+from tests.ledger.test_history import run_epochs, wipe_ledger
+from tests.science.test_screens import LARGE, plates, salt
+
+CELL = Cell(150, 150, 100, 90, 90, 90)
+
+
+def records_of(patterns):
+    """The peak positions pass an edge node's memory one frame at a time."""
+    rows, peaks = np.zeros(len(patterns), ROW), np.zeros(sum(map(len, patterns)), PEAK)
+    rows["frame"], rows["n_peaks"] = np.arange(len(rows)), [*map(len, patterns)]
+    rows["flags"], rows["monitor"], rows["photon_ev"] = RowFlag.HIT, 1, np.nan
+    peaks["fs"], peaks["ss"] = np.concatenate(patterns).T
+    artefacts = Artefacts(LARGE)
+    for place, own in enumerate(np.split(peaks, np.cumsum(rows["n_peaks"], dtype=int)[:-1])):
+        artefacts.flag_recurring(rows[place : place + 1], own, 12)
+    return Records(Kind.FRAMES, 1, rows, peaks)
+
+
+def counted(patterns, rules=SCREENING):
+    """The totals of an epoch of these frames, once the real indexer has answered all that the scheduler gives out."""
+    records, grid, indexer = records_of(patterns), Grid.at(200), Indexer(CELL)
+    epoch = Epoch(0, "steady", 1, 0, len(patterns), {}, screening=rules)
+    reader = Reader(LARGE, CELL.text(), DetectorConfig("", grid.rate_hz))
+    tally, review, recount = Tally(grid, reader), Review(grid), Recount(reader, [epoch])
+    tally.chart([epoch], None)
+    book, scheduler, urgent, sequence = tally.books[0], Scheduler(review), 0, 0
+    while len(records.rows):
+        tally.take(batch := BatchId(1, sequence := sequence + 1), records)
+        recount.add(batch, records)
+        review.update(book, tally.fold()[0])
+        orders = scheduler.choose(20, dict.fromkeys(Priority, 0))
+        assert book.final == (not orders)
+        urgent += sum(len(it.frames) for it in orders if it.priority == Priority.URGENT)
+        frames = [frame for order in orders for frame in order.frames]
+        found = {it: indexer.records(LARGE.q(*patterns[it].T).astype(np.float32)) for it in frames}
+        answers = [
+            protocol.Answer(frame, Reason.NONE if len(its) else Reason.NO_LATTICE, its, 0.001)
+            for frame, its in found.items()
+        ]
+        if not answers:
+            break
+        done, rows, details = protocol.pack_answers(1, answers)
+        records = protocol.unpack_outcomes(done, rows.tobytes() + details)
+    totals = book.totals
+    assert recount.counts() == [(len(patterns), totals["hits"], totals["hits"], totals["indexed"], 0)]
+    sampled = review.samples[0].tallies
+    assert (
+        urgent == sampled["hits"].sum() == sampled["answered"].sum() == totals["hits"] - totals["recovered"]
+    )
+    return totals
+
+
+def salted_plates(spots):
+    rng = np.random.default_rng(2)
+    patterns = [at[:spots] for _ in range(3) for at in plates(rng, LARGE)]
+    return [np.concatenate([salt(rng, LARGE), at]) for at in patterns]
+
+
+@pytest.mark.parametrize("spots", [25, 15])
+def test_plates_with_salt_in_the_same_frame_are_hits(spots):
+    totals = counted(salted_plates(spots))
+    assert totals["hits"] / totals["included"] > 0.9
+
+
+def test_an_epoch_of_earlier_rules_keeps_its_hits():
+    patterns = salted_plates(15)
+    earlier, now = counted(patterns, rules=1), counted(patterns)
+    assert (earlier["to_recheck"], earlier["hits"]) == (0, now["hits"] - now["recovered"])
+    assert earlier["hits"] < 0.7 * len(patterns)
+
+
+def test_salt_alone_does_not_come_back_as_hits():
+    rng = np.random.default_rng(2)
+    totals = counted([salt(rng, LARGE) for _ in range(300)])
+    assert totals["rechecked"] > 290 and totals["recovered"] == 0
+
+
+@pytest.mark.parametrize("fault", ["none", "ledger wiped", "reindexed"])
+def test_recovered_hits_are_published_and_audited_but_leave_the_rates_alone(monkeypatch, fault):
+    def every_other_hit_is_salt(_, rows, *__):
+        return ((rows["n_peaks"] > 0) * (rows["frame"] % 2) * (Finding.SALT | Finding.NOT_A_CRYSTAL)).astype(
+            "u1"
+        )
+
+    monkeypatch.setattr(Screener, "screen", every_other_hit_is_salt)
+    hutch = Hutch(ledgers=1)
+    hutch.epochs[0] = replace(hutch.epochs[0], screening=SCREENING)
+
+    async def story():
+        await asyncio.sleep(2)
+        hutch.indexing = False
+        await run_epochs(hutch, 2, 1)
+        if fault == "ledger wiped":
+            await wipe_ledger(hutch)
+        if version := int(fault == "reindexed"):
+            await hutch.store.commit({}, revision_writes(1, [Revision((0,), Indexing(version=1), "")]))
+            await asyncio.sleep(1)
+        hutch.indexing, results = True, hutch.seen.results
+        await hutch.until(lambda: (results[0].state, results[0].indexing.version) == ("final", version))
+        result, frames = results[0], np.arange(hutch.epochs[0].end_frame)
+        passed, indexed = is_hit(frames) & (frames % 2 == 0), is_hit(frames) & is_indexable(frames)
+        assert (result.edge.hits, result.remote.indexed) == ((passed | indexed).sum(), indexed.sum())
+        assert result.edge.hit_rate.value == pytest.approx(passed.mean(), rel=0.02)
+        assert result.remote.yield_.value == pytest.approx((passed & indexed).mean(), rel=0.02)
+        assert any(it.startswith("screening:") for it in result.warnings) and (await audit(hutch)).agrees
+
+    hutch.run(story)
