@@ -40,6 +40,7 @@ class Stay:
             grid.slice_frames,
             len(frames.hit),
         )
+        self.rate_hz, self.slice_s = grid.rate_hz, grid.slice_s
         columns = np.isfinite(frames.ready_s), frames.jet, frames.hit, frames.indexable, frames.resolution_a
         self._answered, self._unanswered = _tally(
             epoch.first_frame, self._size, *columns, frames.lane, frames.slot

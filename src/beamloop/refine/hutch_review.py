@@ -64,7 +64,6 @@ class HutchReview:
     def __init__(self, centre: Review, config: VerdictConfig | None = None) -> None:
         self._centre = centre
         self._review = Review(centre.grid, config, self._new_sample, own_indexer=True, memory=centre.memory)
-        self._near = round(NEAR_S / centre.grid.slice_s)
         self._samples: dict[int, HutchSample] = {}
         self._books: dict[int, ExpiringBook] = {}
         self._retired: dict[int, tuple[_Ends, Findings]] = {}
@@ -120,7 +119,7 @@ class HutchReview:
     def is_awaited(self, number: int) -> bool:
         """Whether people have just moved to this epoch, and wait for a verdict that rests on the hutch's sample."""
         sample, shown = self._samples.get(number), self._shown.get(number)
-        if sample is None or sample.book.captured > FIRST_S * self._centre.grid.rate_hz:
+        if sample is None or sample.book.captured > FIRST_S * sample.book.rate_hz:
             return False
         return shown is not None and (shown.indexer, shown.yield_) == ("hutch", "undecided")
 
@@ -200,7 +199,8 @@ class HutchReview:
             and self._shown.get(number, Verdict()).indexer != "hutch"
         ):
             return known[1]
-        report, recent = self._review.report(number), tallies[-self._near :]
+        near = round(NEAR_S / sample.book.slice_s) or 1
+        report, recent = self._review.report(number), tallies[-near:]
         result = HutchResult(
             *sample.totals(),
             report.index_rate,
@@ -208,8 +208,8 @@ class HutchReview:
             report.resolution_a,
             stale=bool(
                 is_open
-                and len(recent) == self._near
-                and recent["hits"][: self._near // 2].any()
+                and len(recent) == near
+                and recent["hits"][: near // 2].any()
                 and not recent["answered"].any()
             ),
         )
@@ -265,10 +265,8 @@ class HutchReview:
     def _ends(self, number: int) -> _Ends:
         if (sample := self._samples.get(number)) is None:
             return self._retired[number][0] if number in self._retired else _Ends()
-        answered = sample.tallies["answered"]
-        first, last = (
-            each.astype(np.uint8).tobytes() for each in (answered[: self._near], answered[-self._near :])
-        )
+        answered, near = sample.tallies["answered"], round(NEAR_S / sample.book.slice_s) or 1
+        first, last = (each.astype(np.uint8).tobytes() for each in (answered[:near], answered[-near:]))
         return _Ends(first, last, len(sample.waiting))
 
     def _share_answered(self, number: int, *, at_end: bool) -> float:

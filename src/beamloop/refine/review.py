@@ -88,7 +88,7 @@ class Review:
         self.resting: dict[int, Book] = {}  # Epochs with shed hits that have no sample for now.
         self.newest = -1
         self._history = History(config := config or VerdictConfig(), self.memory)
-        self._tags = TagReview(self._history, self.samples, grid.slice_s, config)
+        self._tags = TagReview(self._history, self.samples, config)
         self._outdated: set[int] = set()
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
@@ -275,11 +275,11 @@ class Review:
                 steady = history.is_steady(each)
                 tables = sample.kept, sample.tallies, sample.sent
                 evidence = weigh_kept(
-                    *tables, *past, self.grid.slice_s, steady=steady, upset_s=history.upset_s(each)
+                    *tables, *past, sample.book.slice_s, steady=steady, upset_s=history.upset_s(each)
                 )
                 history.learn_from(each, evidence)
                 before = history.evidence(history.reference_of(each)).end.dropouts
-                dropouts = dropouts_at_ends(sample.book.slices, self.grid.slice_s, before)
+                dropouts = dropouts_at_ends(sample.book.slices, sample.book.slice_s, before)
                 history.record(each, evidence.with_dropouts(*dropouts))
                 self._tags.outdate(each)
 
@@ -288,7 +288,7 @@ class Review:
         self._history.enter(number, span)
 
     def _span_of(self, book: Book) -> Span:
-        epoch, rate_hz = book.epoch, self.grid.rate_hz
+        epoch, rate_hz = book.epoch, book.rate_hz
         first, last = (
             unix_time_of(epoch.frame_times, epoch.first_frame + offset, rate_hz)
             for offset in (0, max(book.captured - 1, 0))

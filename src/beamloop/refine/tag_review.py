@@ -43,12 +43,9 @@ class _Weighed:
 class TagReview:
     """Serves one review, whose history and samples it reads."""
 
-    def __init__(
-        self, history: History, samples: dict[int, Sample], slice_s: float, config: VerdictConfig
-    ) -> None:
+    def __init__(self, history: History, samples: dict[int, Sample], config: VerdictConfig) -> None:
         self._history = history
         self._samples = samples
-        self._slice_s = slice_s
         self._config = config
         self._weighed: dict[int, _Weighed | bytes] = {}
         self._outdated: dict[int, dict[int, None]] = {}  # By epoch, its tags in the order of their turns.
@@ -62,7 +59,11 @@ class TagReview:
         totals = sample.book.totals
         counts, then = (totals["usable"], totals["usable_refined"]), self._counts.get(number, (0, 0))
         grown = any(now > (1 + WORTH_WEIGHING) * before for now, before in zip(counts, then, strict=True))
-        if grown or sample.book.epoch.end_frame is not None or len(sample.tallies) * self._slice_s < YOUNG_S:
+        if (
+            grown
+            or sample.book.epoch.end_frame is not None
+            or len(sample.tallies) * sample.book.slice_s < YOUNG_S
+        ):
             self._counts[number] = counts
             self._outdated[number] = self._outdated.get(number, {}) | dict.fromkeys(range(tags))
 
@@ -151,13 +152,15 @@ class TagReview:
             # A step that shows in all frames is each tag's too, though one tag alone may be too thin to find it.
             places = np.array([step.place for step in shared_steps])
             own = (
-                it for it in known.evidence[tag].steps if (abs(places - it.place) * self._slice_s > 1).all()
+                it
+                for it in known.evidence[tag].steps
+                if (abs(places - it.place) * sample.book.slice_s > 1).all()
             )
             lossy = with_own_loss(tallies[tag], sample.tallies)
             tables = sample.kept, lossy, sent_with(sample.sent, tag)
             steps = sorted([*shared_steps, *own], key=lambda step: step.place)
             evidence = weigh_kept(
-                *tables, lessons, steps, self._slice_s, steady=steady, upset_s=history.upset_s(number)
+                *tables, lessons, steps, sample.book.slice_s, steady=steady, upset_s=history.upset_s(number)
             )
             if any(jump.sudden for jump in evidence.jumps):  # An upset of one tag may not show in all frames.
                 history.learn_from(number, evidence)
