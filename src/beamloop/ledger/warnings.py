@@ -142,7 +142,10 @@ def _on_coverage(book: Book) -> Iterator[str]:
             "its turn of the images: disconnect it. Otherwise one lane is dark."
         )
     else:
-        yield f"coverage: {missing:,} captured frames never arrived. Check the detector's lanes."
+        yield (
+            f"coverage: {missing:,} captured frames never arrived. Check the detector's lanes. A lane or gateway "
+            "that has fallen silent may still hold them, and they are added if it sends them."
+        )
 
 
 def _on_lattices(book: Book) -> Iterator[str]:
