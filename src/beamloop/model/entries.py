@@ -32,8 +32,6 @@ ENTRY = np.dtype(
         ("status", "u1"),  # records.Status.
         ("reason", "u1"),  # records.Reason.
         ("n_crystals", "u1"),
-        ("once_blank", "u1"),  # Some record of it is no hit, though that one may not be the winner.
-        ("once_answered", "u1"),  # It has an outcome of an earlier version, which counts only for coverage.
         ("facts", "u1"),  # Fact.
         ("version", "u1"),  # The indexing version of its outcome.
         ("peaks_code", "u1"),  # With `stamp`: see `ledger.counting_rules.traits_of`.

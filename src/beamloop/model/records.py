@@ -153,13 +153,6 @@ def set_sent_tags(rows: Table, tags: npt.NDArray[np.uint8]) -> None:
     rows["flags"] = rows["flags"] & 0xFF | (tags + np.uint8(1)).astype(np.uint16) << TAG_SHIFT
 
 
-def row_rank(rows: Table) -> npt.NDArray[np.uint64]:
-    """Of two records of one frame, the one with the lower rank counts: hit over blank, lowest checksum, lowest tag."""
-    blank = (rows["flags"] & RowFlag.HIT.value) == 0
-    rank: npt.NDArray[np.uint64] = (blank.astype(np.uint64) << np.uint64(32)) | rows["checksum"]
-    return rank << np.uint64(8) | sent_tags(rows)
-
-
 def outcome_version(outcomes: Table) -> npt.NDArray[np.uint8]:
     """Only the outcomes of the indexing version that a result rests on count for it."""
     return np.asarray(outcomes["reason"] >> VERSION_SHIFT)
