@@ -15,7 +15,7 @@
 **After a restart.** Edge nodes that had had no frame since their start knew no energy, so the old geometry's stood in for the sender's. They now take it from their newest saved block.
 `tests/edge/test_sender_energy.py` shows that.
 
-**What is left.** Both cases have an expected failure, and in both a wrong and a true energy look the same.
+**What was left,** until [the user's command decided](../photon-energy.md). Both cases had an expected failure, and in both a wrong and a true energy look the same.
 
 - Before any frame is saved, a later energy that is neither the old geometry's nor the new one may be the sender's mistake or a real move. Overruling all of them was the first fix, and caused
   [N330](N330-one-correction-overruled-later-energies.md).

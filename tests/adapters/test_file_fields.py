@@ -94,6 +94,7 @@ def test_a_flat_field_that_may_multiply_or_divide_is_refused(path):
         ("data_dark", np.full(SHAPE, 900)),
         ("counts_per_joule", 1e16),
         ("gain", 30.0),
+        ("offset", np.full(SHAPE, 900)),
         ("mask", np.ones(SHAPE, "u2")),
         ("mask", np.ones((2, *SHAPE), "u2")),
         ("mask", mask_at((1, 2), bits=0x2000)),

@@ -42,6 +42,11 @@ class Scaling:
         self._has_scale = self._scale is not None or self._divisor is not None
         self._offset = _unless_neutral(self._offset, 0)
         self._scale, self._divisor = _unless_neutral(self._scale, 1), _unless_neutral(self._divisor, 1)
+        for dataset in self._offset, self._scale:
+            is_bare = dataset is not None and dataset.name.endswith(("/offset", "/scaling_factor"))
+            if is_bare and nexus.attribute(dataset.parent, "NX_class") != "NXdata":
+                problem = "lies in no NXdata group, so nothing says which way round it applies"
+                raise refusal(dataset, problem, "Give --calibration")
 
     @property
     def changes_values(self) -> bool:
