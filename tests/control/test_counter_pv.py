@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
@@ -32,11 +33,17 @@ def test_a_pv_that_counts_only_what_its_ioc_receives_is_named(pv_at, warns):
 
 
 def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
-    book, count = SeriesBook(Lateness(0.1), Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
+    stream = Lateness(0.1)
+    book, count = SeriesBook(stream, Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
     for tick in range(100):
         now, first = tick / 50, 5000 + 10 * tick
+        stream.clock.note(ClockReading(1e9 + now, 0.001), now, now)
         sighting = Sighting(
-            "a/1", images=10, numbers=(first, first + 9), times_s=(10 + now - 0.018, 10 + now)
+            "a/1",
+            images=10,
+            numbers=(first, first + 9),
+            times_s=(10 + now - 0.018, 10 + now),
+            series_date_s=1e9 - 10,
         )
         book.note(ReportSightings(0, [sighting], drained=True), now)
         joined = count.join(first + 12, tuple(book.read(now)), Span(now, now))

@@ -161,6 +161,7 @@ class Tenure:
             return await self._read_counter(mover, outages)
         await outages.prepare(listed, span)
         sequencer.on_counter(listed, span)
+        self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
         self._note("step", sequencer.counter_trouble)
         return True
 

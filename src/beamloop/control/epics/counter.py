@@ -55,7 +55,8 @@ class _Watched:
 
 class ImageCount:
     def __init__(self, lag_s: float, rate_hz: float) -> None:
-        self._lag_s, self._rate_hz = lag_s, rate_hz
+        self.rate_hz = rate_hz  # The highest at which the detector is known to run.
+        self._lag_s = lag_s
         self._watched: _Watched | None = None
         self._read_at = -math.inf
         self._awake_at = math.inf  # For one lag, an IOC that wakes may answer with what it knew before.
@@ -122,7 +123,7 @@ class ImageCount:
         running, watched.before = punctual and series.captured > watched.before.captured, series
         if span.sent < watched.reset_by and not (watched.started or _is_reset(watched, images)):
             return
-        of_a_new_series = _RATE_MARGIN * self._rate_hz * (span.received - self._read_at + self._lag_s)
+        of_a_new_series = _RATE_MARGIN * self.rate_hz * (span.received - self._read_at + self._lag_s)
         watched.tied = images > of_a_new_series and (running or (watched.tied and images >= watched.last))
         if _is_uncounted(series) and not watched.started:
             self._look_for_start(watched, images, series, span)

@@ -1,0 +1,32 @@
+# Each epoch has its own frame rate
+
+## The problem
+
+With `rate_hz = 400` and a detector armed at 50 Hz, every time was eight times too short, and nothing warned. A faster detector is worse: at four times
+the rate, an upset of 1.5 s was called "worse" at 1.5 s, where a verdict should wait 4.5 s, and a trial would have turned the knobs four times as often.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Refuse, or only warn | Simple | The frames are good, and the times stay wrong |
+| The ledger takes the rate from its rows' `time_s` | The detector's own clock | Nothing checked `time_s` before, so senders may leave it 0 or in other units. The agent, which dates frames and judges leaps, would not know the rate |
+| The counter declares it, as from `frame_time` | Exact at once | Every instrument must change, and a triggered detector's `frame_time` is not its rate |
+| **The agent fits it to its counter readings** | Works for every sender, with no I/O. It is the clock that dates frames anyway | Takes a second, and is good to about 3% |
+
+Only the last was built. A counter that is late, as a DECTRIS gateway with a backlog, gives its newest frame's age by the detector's clock, so 400 Hz
+through a link of 150 Hz is measured as 400 Hz.
+
+Slices and windows keep their size in frames. Cutting them anew would change pages, checkpoints and published windows for an epoch that has begun.
+
+## What went wrong on the way
+
+- Series of 0.3 s were measured 7 to 9% too slow, because the last rise of each covers only part of its interval. That rise is now left out, also before a pause.
+- At twice the declared rate, a change of agent booked a leap, since the counter had risen by more than the declared rate allows. Leaps now use the measured rate.
+- An epoch cannot simply take each new rate, because its earlier clock times would move. So it takes one only if that was measured on nearly all its frames. A later change by a quarter begins an epoch.
+
+## Result and costs
+
+On real processes, a stay of 25 s at 50 Hz is called 25.0 s, and the forecast is 1,400 s against a true 1,406 s. After a change within a series,
+up to 35 s of frames keep the old rate in their epoch's duration. Their clock times stay within 2 s. These still use the declared rate, since they only size or order
+work: a lane's periods in an overload, lending between ledgers, the order of reading history, and the margins for stray frame numbers.
