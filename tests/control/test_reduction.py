@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from beamloop.control.reduction import Reduction
 from beamloop.edge import node as edge
+from beamloop.edge.detector_files import DetectorFiles
 from beamloop.edge.lane import Lane
-from beamloop.edge.reduction import LiveReducer
 from beamloop.model.records import FRAME_INFO, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
@@ -140,7 +140,7 @@ def test_a_file_that_one_node_cannot_match_changes_nothing_anywhere(tmp_path, od
     hutch.run(story)
 
 
-def test_a_node_whose_file_was_replaced_never_uses_it_under_the_old_version(tmp_path):
+def test_a_node_whose_file_was_replaced_goes_on_with_the_one_in_force(tmp_path):
     hutch = Hutch(tmp_path)
     hutch.write_mask(32)
 
@@ -150,7 +150,7 @@ def test_a_node_whose_file_was_replaced_never_uses_it_under_the_old_version(tmp_
         hutch.write_mask(10, ["edge1"])
         hutch.world.start("edge1")
         await asyncio.sleep(0.5)
-        assert await hutch.reduced_by(1) == (False, 16)
+        assert await hutch.reduced_by(1) == (True, 12)
         assert "differ from the epoch's" in await hutch.alarms("edge1")
         hutch.write_mask(32, ["edge1"])
         await asyncio.sleep(3)
@@ -161,7 +161,7 @@ def test_a_node_whose_file_was_replaced_never_uses_it_under_the_old_version(tmp_
 
 
 def slow_down_loading(monkeypatch, load_s):
-    loaded = LiveReducer._loaded
+    loaded = DetectorFiles.load
     ready_at = {}
 
     async def slowly(self, wanted):
@@ -170,7 +170,7 @@ def slow_down_loading(monkeypatch, load_s):
             await asyncio.sleep(ready_at.setdefault((self, wanted.order), now + load_s) - now)
         return await loaded(self, wanted)
 
-    monkeypatch.setattr(LiveReducer, "_loaded", slowly)
+    monkeypatch.setattr(DetectorFiles, "load", slowly)
 
 
 @pytest.mark.parametrize("slow", ["loading", "store"])
@@ -327,17 +327,19 @@ def test_an_old_stop_does_not_end_the_epoch_that_grows_during_a_load(tmp_path, m
     hutch.run(story)
 
 
-def test_settings_that_are_edited_during_a_load_end_the_growing_epoch(tmp_path, monkeypatch):
+def test_settings_that_are_edited_during_a_load_do_not_reach_the_growing_epoch(tmp_path, monkeypatch):
     hutch = Hutch(tmp_path)
 
     async def story():
+        old = hutch.map.current
         slow_down_loading(monkeypatch, 8.0)
         await hutch.send(set={"lone_pixels": 1.0})
         hutch.edits = {"min_peaks": 20}
-        await hutch.restart("edge0")
-        assert hutch.map.current.kind == "steady"
-        await hutch.restart("edge1")
-        assert hutch.map.current.kind == "transition"
+        for number in range(3):
+            await hutch.restart(f"edge{number}")
+            assert (hutch.map.current, await hutch.reduced_by(number)) == (old, (True, 16))
+        setup = (await hutch.settled(old.number)).setup
+        assert (setup.min_peaks, setup.lone_pixels, await hutch.reduced_by(0)) == (20, True, (True, 0))
 
     hutch.run(story)
 
@@ -388,15 +390,14 @@ def test_settings_that_are_edited_between_restarts_never_share_an_epoch_with_the
         hutch.edits |= {"min_peaks": 20} if edit == "threshold" else {}
         hutch.write_mask(32)
         await hutch.restart("edge0")
-        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, n_peaks or 16), (True, 16)]
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 16)] * 2
         assert hutch.map.current == old
         await hutch.restart("edge1")
         new = hutch.map.current
-        assert (new.number, new.kind, new.setting) == (old.number + 1, "steady", old.setting)
+        assert (new.number, new.kind, new.setting) == (old.number + 2, "steady", old.setting)
         assert new.warnings[0].startswith("reduction: ")
         assert await hutch.reduced_by(0) == (True, n_peaks)
-        # A node that is left behind reads the files again, but not the cluster file.
-        assert await hutch.reduced_by(2) == ((False, 16) if edit == "threshold" else (True, 12))
+        assert await hutch.reduced_by(2) == (True, n_peaks)
         await hutch.restart("edge2")
         assert await hutch.reduced_by(2) == (True, n_peaks)
         assert hutch.map.current == new
@@ -519,20 +520,21 @@ def colliding(monkeypatch):
 
 
 def test_a_node_that_missed_changes_stays_out_of_verdicts_even_if_the_digests_collide(tmp_path, colliding):
+    """Its first record after a change is made with the old settings. Its partner then tells it of the new."""
     hutch = Hutch(tmp_path)
     hutch.write_mask(32)
 
     async def story():
         await hutch.change(set={"min_peaks": 5.0})
         hutch.world.partition(["edge2"], ["agent0", "agent1", "store0"])
-        for change in ({"mask": "mask.npy"}, {"min_peaks": 6.0}):
+        for change, stale in ({"mask": "mask.npy"}, 16), ({"min_peaks": 6.0}, 12):
             await hutch.change(set=change)
-            assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 12), (False, 16)]
+            assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 12), (False, stale)]
             hutch.world.kill(active := await hutch.active_agent())
             hutch.world.start(active)
             await asyncio.sleep(3)
         await hutch.restart("edge2")
-        assert await hutch.reduced_by(2) == (False, 16)
+        assert await hutch.reduced_by(2) == (True, 12)
         hutch.world.heal()
         await asyncio.sleep(3)
         assert await hutch.reduced_by(2) == (True, 12)
@@ -547,9 +549,10 @@ def test_an_edit_whose_digest_collides_gets_a_version_of_its_own(tmp_path, colli
     async def story():
         hutch.edits = {"min_peaks": 20}
         await hutch.restart("edge0")
-        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, 16), (True, 16)]
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 16)] * 2
         await hutch.restart("edge1")
-        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 0), (False, 16)]
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 0)] * 2
+        assert hutch.map.current.reduction != hutch.map.epochs[0].reduction
 
     hutch.run(story)
 

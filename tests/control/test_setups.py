@@ -12,7 +12,7 @@ from beamloop.adapters.export.transitions import geometry_known
 from beamloop.config.instrument import KnobConfig
 from beamloop.control import epoch_map
 from beamloop.control.reduction import Reducers
-from beamloop.edge.reduction import LiveReducer
+from beamloop.edge.in_force import InForce
 from beamloop.ledger.reading import reader_for
 from beamloop.model.records import Author, Kind
 from beamloop.science.calibration import Calibration
@@ -244,17 +244,19 @@ def test_a_transition_has_a_geometry_only_if_the_detector_stood_still(tmp_path, 
     hutch.run(story)
 
 
-def test_a_run_that_begins_during_start_up_has_the_edited_geometry_throughout(tmp_path, monkeypatch):
+def test_a_run_that_begins_during_start_up_has_the_edited_geometry_in_every_steady_epoch(
+    tmp_path, monkeypatch
+):
     hutch = Hutch(tmp_path)
 
-    stored = LiveReducer._stored
+    ask_around = InForce.ask_around
 
     async def slowly(self):
         await asyncio.sleep(2)
-        return await stored(self)
+        return await ask_around(self)
 
     async def story():
-        monkeypatch.setattr(LiveReducer, "_stored", slowly)
+        monkeypatch.setattr(InForce, "ask_around", slowly)
         for name in ("agent0", "agent1", *EDGES):
             hutch.world.kill(name)
         write(hutch, "g", SHIFTED)
@@ -263,7 +265,9 @@ def test_a_run_that_begins_during_start_up_has_the_edited_geometry_throughout(tm
             hutch.world.start(name)
             await asyncio.sleep(0.2)
         await asyncio.sleep(8)
-        names = {epoch.setup.geometry for epoch in hutch.map.epochs if epoch.run == 2}
+        names = {
+            epoch.setup.geometry for epoch in hutch.map.epochs if (epoch.run, epoch.kind) == (2, "steady")
+        }
         assert corners(hutch)[-1] == -69 and names == {hutch.map.current.setup.geometry}
 
     hutch.run(story)

@@ -238,15 +238,14 @@ def test_a_node_reduces_no_more_blocks_at_once_than_it_has_threads():
     busy, counts = [], []
 
     class Slow(EveryThirdHits):
+        generation = 0
+
         def reduce(self, run, frames, info):
             busy.append(run)
             counts.append(len(busy))
             time.sleep(0.01)
             busy.pop()
             return super().reduce(run, frames, info)
-
-        def note_energies(self, records):
-            pass
 
     block, parts = pack(0, 1, info_for(0, 2), np.zeros((2, *SHAPE), np.uint16))
     packet, cap = Packet(block, memoryview(b"".join(map(bytes, parts)))), threading.Semaphore(2)

@@ -3,16 +3,12 @@
 import asyncio
 import math
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
-from beamloop.control.reduction import KEY, Reduction
-from beamloop.control.store import open_store
 from beamloop.edge import trial_read
-from beamloop.edge.either import Either
 from beamloop.edge.lane import Lane
 from beamloop.model.records import RowFlag
 from beamloop.science import reducer
@@ -98,7 +94,7 @@ def test_frames_from_before_an_edit_of_the_cluster_file_keep_their_threshold(it,
         for name in EDGES:
             await it.hutch.restart(name)
         assert await late_rows(it, closed_steady(it.hutch)[:1]) == [(True, True, 16)]
-        assert await it.reduced() == ((False, 16) if agents else (True, 0))
+        assert await it.reduced() == (True, 16 if agents else 0)
 
     it.hutch.run(story)
 
@@ -205,7 +201,7 @@ async def edit_without_agents(it, **edits):
 
 @pytest.mark.parametrize("lane", ["raw", "reducing", "new"])
 @pytest.mark.parametrize(("before", "after"), [(6, 14), (14, 6)])
-def test_until_an_edit_is_placed_a_hit_by_either_settings_is_one_and_blanks_keep_no_pixels(
+def test_the_settings_in_force_apply_until_an_agent_commits_an_edit_and_blanks_keep_no_pixels(
     it, lane, before, after
 ):
     it.hutch.edits = {"min_peaks": before}
@@ -224,13 +220,12 @@ def test_until_an_edit_is_placed_a_hit_by_either_settings_is_one_and_blanks_keep
         if lane == "new":
             await it.start()
         rows = await offered()
-        assert rows["n_peaks"].tolist() == [16, 10, 0, 12]
-        assert (rows["pixel_bytes"] > 0).tolist() == [True, True, False, True]
-        assert bool(it.raw) == (lane != "reducing")
+        assert rows["n_peaks"].tolist() == ([16, 0, 0, 0] if before == 14 else [16, 10, 0, 12])
+        assert (rows["pixel_bytes"] > 0).tolist() == (rows["n_peaks"] > 0).tolist()
+        assert set(rows["reduction"].tolist()) == {it.hutch.map.current.reduction}
+        assert bool(it.raw) == (lane == "raw")
         it.hutch.world.start("agent0")
         await asyncio.sleep(5)
-        [version] = set(rows["reduction"].tolist())
-        assert version not in {epoch.reduction for epoch in it.hutch.map.epochs}
         it.raw.clear()
         rows = await offered()
         assert rows["n_peaks"].tolist() == ([16, 0, 0, 0] if after == 14 else [16, 10, 0, 12])
@@ -289,28 +284,6 @@ def test_frames_of_another_detector_are_taken_before_an_agent_has_placed_its_geo
         assert [it.rows()[frame]["n_peaks"] for frame in (0, 1)] == [16, 32]
 
     it.hutch.run(story)
-
-
-def test_rows_that_two_reducers_have_judged_keep_their_own_peaks_and_pixels(tmp_path):
-    cluster = Hutch(tmp_path).cluster
-    masks = np.zeros((2, 128, 128), bool)
-    masks[0, 64:], masks[1, :64] = True, True
-    reducers = []
-    for mask in masks:
-        np.save(tmp_path / "edge0/mask.npy", mask)
-        detector = replace(cluster.detector, mask="mask.npy", min_peaks=6)
-        reducers.append(
-            reducer.reducer_for(replace(cluster, detector=detector, folder=str(tmp_path / "edge0")))
-        )
-    upper = with_spots(7)
-    frames, info = np.concatenate([upper, with_spots(8)[:, ::-1], 0 * upper, upper]), numbered(4, LATER)
-    both = Either(*reducers).reduce(1, frames, info)
-    alone = [
-        reducers[by].reduce(1, frames[at : at + 1], info[at : at + 1]) for at, by in enumerate([0, 1, 1, 0])
-    ]
-    assert both.rows["n_peaks"].tolist() == [7, 8, 0, 7]
-    assert both.details.tobytes() == b"".join(it.details.tobytes() for it in alone)
-    assert both.bulk == b"".join(it.bulk for it in alone)
 
 
 def test_records_outlast_an_outage_from_which_the_nodes_return_with_other_settings(it, monkeypatch):
@@ -388,15 +361,7 @@ def test_files_can_be_tried_although_a_knob_has_no_upper_limit(tmp_path):
     trial_read.try_reading(replace(cluster, instrument=instrument, folder=str(tmp_path / "edge0")))
 
 
-@pytest.mark.parametrize(
-    "armed_again",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="A new series waits for the edit to be placed.")
-        ),
-    ],
-)
+@pytest.mark.parametrize("armed_again", [False, True])
 def test_an_agent_that_returns_places_an_edit_beyond_the_frames_of_its_absence(it, armed_again):
     async def story():
         hutch = it.hutch
@@ -423,10 +388,7 @@ def test_an_agent_that_returns_places_an_edit_beyond_the_frames_of_its_absence(i
         "paused, and nobody tells it",
         "restarted, and nobody tells it",
         "cut off from control",
-        pytest.param(
-            "cut off from control, from the first frame",
-            marks=pytest.mark.xfail(strict=True, reason="It asks the other nodes only every 0.05 s."),
-        ),
+        "cut off from control, from the first frame",
     ],
 )
 def test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank(it, monkeypatch, absence):
@@ -548,18 +510,11 @@ def test_a_lane_loses_no_hit_of_either_epoch_while_edited_nodes_restart_one_by_o
         for name, min_peaks in zip(EDGES, (before, after, after), strict=True):
             await it.hutch.restart(name)
             await asyncio.sleep(10)
-            is_the_epochs, n_peaks = await it.reduced()
-            if nodes == EDGES[2:] and name == "edge1":
-                assert (is_the_epochs, n_peaks) == (False, 16)
-            else:
-                assert (is_the_epochs, n_peaks) == (True, 16 * (min_peaks < 16))
+            assert await it.reduced() == (True, 16 * (min_peaks < 16))
 
     it.hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="An edit has no transition, so lanes hear of it after its epoch has begun."
-)
 def test_the_first_frame_of_an_edits_epoch_gets_its_threshold(it):
     it.hutch.edits = {"min_peaks": 20}
 
@@ -574,31 +529,6 @@ def test_the_first_frame_of_an_edits_epoch_gets_its_threshold(it):
         assert (await it.reduced())[1] == 16
 
     it.hutch.run(story)
-
-
-@pytest.mark.parametrize("hearsay", ["a late answer", "another past"])
-def test_what_a_node_has_heard_from_others_gives_way_to_the_agent(it, monkeypatch, hearsay):
-    hutch, stale = it.hutch, {}
-
-    async def late(host, cluster, prefix):
-        await asyncio.sleep(2)
-        return stale
-
-    async def story():
-        await it.start(threads=0)
-        await asyncio.sleep(1)
-        stale[KEY] = await open_store(hutch.world.host("reader"), hutch.cluster).get(KEY)
-        if hearsay == "another past":
-            stale[KEY] = msgspec.json.encode(
-                replace(msgspec.json.decode(stale[KEY], type=Reduction), order=9)
-            )
-        monkeypatch.setattr("beamloop.edge.in_force.read_entries", late)
-        hutch.edits = {"min_peaks": 20}
-        await asyncio.gather(*map(hutch.restart, EDGES))
-        await asyncio.sleep(10)
-        assert await it.reduced() == (True, 0)
-
-    hutch.run(story)
 
 
 @pytest.mark.parametrize("threads", [0, 1])

@@ -14,7 +14,8 @@ from beamloop.config.section import Section
 from beamloop.model.addresses import split_address
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
-REDUCTION_KNOBS = ("geometry", "mask", "calibration", "min_peaks", "false_peaks", "lone_pixels")
+RELOAD = "reload"  # Setting it to 1 brings the edge nodes' edited files into force. No steady epoch shows it.
+REDUCTION_KNOBS = ("geometry", "mask", "calibration", "min_peaks", "false_peaks", "lone_pixels", RELOAD)
 ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignment` says otherwise.
 _RECORD = re.compile(r"[^\s.]+")
 

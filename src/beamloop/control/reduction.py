@@ -1,9 +1,19 @@
-"""Live changes of the geometry, the mask, the calibration and the thresholds. They are steered like knobs.
+"""Changes of the geometry, the mask, the calibration and the thresholds. They are steered like knobs.
 
-First every live edge node loads a change, and all must have read the same files. Then one of them stores what it has
-loaded. Only then is the change committed, and used. The agent keeps telling the nodes what is in force, and each
-answers with the digest of what it really uses. So a node that missed a change catches up, and the agent learns of files
-that were edited by hand. Those are stored too, before an epoch opens under them.
+The invariant: only an agent decides which settings apply to which frames. A frame gets the `Reduction` that was in
+force at its capture, and a frame of the transition between two gets either. These rules keep it:
+
+1. Every change is a command. Each live edge node loads it, with its lanes, and all must have read the same files. One
+   of them stores what it has loaded. The agent commits that, opens a transition and tells the nodes. Only then does
+   the next steady epoch begin.
+2. A node's own files decide nothing, except an experiment's first settings. If more than half of all edge nodes report
+   the same edited files, the agent sends itself the command `reload`, for which that majority is enough.
+3. Nodes and lanes follow the highest `generation` that they have heard of, from anybody. An agent that meets one from
+   another past, as after a restore from a backup, commits its own settings again, above it.
+4. The agent goes on without a silent node. So a partner names its generation with each second copy, and a node
+   acknowledges no raw block that it has reduced under a lower one. The lane sends that block again. Both records stay,
+   and a hit counts before a blank.
+5. Saving waits for neither the store nor an agent. A raw frame whose reducer cannot be built keeps its pixels.
 
 A row has room for 16 bits of a digest. So the agent keeps the version of each digest that it has met. One that would
 collide gets the next that is free. A node with a digest that the agent has not met chooses in the same way.
@@ -19,6 +29,7 @@ import msgspec
 
 from beamloop.config.cluster import Node
 from beamloop.config.detector import DetectorConfig
+from beamloop.config.instrument import RELOAD
 from beamloop.control.instrument import Setting
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.model.records import BatchId, reduction_version
@@ -36,15 +47,27 @@ MAX_VERSIONS = 1024  # Beyond it, the oldest that are not in use are forgotten.
 
 
 class Reduction(msgspec.Struct, frozen=True):
+    """The settings by which frames are reduced, from one frame on."""
+
     changes: Setting = {}  # All that differs from the cluster file.
     order: int = 0  # Of the command behind them.
     digest: int = 0  # Of the reducer that results. 0: not known.
     versions: dict[int, int] = {}  # By digest, oldest first. No two are equal.
     setup: Setup | None = None  # What `digest` stands for. None until that has been stored.
-    since: tuple[int, int] = (
-        0,
-        0,
-    )  # The run and frame from which it applies. Earlier ones are reduced as before.
+    since: tuple[int, int] = (0, 0)  # The run and frame from which it applies.
+    replaces: int = -1  # The `order` of the settings that apply before that frame. -1: not known.
+    revisions: int = 0  # Raised when settings are committed without a command.
+
+    @property
+    def generation(self) -> int:
+        """A number that is higher for whatever is committed later."""
+        return self.order + self.revisions + bool(self.digest)
+
+    def above(self, generation: int) -> "Reduction":
+        """The same settings, with a higher generation than this one and than their own."""
+        return msgspec.structs.replace(
+            self, revisions=self.revisions + max(generation - self.generation, 0) + 1
+        )
 
     def knowing(self, digests: Iterable[int]) -> "Reduction":
         """With a version for each of these, and for its own."""
@@ -64,27 +87,25 @@ class Reduction(msgspec.Struct, frozen=True):
         return (self if digest in self.versions else self.knowing([digest])).versions[digest] if digest else 0
 
 
-NO_NEWS = Reduction(order=-1)  # Older than any, so a node only says what it uses.
+NO_NEWS = Reduction(order=-1)  # Older than any, so a node only says what its files give.
 
 
 class LoadReduction(Message, frozen=True):
-    """Answered at once. It is sent again until the node is ready."""
+    """With `use`, these settings are in force. Without, load them: it is sent again until the node is ready."""
 
     reduction: Reduction
     use: bool
 
 
 class ReductionLoading(Message, frozen=True, omit_defaults=True):
-    digest: int | None  # None: not yet.
-    # The run and frame at which its latest block ended, and the photon energy that the sender gave there.
-    energy: tuple[tuple[int, int], float] | None = None
+    digest: int | None  # Of what its own files give. None: not read yet. 0: they cannot be read.
     unused_clen_mm: float | None = None  # Of its geometry file, where `distance_mm` replaces it.
+    rival_generation: int | None = None  # Of other settings, if it or one of its lanes holds on to any.
 
 
 class Surveyed(NamedTuple):
     """What a correction needs to know, and only the edge nodes do."""
 
-    sender_ev: float | None = None  # The photon energy that the newest frames came with.
     unused_clens_mm: tuple[float | None, ...] = ()
 
 
@@ -111,7 +132,10 @@ def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConf
     """Raises `InputError` for a value that the cluster file would not take either."""
     fields: dict[str, object] = {}
     for name, value in changes.items():
-        if name in FILES:
+        if name == RELOAD:
+            if value != 1:
+                raise InputError(f"To have the edge nodes read their files again, set {RELOAD}=1.")
+        elif name in FILES:
             path = PurePosixPath(str(value))
             if (
                 not isinstance(value, str)
@@ -139,19 +163,12 @@ def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConf
     return detector
 
 
-def prevailing(in_use: Counter[int], digest: int) -> int:
-    """The digest that epochs should have. It takes two nodes, and more than still use it, to replace a known one."""
-    for other, count in in_use.most_common(1):
-        if count > in_use[digest] and (count >= 2 or not digest):
-            return other
-    return digest
-
-
 class Reducers:
     """The agent's end. A node that does not answer a load is not waited for, nor asked again."""
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         self._callers = ByNode(host.membership.members, edges, lambda node: Caller(host, node.address))
+        self.rival_generation: int | None = None  # The highest that any node named at the last `survey`.
         self._silent: set[str] = set()
         self._digests: dict[str, int] = {}  # What each node that answered said last.
         self._surveyed: dict[str, ReductionLoading] = {}  # Each node's last answer to a `survey`.
@@ -159,21 +176,30 @@ class Reducers:
     def surveyed(self, digest: int) -> Surveyed:
         """`digest` is that of the reducer in force."""
         answers = [self._surveyed[name] for name in self._callers if name in self._surveyed]
-        _, sender_ev = max((it.energy for it in answers if it.energy), default=(None, None))
-        return Surveyed(sender_ev, tuple(it.unused_clen_mm for it in answers if it.digest == digest))
+        return Surveyed(unused_clens_mm=tuple(it.unused_clen_mm for it in answers if it.digest == digest))
 
-    async def load(self, reduction: Reduction, *, use: bool) -> int:
-        """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
+    def majority(self) -> int:
+        """The digest that more than half of all nodes gave at the last `load` or `survey`, or 0 if there is none.
+
+        Silent nodes count against it, so the answer cannot turn to another digest unless some node's files change.
+        """
+        counts = Counter(self._digests.values())
+        return next((digest for digest, count in counts.items() if 2 * count > len(self._callers)), 0)
+
+    async def load(self, reduction: Reduction, *, by_majority: bool) -> int:
+        """The digest on which the live nodes agree, or most nodes `by_majority`. Raises `Refused` with the cause."""
         names = [name for name in self._callers if name not in self._silent]
-        request, busy = LoadReduction(reduction, use), set(names)
+        request, busy = LoadReduction(reduction, use=False), set(names)
         answers = await asyncio.gather(*(self._ask(name, request, busy) for name in names))
         digests = {name: it for name, it in zip(names, answers, strict=True) if isinstance(it, int)}
         self._digests = digests
+        self._silent.update(name for name, it in zip(names, answers, strict=True) if it is None)
+        if by_majority and (digest := self.majority()):
+            return digest
         if refusal := next((it for it in answers if isinstance(it, Refused)), None):
             raise refusal
         if not digests:
             raise Refused("No edge node answers.")
-        self._silent.update(set(names) - digests.keys())
         first, digest = next(iter(digests.items()))
         if others := [name for name in digests if digests[name] != digest]:
             raise Refused(
@@ -182,26 +208,29 @@ class Reducers:
         return digest
 
     async def survey(self, reduction: Reduction) -> Counter[int] | None:
-        """Tell the nodes what is in force, and count the digests in use. None while they may still be starting."""
+        """Tell the nodes what is in force, and count the digests of their files. None while they may be starting."""
 
-        async def ask(name: str) -> int | Refused | None:
+        async def ask(name: str) -> None:
             try:
-                answer = await self._callers[name].call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)
-                self._surveyed[name] = answer
-                return answer.digest
-            except Refused as error:
-                return error
+                answers[name] = await self._callers[name].call(
+                    request, ReductionLoading, timeout_s=LIVE_WITHIN_S
+                )
+            except Refused:
+                answers[name] = ReductionLoading(0)
             except BeamloopError:
-                return None
+                pass
 
-        request = LoadReduction(reduction, use=True)
-        names = [name for name in self._callers if name not in self._silent]
-        answers = await asyncio.gather(*(ask(name) for name in names))
-        self._digests = {name: it for name, it in zip(names, answers, strict=True) if isinstance(it, int)}
+        request, answers = LoadReduction(reduction, use=True), dict[str, ReductionLoading]()
+        await asyncio.gather(*(ask(name) for name in self._callers if name not in self._silent))
+        self._surveyed |= answers
+        self.rival_generation = max(
+            (it.rival_generation for it in answers.values() if it.rival_generation is not None), default=None
+        )
+        self._digests = {name: it.digest for name, it in sorted(answers.items()) if it.digest is not None}
         digests = Counter(self._digests.values())
-        # One node with other settings decides nothing, and the next that starts may bring them into force.
-        alone = answers.count(None) == len(answers) - 1 and reduction.digest not in (0, *digests)
-        return digests if (digests and not alone) or None not in answers else None
+        # One node with other files decides nothing, and the next that starts may bring them into force.
+        alone = digests.total() == 1 and reduction.digest not in (0, *digests)
+        return None if alone or (self._callers and not digests) else digests
 
     async def store(self, digest: int, in_force: Setup | None) -> StoredSetup:
         """Have the setup stored by a node that gave this digest at the last `load` or `survey`."""

@@ -37,6 +37,9 @@ class ReducedBlock(Message, frozen=True):
         None  # If set, the block is sent again once these frames have a reducer.
     )
     changed: bool = False  # It failed its checksum.
+    generation: int | None = (
+        None  # Of the settings that this node knew when it reduced them. None: the lane did that.
+    )
 
 
 def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packet) -> Packet:
@@ -50,14 +53,15 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
         return Packet(ReducedBlock(block.ticket, len(packet.payload), None, changed=True))
     if not isinstance(block, FrameBlock | RecordBlock):
         raise Corrupt(f"This port takes only frames, not {type(block).__name__}. Use the port before it.")
+    generation = None
     try:
         if isinstance(block, RecordBlock):
             live.give_version(records := unpack_records(block, packet.payload), block.digest)
         else:
             with threads:
+                generation = live.generation
                 records = _reduce_in_time(live, block, packet.payload)
         unpack_tags(block, records.rows)
-        live.note_energies(records)
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
     except NotRecalled as lacking:
@@ -68,7 +72,11 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
     if block.lane and not records.rows["lane"].any():
         # After the checksum, so that one frame that two lanes have sent is still seen to be the same.
         records.rows["lane"] = block.lane
-    return Packet(ReducedBlock(block.ticket, len(packet.payload), records, overloaded=block.overloaded))
+    return Packet(
+        ReducedBlock(
+            block.ticket, len(packet.payload), records, overloaded=block.overloaded, generation=generation
+        )
+    )
 
 
 def _reduce_in_time(live: LiveReducer, block: FrameBlock, payload: memoryview) -> Records:

@@ -155,7 +155,6 @@ class Lane:
         if self._closed:
             self._lose(block, _CLOSED)
             return
-        self._reducer.note_offer(block)
         self._outbox.add(block)
         self._age_out()
         self._offered.set()
@@ -260,7 +259,9 @@ class Lane:
         nearest = min(self._connections, key=lambda channel: channel.node, default=None)
         for channel, connection in self._connections.items():
             followed = channel.state.followed if waiting else channel.news_serial
-            state = LaneState(followed, self._alarms if channel is nearest else ())
+            state = LaneState(
+                followed, self._alarms if channel is nearest else (), generation=self._reducer.generation
+            )
             if state != channel.state:
                 channel.state = state
                 connection.send(state)

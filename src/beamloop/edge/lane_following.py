@@ -29,6 +29,11 @@ class Followers:
         self._patient_until = 0.0
         self._heard = asyncio.Event()
 
+    @property
+    def highest_generation(self) -> int:
+        """Of the settings that any lane follows. A lane may have outlived the nodes that told it of them."""
+        return max((state.generation for state in self._states.values()), default=0)
+
     def announce(self, news: SetupNews) -> None:
         """It gets its `serial` here."""
         old = self.news

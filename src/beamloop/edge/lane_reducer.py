@@ -1,7 +1,7 @@
 """The reducer of a lane, which follows that of the edge nodes.
 
-Each node says what it uses and what it has loaded for later. The lane builds the same from what the node sends it, and
-uses it only if the digests agree. Without the right reducer it sends raw frames, so it never knowingly uses a wrong
+Each node says what is in force and what it has loaded for later. The lane builds the same from what the node sends it,
+and uses it only if the digests agree. Without the right reducer it sends raw frames, so it never knowingly uses a wrong
 one. The right one is that of the frame's capture, so it keeps a few earlier ones.
 """
 
@@ -9,16 +9,14 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Sequence
-from itertools import chain
 from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.block import Block
 from beamloop.edge.blocks import HUNG_AFTER_S
-from beamloop.edge.either import Either
 from beamloop.edge.protocol import SetupNews
 from beamloop.edge.setup_transfer import Described, fetch_setup
-from beamloop.edge.succession import Position, Succession
+from beamloop.edge.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.net.host import Host
 
@@ -37,11 +35,8 @@ class LaneReducer:
         self._host, self._nodes, self._build, self._changed = host, nodes, build, changed
         self._news: dict[int, SetupNews] = {}
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
-        self._followed = SetupNews()
-        # Two digests where it has followed a node that differs: the one in force, or 0 if not known, and the node's.
-        self._succession = Succession[tuple[int, ...]]()
-        self._in_force = 0  # As far as it has heard.
-        self._unoffered: Position = (0, 0)  # The frame after the latest that was offered.
+        self.generation = 0  # Of the settings that it follows. It never falls.
+        self._succession = Succession()
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
         self._unfetched: set[int] = set()  # No node gave these at the last try.
@@ -58,13 +53,7 @@ class LaneReducer:
         """None if it lacks the one for these frames, or if they need two."""
         frames = block.info["frame"].tolist()
         first, last = (self._succession.at((block.run, end(frames))) for end in (min, max))
-        reducers = [self._reducers.get(digest) for digest in first or (0,)]
-        if first != last or None in reducers:
-            return None
-        return Either(*reducers) if len(reducers) == 2 else reducers[0]
-
-    def note_offer(self, block: Block) -> None:
-        self._unoffered = block.run, int(block.info["frame"][-1]) + 1
+        return self._reducers.get(first) if first and first == last else None
 
     @property
     def loading(self) -> bool:
@@ -86,7 +75,7 @@ class LaneReducer:
         log.warning(self._hang)
 
     def hear(self, place: int, news: SetupNews | None) -> None:
-        """None: the node is out of reach. The latest order counts, then what is in force, then the preferred node."""
+        """None: the node is out of reach. The highest generation counts, and then the preferred node."""
         if news == self._news.get(place):
             return
         if news is None:
@@ -94,7 +83,9 @@ class LaneReducer:
         else:
             self._news[place] = news
         if heard := [news for _, news in sorted(self._news.items())]:
-            self._follow(max(heard, key=lambda news: (news.order, not news.differs, news.since)))
+            if (latest := max(heard, key=lambda news: news.generation)).generation >= self.generation:
+                self.generation, self._using = latest.generation, latest.digest
+                self._succession.begin(latest.order, latest.replaces, latest.since, latest.digest)
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()
             self._wanted.set()
@@ -111,35 +102,13 @@ class LaneReducer:
                 self._forget()
                 self._changed()
 
-    def _follow(self, news: SetupNews) -> None:
-        """A node that has started without the store may not know what was steered or edited."""
-        before = self._followed
-        if (news.order, news.since) < (before.order, before.since) and not news.sure:
-            return
-        missed = bool(before.digest) and news.order > before.order and news.digest != self._next
-        if (
-            missed and self._unoffered < news.since
-        ):  # It may have missed others before, which only a node can recall.
-            self._succession.begin(self._unoffered, (0,))
-        if missed or (news.digest, news.differs) != (before.digest, before.differs):
-            # If nobody says from which frame on it applies, those offered so far were captured before.
-            later = news.order > before.order or news.since > before.since
-            named = not before.digest or (later and news.since != (0, 0) and not news.differs)
-            if not news.differs:
-                self._in_force = news.digest
-            elif self._in_force == news.digest:
-                self._in_force = 0
-            digests = (self._in_force, news.digest) if news.differs else (news.digest,)
-            self._succession.begin(news.since if named else self._unoffered, digests)
-        self._followed, self._using = news, news.digest
-
     def _missing(self) -> list[int]:
         wanted = filter(None, (self._using, self._next))
         return [digest for digest in wanted if digest not in self._reducers and digest not in self._failures]
 
     def _forget(self) -> None:
         """A reducer that some node still uses is kept, since the lane may have to follow that node."""
-        kept = {*chain(*self._succession), self._next, *(news.digest for news in self._news.values())}
+        kept = {*self._succession, self._next, *(news.digest for news in self._news.values())}
         self._reducers = {digest: it for digest, it in self._reducers.items() if digest in kept}
         self._failures = {digest: it for digest, it in self._failures.items() if digest in kept}
         self._unfetched &= kept

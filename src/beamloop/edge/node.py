@@ -20,6 +20,7 @@ from beamloop.control.members.earlier_spares import archived_twice
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.blocks import Reduces
+from beamloop.edge.detector_files import DetectorFiles, Load
 from beamloop.edge.in_force import AskInForce
 from beamloop.edge.intake import ReducedBlock, reduce_packet
 from beamloop.edge.protocol import (
@@ -30,7 +31,7 @@ from beamloop.edge.protocol import (
     BlockAnswers,
     LaneState,
 )
-from beamloop.edge.reduction import LiveReducer, Load
+from beamloop.edge.reduction import LiveReducer
 from beamloop.edge.setup_transfer import SetupServer
 from beamloop.edge.setups import SetupSaver, require_storable
 from beamloop.edge.trial_read import try_reading
@@ -71,7 +72,7 @@ class Edge:
     def __init__(self, host: Host, storage: Storage, live: LiveReducer, cluster: Cluster) -> None:
         self._host, self._rate_hz = host, cluster.detector.rate_hz
         self._pattern_frames = len(cluster.tags.tagging.pattern) * (cluster.tags.by == "frame")
-        self._followers, self._recall = live.followers, live.recall
+        self._followers, self._recall, self._in_force = live.followers, live.recall, live.in_force
         live.followers.tell = self._answer_all
         self._storage = storage
         self._senders: list[_Sender] = []
@@ -184,14 +185,18 @@ class Edge:
             log.debug("%s refused a batch: %s", self._host.name, error)
             saved = False
         self._unsaved_bytes -= sum(len(piece.bulk) for piece in pieces)
-        counter = "frames_saved_total" if saved else "frames_refused_total"
-        self._counts[counter] += sum(len(piece.rows) for piece in pieces)
-        tickets: dict[_Sender, list[int]] = {}
+        partners_generation = self._storage.peers.settings_generation_since(began)
+        self._in_force.hear_generation(partners_generation)
+        generation = max(partners_generation, self._in_force.reduction.generation)
+        tickets: dict[tuple[_Sender, bool], list[int]] = {}
         for sender, block in batch:
+            # Superseded settings may have taken a hit for a blank. The lane still has the pixels of a raw block.
+            done = saved and (block.generation is None or block.generation >= generation)
+            self._counts["frames_saved_total" if done else "frames_refused_total"] += len(block.records.rows)
             sender.answered_bytes += block.raw_bytes
-            tickets.setdefault(sender, []).append(block.ticket)
-        for sender, settled in tickets.items():
-            if saved:
+            tickets.setdefault((sender, done), []).append(block.ticket)
+        for (sender, done), settled in tickets.items():
+            if done:
                 self._answer(sender, saved=tuple(settled))
             else:
                 self._answer(sender, refused=tuple(settled))
@@ -262,13 +267,13 @@ async def run(
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
     if reducer is not None:
-        live = LiveReducer(host, cluster, lambda _: reducer)
+        files = DetectorFiles(host, cluster, lambda _: reducer)
+    elif load:
+        files = DetectorFiles(host, cluster, load)
     else:
-        live = (
-            LiveReducer(host, cluster, load)
-            if load
-            else LiveReducer(host, cluster, _load_reducer, try_reading)
-        )
+        files = DetectorFiles(host, cluster, _load_reducer, try_reading)
+    live = LiveReducer(host, cluster, files)
+    storage.settings_generation = lambda: live.in_force.reduction.generation
     edge = Edge(host, storage, live, cluster)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
@@ -285,10 +290,8 @@ async def run(
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())
         tasks.create_task(live.run())
-        tasks.create_task(live.recall.run())
-        tasks.create_task(live.recall_energies(storage))
         tasks.create_task(hand_over.run())
-        await live.ready_for_frames(storage.peers.answering)
+        await live.started.wait()
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())

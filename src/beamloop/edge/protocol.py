@@ -81,14 +81,13 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     """The reducers that a node has, by their digests. 0: none that a lane could build."""
 
     serial: int = 0  # Rises with each change.
-    order: int = 0  # Of the command behind the one in use.
-    digest: int = 0  # In use.
-    next: int = 0  # Loaded, and may come into use at any moment.
-    since: tuple[int, int] = (0, 0)  # The run and frame from which the one in use applies, if that is known.
-    sure: bool = False  # The store or an agent has said that `order` is the latest.
-    differs: bool = (
-        False  # The one in use is not in force: it has an edit that no agent has placed, or lacks one.
-    )
+    # These four are those of the `Reduction` in force.
+    generation: Count = 0
+    order: int = 0
+    replaces: int = -1
+    since: tuple[int, int] = (0, 0)
+    digest: int = 0  # In force.
+    next: int = 0  # Loaded, and may come into force at any moment.
 
 
 class LaneState(Message, frozen=True):
@@ -97,6 +96,7 @@ class LaneState(Message, frozen=True):
     followed: int  # The `serial` of the latest news that it has acted on.
     alarms: tuple[str, ...] = ()
     behind: bool = False  # Its reducer is, and it shares this node's machine.
+    generation: Count = 0  # Of the settings that it follows.
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):

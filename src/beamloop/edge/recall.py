@@ -1,25 +1,26 @@
-"""Reducers for frames from before those that a node has loaded, as after its restart.
+"""Builds reducers from what epochs have stored, for frames whose settings a node's own files do not give.
 
 The epoch map says what each frame's reducer was made from, and the two-copy log has its files. If the store does not
 answer, the map comes from the witness. The node refuses such frames while it builds that reducer. If it cannot, it
-takes them with the oldest that it has and keeps their pixels, since saving never waits for long.
+takes them with the reducer of its files and keeps their pixels, since saving never waits for long.
 """
 
 import asyncio
 import logging
 import math
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import closing, suppress
 from dataclasses import dataclass
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NoReturn
 
 from beamloop.config.cluster import Cluster
+from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import PREFIX, EpochMap
-from beamloop.control.reduction import Reduction
-from beamloop.edge.in_force import read_entries
-from beamloop.edge.setup_transfer import Described, build
+from beamloop.control.store import open_store
+from beamloop.edge.setup_transfer import Described, build, describe
 from beamloop.edge.succession import Position
+from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.epochs import Epoch
 from beamloop.model.setups import Setup
 from beamloop.net.host import Host
@@ -30,19 +31,15 @@ log = logging.getLogger(__name__)
 
 KEPT_FOR_S = 10.0  # After its last use. A reducer can take hundreds of megabytes.
 AGAIN_AFTER_S = 10.0
-IN_FORCE = (-1, 0)  # No frame is there. It stands for the settings that are in force.
+READ_WITHIN_S = 3.0
+WITNESS_AFTER_S = 0.5
 
 
 class NotRecalled(Exception):
-    """The reducers of these frames must be built first. With no frames: it is not yet known which."""
+    """The reducers of these frames must be built first. With no frames: the one in force must."""
 
     def __init__(self, positions: list[Position]) -> None:
         self.positions = positions
-
-
-class _Settings(NamedTuple):
-    reduction: int
-    setup: Setup
 
 
 @dataclass
@@ -59,7 +56,6 @@ class Recall:
         self._steady: list[Epoch] = []  # Those that have a setup.
         self._charted_to: Position = (-1, 0)  # They cover all frames before this one.
         self._built: dict[int, _Built] = {}  # By the version that their epochs have.
-        self._in_force: _Settings | None = None
         self._wanted: set[Position] = set()
         self._asked = asyncio.Event()
         self._failed_at = -math.inf
@@ -79,12 +75,15 @@ class Recall:
             raise NotRecalled(lacking)
         return found
 
-    def of(self, reduction: Reduction) -> Any:
-        """As `at`, for the settings that are in force."""
-        if reduction.setup is None:
-            return None
-        self._in_force = _Settings(reduction.version_of(reduction.digest), reduction.setup)
-        return self.at([IN_FORCE])[0]
+    async def rebuild(self, setup: Setup | None, similar: Any) -> Any:
+        """The reducer of a stored setup. Files that it shares with the reducer `similar` are not fetched.
+
+        Raises `Unreachable` if the setup or one of its files cannot be had.
+        """
+        if setup is None:
+            raise Unreachable("The release that began this epoch stored no settings.")
+        at_hand = (await self._host.offload(describe, similar)).contents
+        return await self._build(setup, await self._read_map(), at_hand)
 
     def want(self, positions: Iterable[Position]) -> None:
         self._wanted.update(positions)
@@ -107,10 +106,8 @@ class Recall:
                 self._failed_at = self._host.now()
                 log.warning("Frames from before the latest change of settings get the later ones: %r", error)
 
-    def _epoch_at(self, position: Position) -> Epoch | _Settings | None:
+    def _epoch_at(self, position: Position) -> Epoch | None:
         """A change applies from the end of a steady epoch, so either reducer is right for the transition."""
-        if position == IN_FORCE:
-            return self._in_force
         steady = self._steady
         index = bisect_right(steady, position, key=lambda epoch: (epoch.run, epoch.first_frame))
         return steady[max(index - 1, 0)] if steady else None
@@ -119,20 +116,45 @@ class Recall:
         with suppress(NotRecalled):
             self.at(wanted)
             return
-        known = EpochMap()
-        await self._host.offload(known.apply, await read_entries(self._host, self._cluster, PREFIX), None)
+        known = await self._read_map()
         self._steady = [it for it in known.epochs if it.kind == "steady" and it.setup]
         marked = (known.watermark.run, known.watermark.frame) if known.watermark else self._charted_to
         self._charted_to = max(marked, (wanted[-1][0], wanted[-1][1] + 1))
         for epoch in map(self._epoch_at, wanted):
             if epoch and epoch.setup and epoch.reduction not in self._built:
-                reducer = await self._host.offload(build, await self._described(epoch.setup, known))
+                reducer = await self._build(epoch.setup, known, {})
                 self._built = self._built | {epoch.reduction: _Built(reducer, self._host.now())}
 
-    async def _described(self, setup: Setup, known: EpochMap) -> Described:
+    async def _build(self, setup: Setup, known: EpochMap, at_hand: Mapping[str, bytes]) -> Any:
         nodes = self._cluster.nodes("edge") + self._cluster.nodes("archive")
         with closing(LogClient(self._host, nodes)) as client:
             contents = {
-                name: await fetch_file(client, name, known.files[name]) for name in setup.files.values()
+                name: at_hand.get(name) or await fetch_file(client, name, known.files[name])
+                for name in setup.files.values()
             }
-        return Described(setup, known.geometries[setup.geometry], contents)
+        return await self._host.offload(build, Described(setup, known.geometries[setup.geometry], contents))
+
+    async def _read_map(self) -> EpochMap:
+        """The epoch map of the control store or of the witness, whichever gives it first."""
+        sources = [asyncio.create_task(self._stored_map()), asyncio.create_task(self._witnessed_map())]
+        try:
+            for answer in asyncio.as_completed(sources, timeout=READ_WITHIN_S):
+                with suppress(BeamloopError):
+                    entries, known = await answer, EpochMap()
+                    await self._host.offload(known.apply, entries, None)
+                    return known
+        finally:
+            for source in sources:
+                source.cancel()
+        raise Unreachable("Neither the control store nor the witness answers.")
+
+    async def _stored_map(self) -> dict[str, bytes]:
+        with closing(open_store(self._host, self._cluster)) as store:
+            return dict(await store.scan(PREFIX))
+
+    async def _witnessed_map(self) -> dict[str, bytes]:
+        await asyncio.sleep(WITNESS_AFTER_S)
+        with closing(Witness(self._host, self._cluster.nodes("edge"))) as witness:
+            testimony, _ = await witness.gather()
+        writes = (it for entry in testimony.after(0) for it in entry.writes.items())
+        return {key: value for key, value in writes if key.startswith(PREFIX)}

@@ -1,29 +1,36 @@
-"""Which reducer applies to which frames. One that has waited still gets the settings of its capture. No I/O."""
+"""Which settings apply to which frames, as far as a lane or a node has seen them follow each other. No I/O."""
 
 from collections.abc import Iterator
-from typing import Generic, TypeVar
+from typing import NamedTuple
 
-T = TypeVar("T")
 Position = tuple[int, int]  # A run and a frame.
 
 EARLIER_KEPT = 2  # A reducer can take hundreds of megabytes.
 
 
-class Succession(Generic[T]):
-    """One thread may change it while others read."""
+class _Entry(NamedTuple):
+    order: int
+    since: Position
+    digest: int
+
+
+class Succession:
+    """The latest changes of the settings, with none missing between them. One thread may write while others read."""
 
     def __init__(self) -> None:
-        self._entries: list[tuple[Position, T]] = []
+        self._entries: list[_Entry] = []
 
-    def __iter__(self) -> Iterator[T]:
-        """Oldest first."""
-        return (value for _, value in self._entries)
+    def __iter__(self) -> Iterator[int]:
+        """The digests, oldest first."""
+        return (entry.digest for entry in self._entries)
 
-    def begin(self, since: Position, value: T) -> None:
-        """It applies to this frame and all later ones."""
-        earlier = [entry for entry in self._entries if entry[0] < since]
-        self._entries = [*earlier[-EARLIER_KEPT:], (since, value)]
+    def begin(self, order: int, replaces: int, since: Position, digest: int) -> None:
+        """Add a change, given by these fields of its `Reduction`. If the one before was missed, forget all others."""
+        earlier = [entry for entry in self._entries if entry.order != order]
+        if earlier and earlier[-1].order != replaces:
+            earlier = []
+        self._entries = [*earlier[-EARLIER_KEPT:], _Entry(order, since, digest)]
 
-    def at(self, position: Position) -> T | None:
-        """None for a frame from before all that are kept."""
-        return next((value for since, value in reversed(self._entries) if since <= position), None)
+    def at(self, position: Position) -> int | None:
+        """The digest of this frame's settings, or None for a frame from before all that are kept."""
+        return next((entry.digest for entry in reversed(self._entries) if entry.since <= position), None)

@@ -17,7 +17,7 @@ from beamloop.net.wire import Buffer
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import WORD_LASTS_S, OtherNode, ask_holdings, places_of
 from beamloop.storage.placement import in_order_of_preference, racks_of
-from beamloop.storage.protocol import CopyBatches, CopyFromArchive, Holdings
+from beamloop.storage.protocol import Copied, CopyBatches, CopyFromArchive, Holdings
 from beamloop.storage.space import Space
 
 POLL_S = 0.25
@@ -45,6 +45,7 @@ class Peer:
         self.shunned_until = 0.0
         self.stopped_at = -math.inf  # When it was last found to take no copies.
         self.copied_at = 0.0  # When it last confirmed a second copy.
+        self.settings_generation = 0  # As it said with the last copy that it took.
         self.wrong_address = ""  # Set while another node answers there.
         self._transfers: list[Caller] = []
 
@@ -73,7 +74,8 @@ class Peer:
     ) -> None:
         """Returns once this very node has synced these batches."""
         request = (CopyFromArchive if self.node.role == "archive" else CopyBatches)(to=self.node.name)
-        await caller.call(request, Done, *parts, timeout_s=timeout_s)
+        if isinstance(answer := await caller.call(request, Done, *parts, timeout_s=timeout_s), Copied):
+            self.settings_generation = answer.settings_generation
 
     @contextmanager
     def transfer(self) -> Iterator[Caller]:
@@ -106,6 +108,12 @@ class Peers:
     def tier(self) -> list[Node]:
         """This node and its peers."""
         return [*(peer.node for peer in self.by_name.values()), self._node]
+
+    def settings_generation_since(self, time: float) -> int:
+        """The highest that any node has named which has confirmed a second copy since then."""
+        return max(
+            (it.settings_generation for it in self.by_name.values() if it.copied_at >= time), default=0
+        )
 
     def alarms(self) -> list[str]:
         return [f"address: {peer.wrong_address}" for peer in self.by_name.values() if peer.wrong_address]

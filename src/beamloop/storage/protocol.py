@@ -12,6 +12,7 @@ import msgspec
 from beamloop.config.members import MemberList
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
+from beamloop.net.calls import Done
 from beamloop.net.ranks import Rank
 from beamloop.net.wire import Message, SelfChecking
 from beamloop.storage.batch import parse_all
@@ -41,10 +42,16 @@ class BatchSaved(Message, frozen=True):
 
 
 class CopyBatches(_WithBatches, frozen=True):
-    """Sync these batches under the ids that they have. The answer is `Done`."""
+    """Sync these batches under the ids that they have. The answer is `Copied`."""
 
     to: str | None = (
         None  # Any node of another name refuses them. A copy that is to count as a second one has it.
+    )
+
+
+class Copied(Done, frozen=True):
+    settings_generation: int = (
+        0  # Of the newest reduction settings that the node knows. See `control/reduction.py`.
     )
 
 

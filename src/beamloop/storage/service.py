@@ -2,7 +2,7 @@
 
 import asyncio
 import gc
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from msgspec import UNSET
@@ -27,6 +27,7 @@ from beamloop.storage.protocol import (
     AskSizes,
     BatchSaved,
     BatchSizes,
+    Copied,
     CopyBatches,
     CopyFromArchive,
     FetchBatches,
@@ -84,6 +85,7 @@ class Storage:
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
         self._pulls_turn = asyncio.Lock()
         self.earlier: EarlierCopies | None = None
+        self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
         self.pulling = False
         self.unreached: tuple[str, ...] = ()
         self.opened = asyncio.Event()
@@ -178,7 +180,7 @@ class Storage:
     async def _copy(self, request: CopyBatches, payload: memoryview) -> Answer:
         self._require_own_name(request.to)
         await self.log.append(list(parse_all(payload)))
-        return Done()
+        return Copied(self.settings_generation())
 
     async def _copy_from_archive(self, request: CopyFromArchive, payload: memoryview) -> Answer:
         self._require_own_name(request.to)

@@ -6,11 +6,10 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import NoReturn
 
-import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD
 from beamloop.control import reduction
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
@@ -19,6 +18,7 @@ from beamloop.control.agent.state import Order
 from beamloop.control.epics.motors import Stopping
 from beamloop.control.lease import Lease
 from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.model.commands import Command
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
@@ -27,6 +27,9 @@ RETRY_S = 0.03
 LOOK_EVERY_S = 0.05
 ASK_PREDECESSOR_EVERY_S = 0.2
 SURVEY_EVERY_S = 0.25
+RELOAD_AGAIN_S = (
+    2.0  # After an edit's command has failed. It doubles each time, since each try ends an epoch.
+)
 PROOF_WITHIN_S = 1.0  # Beyond what its commits are known to take.
 COMMITS_A_PROOF = 5  # Two may be under way or waiting, each with its witness entry, and then comes its own.
 CATCH_UP_S, CATCH_UP_POLL_S = 0.3, 0.002
@@ -51,7 +54,11 @@ class Mover:
         self._stamped_order = sequencer.head.order
         self._look = asyncio.Event()
         self._loading: asyncio.Timeout | None = None
-        self.surveyed = asyncio.Event()  # An edge node has said how it reduces frames.
+        self._retuned_at = 0.0  # When a change of the reduction was last seen under way.
+        self._reload_pause_s = 0.0  # From then until the next try to bring an edit into force.
+        self.surveyed = (
+            asyncio.Event()
+        )  # The edge nodes know what is in force, and have said what their files give.
 
     def wake(self) -> None:
         self._look.set()
@@ -87,14 +94,13 @@ class Mover:
                 # A change under way is not told to any node before it is committed.
                 self._place_reduction()
                 known, retuning = head.reduction, head.retuning
-                in_use = await reducers.survey(reduction.NO_NEWS if retuning else known)
+                on_file = await reducers.survey(reduction.NO_NEWS if retuning else known)
                 self._sequencer.surveyed = reducers.surveyed(head.reduction.digest)
-                if in_use is not None and head.reduction is known:
-                    if not retuning:
-                        with suppress(Unreachable):
-                            await self._follow_nodes(reducers, in_use)
-                    elif head.loading and reduction.prevailing(in_use, known.digest) != known.digest:
-                        self._sequencer.end_outdated_epoch(self._host.now())  # By edited settings.
+                if retuning or head.retuning:
+                    self._retuned_at = self._host.now()
+                elif on_file is not None and head.reduction is known:
+                    with suppress(Unreachable):
+                        await self._follow_survey(reducers, on_file)
                 await asyncio.sleep(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S)
 
     async def await_predecessor(self) -> None:
@@ -107,20 +113,41 @@ class Mover:
                         await asyncio.sleep(ASK_PREDECESSOR_EVERY_S)
         self._sequencer.on_unblocked(self._host.now())
 
-    async def _follow_nodes(self, reducers: reduction.Reducers, in_use: Counter[int]) -> None:
-        """What the nodes have started with is stored before any epoch names it."""
-        head, stored = self._sequencer.head, None
-        known, digest = head.reduction, reduction.prevailing(in_use, head.reduction.digest)
-        if digest and in_use[digest] and (digest != known.digest or known.setup is None):
-            stored = await reducers.store(digest, known.setup)
-            if known.digest not in (0, digest):
-                await self._committer.prove_office()  # No node would hear of it while the store hangs.
-                await self._catch_up()  # The frames of an agent's absence may be from before the edit.
-        if head.reduction is known and not head.retuning:
-            self._sequencer.on_reducers(in_use, stored, self._host.now())
+    async def _follow_survey(self, reducers: reduction.Reducers, on_file: Counter[int]) -> None:
+        """`on_file` counts the edge nodes by the digest of their files."""
+        sequencer, head = self._sequencer, self._sequencer.head
+        known = head.reduction
+        digest = known.digest or max(on_file, key=on_file.__getitem__, default=0)
+        if known.setup is None and digest and on_file[digest]:
+            stored = await reducers.store(digest, None)
+            if head.reduction is not known or head.retuning:
+                return
+            sequencer.on_first_setup(digest, stored, self._host.now())
+        elif reducers.rival_generation is not None:
+            sequencer.publish_reduction(known.above(reducers.rival_generation), self._host.now())
+        if head.reduction is known:
+            self._reload_if_edited(reducers.majority())
             self.surveyed.set()
-            if known.digest not in (0, head.reduction.digest):
-                await self._committer.flush()  # The next survey tells the nodes where the edit begins.
+        else:
+            await (
+                self._committer.flush()
+            )  # The next survey tells the nodes, which hear only of what is committed.
+
+    def _reload_if_edited(self, edit: int) -> None:
+        """Issue the command that brings the files with this digest into force, if it is due."""
+        sequencer, epoch = self._sequencer, self._sequencer.timeline.epoch
+        if edit in (0, sequencer.head.reduction.digest):
+            self._reload_pause_s = 0.0
+            return
+        is_due = (now := self._host.now()) >= self._retuned_at + self._reload_pause_s
+        if not (is_due and epoch and sequencer.steady) or sequencer.head.move:
+            return
+        self._retuned_at, self._reload_pause_s = now, 2 * self._reload_pause_s or RELOAD_AGAIN_S
+        name = f"{RELOAD}-{self._host.random.getrandbits(64):016x}"
+        command = Command(
+            name, epoch.number, {RELOAD: 1.0}, by=self._host.name, decisions=sequencer.head.decisions
+        )
+        sequencer.decide(command, "", None, False, now)
 
     async def _end_epoch(self, *, patient: bool) -> None:
         if patient:
@@ -191,35 +218,36 @@ class Mover:
 
     async def _change_reduction(self, order: Order) -> None:
         head = self._sequencer.head
-        wanted = reduction.Reduction(head.reduction.changes | order.targets, order.order)
-        limit_s = self._cluster.instrument.move_timeout_s
         with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
-            try:
-                async with asyncio.timeout(limit_s) as self._loading:
-                    digest = await reducers.load(wanted, use=False)
-                    stored = await reducers.store(digest, head.reduction.setup) if digest else None
-            except TimeoutError:
-                raise Refused(f"The edge nodes did not load it within {limit_s:g} s.") from None
-            finally:
-                self._loading = None
-            new = replace(wanted, digest=digest, versions=head.reduction.knowing([digest]).versions)
-            if self._sequencer.on_loaded(order, new, stored, self._host.now()):
+            # A predecessor may have committed it already.
+            if not head.loading or await self._load_reduction(order, reducers):
                 await self._committer.flush()
                 await self._end_epoch(patient=True)
                 self._place_reduction()
-                new = replace(new, since=head.reduction.since, setup=stored.setup if stored else None)
-                # It is decided now. A node that cannot follow says so in its own alarms.
-                with suppress(Refused, TimeoutError):
-                    async with asyncio.timeout(limit_s):
-                        await reducers.load(new, use=True)
+                await reducers.survey(head.reduction)
+
+    async def _load_reduction(self, order: Order, reducers: reduction.Reducers) -> bool:
+        """Have the edge nodes load and store a change. True if it is still wanted then."""
+        old, limit_s = self._sequencer.head.reduction, self._cluster.instrument.move_timeout_s
+        changes = old.changes | {name: value for name, value in order.targets.items() if name != RELOAD}
+        wanted = reduction.Reduction(changes, order.order, replaces=old.order, revisions=old.revisions)
+        try:
+            async with asyncio.timeout(limit_s) as self._loading:
+                digest = await reducers.load(wanted, by_majority=order.targets.keys() == {RELOAD})
+                stored = await reducers.store(digest, old.setup) if digest else None
+        except TimeoutError:
+            raise Refused(f"The edge nodes did not load it within {limit_s:g} s.") from None
+        finally:
+            self._loading = None
+        new = replace(wanted, digest=digest, versions=old.knowing([digest]).versions)
+        return self._sequencer.on_loaded(order, new, stored, self._host.now())
 
     def _place_reduction(self) -> None:
         """A committed change applies from the transition that follows it."""
         head, epoch = self._sequencer.head, self._sequencer.timeline.epoch
         if head.reduction.order and head.reduction.since == (0, 0) and epoch and not self._sequencer.steady:
-            head.reduction = replace(head.reduction, since=(epoch.run, epoch.first_frame))
-            stored = {reduction.KEY: msgspec.json.encode(head.reduction)}
-            self._sequencer.on_head_changed(self._host.now(), stored)
+            placed = replace(head.reduction, since=(epoch.run, epoch.first_frame))
+            self._sequencer.publish_reduction(placed, self._host.now())
 
 
 async def _stands_by(agent: Caller) -> bool:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from beamloop.config.instrument import RELOAD
 from beamloop.control.instrument import Setting
 from beamloop.model.commands import Decision
 
@@ -38,6 +39,8 @@ def command_words(decision: Decision, before: Setting) -> str:
         return f"{who} had {len(decision.reindexed)} epochs indexed again"
     if command.confirm:
         return f"{who} confirmed a change by hand"
+    if decision.targets.keys() == {RELOAD}:
+        return f"{who} had the edge nodes load their edited files"
     return f"{who} moved {moves_words(before, decision.targets)}"
 
 

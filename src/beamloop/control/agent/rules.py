@@ -141,7 +141,7 @@ def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
                 f"There is no knob {name!r}. The knobs are: {', '.join([*knobs, *REDUCTION_KNOBS])}."
             )
         if command.step:
-            position = setting.get(name, None if name in knobs else getattr(cluster.detector, name))
+            position = setting.get(name, None if name in knobs else getattr(cluster.detector, name, None))
             if not isinstance(position, float | int):
                 raise InputError(f"{name} has no position to step from. Use `set`.")
             value = round(position + command.step[name], 9)

@@ -11,14 +11,13 @@
 """
 
 import math
-from collections import Counter
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD
 from beamloop.control import reduction
 from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
@@ -46,7 +45,7 @@ STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not need
 CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
-EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
+EDITED = "reduction: The geometry, mask, calibration and thresholds of the edge nodes' files came into force."
 EDITED_INDEXER = (
     "indexer: The cluster file names another indexer, or other options, than the epoch before had."
 )
@@ -278,22 +277,22 @@ class Sequencer:
         self._write(now, self._adopt(loaded, stored))
         return True
 
-    def on_reducers(self, in_use: Counter[int], stored: StoredSetup | None, now: float) -> None:
-        """The edge nodes use these settings. If no command chose them, they were edited and the nodes restarted.
-
-        `stored` comes with settings that prevail, unless they are in force and stored already.
-        """
+    def on_first_setup(self, digest: int, stored: StoredSetup | None, now: float) -> None:
+        """The edge nodes' files have been stored: for a new experiment, or one of a release that stored none."""
         head = self.head
-        old = head.reduction
-        new = replace(old.knowing(sorted(in_use)), digest=reduction.prevailing(in_use, old.digest))
-        if (new == old and not stored) or (self.steady and head.move):
-            return
-        if old.digest not in (0, new.digest) and not head.retuning:
-            new = replace(new, since=(self.timeline.run, self.timeline.frame))
-        writes = self._adopt(new, stored)
-        if self.steady and (stored or new.digest != old.digest):
-            self._begin("steady", "hand", head.setting, *[EDITED] * (new.digest != old.digest))
-        self._write(now, writes)
+        if stored and not (self.steady and head.move):
+            new = replace(head.reduction.knowing([digest]), digest=digest)
+            writes = self._adopt(new.above(new.generation), stored)
+            if self.steady:
+                self._begin("steady", "hand", head.setting)
+            self.publish_reduction(head.reduction, now, writes)
+
+    def publish_reduction(
+        self, new: reduction.Reduction, now: float, more: dict[str, bytes] | None = None
+    ) -> None:
+        """Write the settings in force where a starting edge node reads them. They must have their `since`."""
+        self.head.reduction = new
+        self._write(now, (more or {}) | {reduction.KEY: msgspec.json.encode(new)})
 
     def on_cell_file(self, cell: str, now: float) -> None:
         """At the start of a tenure. A cell that came with a sample takes precedence."""
@@ -353,8 +352,7 @@ class Sequencer:
     def _adopt(self, new: reduction.Reduction, stored: StoredSetup | None) -> dict[str, bytes]:
         """Returns what must be written with it."""
         self.head.reduction = replace(new, setup=stored.setup) if stored else new
-        writes = self.catalogue.add(stored, self.timeline.epoch) if stored else {}
-        return writes | {reduction.KEY: msgspec.json.encode(self.head.reduction)}
+        return self.catalogue.add(stored, self.timeline.epoch) if stored else {}
 
     def _check_distance(self, readback: Setting, now: float) -> None:
         """A transition's hits are exported with a geometry only if the detector is known to have stood still."""
@@ -497,7 +495,9 @@ class Sequencer:
         head.setting, head.cell = settlement.setting, settlement.cell
         head.readback, head.stamp, head.commanded = reading.values, reading.stamp, {}
         targets = head.move.targets if head.move else {}
-        if targets and "geometry" not in targets and self.catalogue.is_new_geometry(head.reduction.setup):
+        if RELOAD in targets and head.reduction.order == head.order:
+            settlement.warnings.append(EDITED)
+        elif targets and "geometry" not in targets and self.catalogue.is_new_geometry(head.reduction.setup):
             settlement.warnings.append(EDITED_GEOMETRY)
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
+from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD, InstrumentConfig
 from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import show
 from beamloop.control.agent.state import Head
@@ -68,4 +68,5 @@ def _misses(config: InstrumentConfig, targets: Setting, values: Setting) -> list
     return [
         f"{name} stopped at {show(values.get(name))}, not at {show(targets[name])}."
         for name in differing(config, targets, values)
+        if name != RELOAD
     ]

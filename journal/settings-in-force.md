@@ -1,0 +1,44 @@
+# Only the agent decides which settings apply
+
+## The problem
+
+Up to 0.4.0 an edge node started with whatever its files gave, and the agent noticed afterwards and "placed" the edit at the watermark.
+Eight fixes (`bugs/` N1, N150, N191, N242, N400, N403, N511, N550) added a wait at the start, a reducer that judged each frame by two
+settings, news that said `sure` and `differs`, a check for pauses, and polling between nodes 20 times a second. Three strict expected
+failures in `tests/edge/test_settings_of_capture.py` still stored hits as blanks. Steered changes never had the first two of them,
+because lanes load those before the switch, and the switch lies in a transition.
+
+## The decision
+
+`control/reduction.py` states the invariant and its five rules. An edit is the command `reload`. A node whose files differ builds the
+reducer in force from the stored setup. Every committed `Reduction` has a generation, and the highest wins, whoever tells of it.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Who notices an edit? | The agent's own cluster file; only a person; the edge nodes | The edge nodes. Two agents with different files would undo each other at each failover, and a control machine need not have the mask. "Edit and restart the edge nodes" keeps working |
+| How many must have it? | All that answer; most that answer (0.4.0); most of all | Most of all. All that answer was built first: it failed the tests that restart two nodes of three, and one stale machine would block an edit. Most that answer can switch back and forth while nodes come and go |
+| What if its command fails? | Never again; again at once; doubling pauses | Doubling pauses. Never again was built first, but then the next agent applies the edit at an arbitrary time |
+| How does a cut-off node learn? | Ask before each batch; the partner refuses the copy; the partner names its generation in its answer | The last. Asking first adds a round trip and a second failover. A refusal makes the writer shun a healthy partner and try a stale one, and gains nothing, since repair copies the node's own record anyway. The answer also comes with batches that lanes reduced, so those lanes hear too. Only this one was built |
+| What of a higher generation from another past? | The agent's word wins after 2 s (0.4.0); the agent commits above it | The second. It needs no timer, and a replaced agent cannot do it. Lanes report theirs, so `sure` is gone |
+| Another frame shape? | A new experiment; allow it | Allowed, as in 0.4.0. It costs one condition: frames that only the node's own files fit are reduced by those, and keep their pixels |
+
+Two holes were closed on the way. The store's `reduction` key was written before the change had its first frame, so a node that started just
+then applied it to every frame. And a successor read the files again for a change that was committed already.
+
+## What it costs
+
+- An edit has a transition: 1 or 2 frames at 50 Hz. A series that begins while the cluster starts with edited files lies in a transition until they are loaded.
+- Raw blocks that are in flight at a switch are refused once, so their lane avoids that node for 0.2 s.
+- A node whose files differ needs the stored mask and calibration, unless its own are the same. If the edge has trimmed them and the
+  archive is away, its raw frames keep their pixels until the edit is committed.
+
+## What no rule can give
+
+Saving never waits for an agent, so a node cannot tell an outage of the agents from being cut off. If its partner is cut off too, or a lane
+hears no node that knows of a change, frames get the old settings. Their rows say so, and they stay out of verdicts.
+
+## On real processes
+
+Two edge nodes, a raw and a reducing lane, 50 Hz, every frame a crystal: a lowering by rolling restart, a rise while store and agent were
+paused, a steered lowering, a restart with the unchanged file, and `reload=1` for an edited geometry. All 3,477 frames were saved, 732 of them
+in 14 s without store and agent, and each frame of a steady epoch had a record with that epoch's settings.
