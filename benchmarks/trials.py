@@ -44,6 +44,13 @@ class Row:
     failures_unanswered: float = 0.0  # At the new setting, when a stay is read.
     after_a_move: float = 1.0  # A factor on the first stay after any move.
     halves_in_s: float = math.inf
+    richer: float = 1.0  # A factor on the new setting's hits while its jet runs.
+
+
+def running_share(setting: Setting) -> float:
+    """Of the time. Drop-outs may overlap, and their lengths are log-normal."""
+    gap_s = setting.dropout_gap_s or math.inf
+    return math.exp(-setting.dropout_s * math.exp(0.125) / gap_s)
 
 
 class Beam:
@@ -53,12 +60,13 @@ class Beam:
         self._row, self._random = row, np.random.default_rng([seed, number, 1])
         old = replace(row.jet, hit_prob=row.hit_probs[number // 2 % len(row.hit_probs)])
         self.factor = row.factor ** (1 if number % 2 else -1)
-        new = replace(old, **row.new)
+        new = replace(old, hit_prob=old.hit_prob * row.richer, **row.new)
         lower = min(self.factor, 1 / self.factor)
         self._settings = [
             replace(it, hit_prob=it.hit_prob * (lower if is_lower else 1))
             for it, is_lower in ((old, self.factor > 1), (new, self.factor < 1))
         ]
+        self.factor *= row.richer * running_share(new) / running_share(old)
         steps = int((DEFAULT_SECONDS + 20) / STEP_S)
         decline = 0.5 ** (np.arange(steps) * STEP_S / row.halves_in_s)
         self._paths = []
@@ -85,7 +93,8 @@ class Beam:
         answered = sampled - random.binomial(sampled - indexed, row.failures_unanswered * is_new)
         median_a = setting.resolution_a * math.exp(0.125 * random.normal() / math.sqrt(max(indexed, 1)))
         arrived = captured - lost, lost, usable - lost, hits - lost
-        return Stay(captured, *arrived, sampled, answered, indexed, median_a if indexed else None)
+        outcomes = sampled, answered, indexed, median_a if indexed else None
+        return Stay(captured, *arrived, *outcomes, no_jet=captured - usable)
 
 
 def run_trial(
@@ -146,6 +155,16 @@ def rows(traces: list[Path]) -> list[Row]:
         Row("every move costs 30% for a stay", drifting, after_a_move=0.7),
         Row("the jet halves every 20 s", drifting, halves_in_s=20),
         Row("new drops out half the time", drifting, {"dropout_gap_s": 1.5, "dropout_s": 1.0}),
+        Row(
+            "new hits twice as often, and clogs",
+            drifting,
+            {"dropout_gap_s": 0.1, "dropout_s": 0.11},
+            hit_probs=HIT_PROBS[:5],
+            richer=2.0,
+        ),
+        Row("both drop out half the time", replace(drifting, dropout_gap_s=1.5, dropout_s=1.0)),
+        Row("both drop out briefly", replace(drifting, dropout_gap_s=2.0)),
+        Row("both drop out briefly: 50%", replace(drifting, dropout_gap_s=2.0), factor=1.5),
         Row("new loses half its hits", drifting, {"lost_hits": 0.5}),
         Row("new leaves its failures unanswered", drifting, failures_unanswered=0.8),
         Row("16% over 29 s: 20%", drifting, factor=1.2),

@@ -20,7 +20,9 @@ def test_hits_that_were_sent_count_as_sampled_and_frames_without_a_jet_as_nothin
     entries["resolution_a"][indexed] = 2.5
     assert entries["status"][lost_with_a_ledger] == Status.NONE
     stay = stay_of(1, {500: entries}, lambda frame: frame == 500 + pending)
-    assert stay == Stay(100, 80, 1.25, 60, hits=10, sampled=4, answered=2, indexed=1, resolution_a=2.5)
+    assert stay == Stay(
+        100, 80, 1.25, 60, hits=10, sampled=4, answered=2, indexed=1, resolution_a=2.5, no_jet=20
+    )
 
 
 def test_the_hutch_s_outcomes_replace_all_of_the_centre_s():

@@ -5,6 +5,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from beamloop.api.trial_wording import with_report
 from beamloop.config.verdicts import VerdictConfig
@@ -58,7 +59,8 @@ def test_no_sequence_of_values_fools_the_coins():
     [
         "38% over 18 s",
         "new is rough: 10% to 30%, both over 3 s",
-        "new drops out half the time",
+        "both drop out half the time",
+        "both drop out briefly",
         "new loses half its hits",
         "new leaves its failures unanswered",
     ],
@@ -100,14 +102,42 @@ def test_resolution_is_waited_for_where_it_could_change_the_choice(new, headline
     assert trial.pairs >= FEWEST_PAIRS
 
 
-def test_a_setting_without_a_jet_is_undecided_within_the_limits_and_the_report_says_why():
+def clogging(indexed, usable):
+    return replace(stay(indexed, usable=usable), no_jet=3000 - usable)
+
+
+@pytest.mark.parametrize(
+    ("new", "winner"), [(clogging(180, 900), "old"), (clogging(0, 0), "old"), (clogging(600, 1500), "new")]
+)
+def test_dropouts_count_against_the_setting_that_has_them(new, winner):
+    verdict = played(stay(300), new)[0].verdict
+    assert winner_of(verdict) == winner
+    assert verdict.change["yield"].value == pytest.approx(new.indexed / 300, abs=0.01)
+    assert f"drops out for {new.no_jet / 3000:.0%} of the time at the new setting" in verdict.detail
+
+
+@pytest.mark.parametrize("name", ["new drops out half the time", "new hits twice as often, and clogs"])
+def test_a_setting_that_drops_out_at_random_moments_seldom_wins_and_mostly_loses(name):
+    false, right = np.mean([run_trial(Alternation, ROWS[name], 7, number)[:2] for number in range(100)], 0)
+    assert false <= 0.05 and right > 0.5
+
+
+def test_a_lone_dropout_stays_out_of_a_trial():
+    trial, turns = Alternation(TrialRequest("t", 0), VerdictConfig(), Random(1)), 0
+    while not trial.is_sure:
+        turn, turns = trial.next_turn(0, 0, 0.6), turns + 1
+        trial.record(turn, clogging(0, 0) if 4 <= turns <= 8 else stay(600 if turn.is_new else 300))
+    assert (trial.verdict.yield_, trial.verdict.change["yield"].value) == ("better", pytest.approx(2))
+
+
+def test_a_setting_without_beam_is_undecided_within_the_limits_and_the_report_says_why():
     trial, elapsed_s, moves = played(stay(300), stay(0, usable=0), max_seconds=30, max_moves=9)
     assert elapsed_s + 0.6 <= 30
     assert moves + 1 <= 9
     ended = Trial(TrialRequest("t", 0), {"x": 1}, {"x": 2}, "ended", verdict=trial.verdict, kept="old")
     report = " ".join(with_report(ended).report)
     assert report.startswith("x=2 is undecided")
-    assert "At the new setting, 100% of the frames had no beam or jet" in report
+    assert "At the new setting, 100% of the frames had no beam" in report
 
 
 def test_an_ended_trial_never_says_that_it_is_too_early():

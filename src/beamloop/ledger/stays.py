@@ -18,6 +18,7 @@ def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], b
     entries = np.concatenate([np.zeros(0, ENTRY), *slices.values()])
     usable = entries["marks"] & Mark.USABLE.value != 0
     hit = usable & (entries["marks"] & Mark.HIT.value != 0)
+    no_jet = entries["marks"] & Mark.NO_JET.value != 0
     answered = int(np.count_nonzero(entries["status"][hit]))
     limits_a = entries["resolution_a"][hit & (entries["status"] == Status.INDEXED)]
     measured_a = limits_a[np.isfinite(limits_a) & (limits_a > 0)]
@@ -31,6 +32,8 @@ def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], b
         answered=answered,
         indexed=len(limits_a),
         resolution_a=float(np.median(measured_a)) if len(measured_a) else None,
+        no_jet=int(no_jet.sum()),
+        no_jet_hits=int(np.count_nonzero(entries["marks"][no_jet] & Mark.HIT.value)),
     )
 
 

@@ -2,24 +2,33 @@
 
 The times of a pair's two stays are fixed before its coin is tossed. So when the coin asks for no move, the trial
 still waits for as long as a move takes.
+
+Yield is tested twice: on the frames with jet, and on all frames with beam. The coins make both tests valid whatever the
+jet does. The second decides if drop-outs recur and it has a direction. Otherwise the first does, with limits that reach
+to what the recurring drop-outs would make of it.
 """
 
 from random import Random
 from typing import Literal, NamedTuple
 
+import numpy as np
+from msgspec.structs import replace
+
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.entries import SLICE
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.model.trials import Stay, TrialRequest
+from beamloop.verdicts import dropouts
 from beamloop.verdicts.headline import headline
 from beamloop.verdicts.randomisation import RatioTest, Reading
 
-YIELD_RISK, RESOLUTION_RISK = 0.04, 0.01
+YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005
 SHORTEST_STAY_S, LONGEST_STAY_S = 0.3, 10.0
 ENOUGH_INDEXED = 100  # A stay is lengthened until it is likely to have this many.
 FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
 FEWEST_PAIRS = 6  # Fewer coins could all fall one way by chance.
 ENOUGH_SAMPLED = 100
-LEAST_USABLE_SHARE = 0.1  # A pair is left out if a stay has less beam and jet.
+LEAST_USABLE_SHARE = 0.1  # A test leaves a pair out if it takes in less of a stay.
 NOTABLE_SHARE = 0.1
 COMPLETE_WITHIN_S = 2.0
 READ_WITHIN_S = 8.0  # After this, a stay is taken as it is, and what is unknown about it widens the interval.
@@ -36,10 +45,12 @@ class Alternation:
     def __init__(self, request: TrialRequest, config: VerdictConfig, random: Random) -> None:
         self._request, self._config, self._random = request, config, random
         self._yields = RatioTest(YIELD_RISK, usual_error=0.1)
+        self._yields_with_dropouts = RatioTest(WITH_DROPOUTS_RISK, usual_error=0.1)
         self._resolutions = RatioTest(RESOLUTION_RISK, usual_error=0.02)
         self._second: Turn | None = None
         self._indexed, self._seconds, self._move_s = 1.0, 0.0, 0.0
         self._stays: tuple[list[Stay], list[Stay]] = [], []  # Old, new.
+        self._in_order: list[tuple[Turn, Stay]] = []
         self.pairs = 0  # Those that the verdict rests on.
         self.verdict = Verdict(request.epoch)
 
@@ -64,22 +75,26 @@ class Alternation:
     def record(self, turn: Turn, stay: Stay) -> None:
         """Give the stays in the order of their turns."""
         self._stays[turn.is_new].append(stay)
+        self._in_order.append((turn, stay))
         self._indexed += stay.hits * stay.indexed / max(stay.answered, 1)
         self._seconds += turn.stay_s
         if len(self._stays[False]) != len(self._stays[True]):
             return
         old, new = self._stays[False][-1], self._stays[True][-1]
+        pair_s = 2 * (turn.stay_s + self._move_s)
+        shared = min(it.scattered / max(it.captured, 1) for it in (old, new))
         if _counts(old) and _counts(new):
-            pair_s = 2 * (turn.stay_s + self._move_s)
-            shared = min(it.scattered / it.captured for it in (old, new))
             self._yields.add(yield_of(old, shared), yield_of(new, shared), pair_s)
             if (before := resolution_of(old)) and (after := resolution_of(new)):
                 self._resolutions.add(before, after, pair_s)
+        whole_old, whole_new = _with_dropouts(old), _with_dropouts(new)
+        if (old.usable or new.usable) and _counts(whole_old) and _counts(whole_new):
+            self._yields_with_dropouts.add(yield_of(whole_old, shared), yield_of(whole_new, shared), pair_s)
             self.pairs += 1
         self._judge()
 
     def _judge(self) -> None:
-        yields, resolutions = self._yields.interval(), self._resolutions.interval()
+        (yields, on_dropouts), resolutions = self._yield_ratio(), self._resolutions.interval()
         yield_ = _call(yields, self._config.rate_margin, ("worse", "better"))
         resolution = _call(resolutions, self._config.resolution_margin, ("better", "worse"))
         self.verdict = Verdict(
@@ -88,9 +103,31 @@ class Alternation:
             resolution=resolution,
             headline=headline("undecided", yield_, resolution),
             change={name: it for name, it in (("yield", yields), ("resolution", resolutions)) if it},
-            detail=self._doubts(),
+            detail=f"{on_dropouts} {self._doubts()}".strip(),
             frames=sum(each.usable for each in self._stays[True]),
         )
+
+    def _yield_ratio(self) -> tuple[Interval | None, str]:
+        """New over old, and what is to be said about the drop-outs."""
+        old, new = self._dropout_share(is_new=False), self._dropout_share(is_new=True)
+        ratio = self._yields_with_dropouts.interval() if old or new else None
+        counted = ratio is not None and not ratio.low <= 1 <= ratio.high
+        if not counted and (ratio := self._yields.interval()):
+            factor = (1 - new) / (1 - old)
+            ratio = Interval(ratio.value * factor, ratio.low * min(factor, 1), ratio.high * max(factor, 1))
+        return ratio, dropouts.sentence({"new": new, "old": old}, counted=counted)
+
+    def _dropout_share(self, *, is_new: bool) -> float:
+        """Of one setting's time with beam, in drop-outs that recur."""
+        slices = np.zeros(len(self._in_order), SLICE)
+        # A stay at the other setting only shows whether the jet came back in between.
+        slices[["usable", "no_jet", "usable_hits", "hits"]] = [
+            (it.usable, it.no_jet, it.hits, it.hits + it.no_jet_hits)
+            if turn.is_new == is_new
+            else (min(it.usable, 1), 0, 0, 0)
+            for turn, it in self._in_order
+        ]
+        return dropouts.dropouts_in(slices, 1.0).share
 
     @property
     def is_sure(self) -> bool:
@@ -107,13 +144,13 @@ class Alternation:
         """What has kept frames out of the verdict, or widened its interval."""
         doubts = []
         for name, stays in zip(("old", "new"), self._stays, strict=True):
-            captured, included, scattered, usable, hits = (
+            captured, included, scattered, usable, no_jet, hits = (
                 sum(each[field] for each in stays)
-                for field in ("captured", "included", "scattered", "usable", "hits")
+                for field in ("captured", "included", "scattered", "usable", "no_jet", "hits")
             )
-            if (dark := 1 - usable / max(included, 1)) > NOTABLE_SHARE:
+            if (dark := 1 - (usable + no_jet) / max(included, 1)) > NOTABLE_SHARE:
                 doubts.append(
-                    f"At the {name} setting, {dark:.0%} of the frames had no beam or jet, and were left out."
+                    f"At the {name} setting, {dark:.0%} of the frames had no beam, and were left out."
                 )
             if scattered > NOTABLE_SHARE * hits or included < captured / 2:
                 lost = 1 - included / captured
@@ -163,6 +200,11 @@ def is_ready(stay: Stay, age_s: float) -> bool:
     complete = stay.included == stay.captured and stay.sampled >= min(stay.hits, ENOUGH_SAMPLED)
     answered = stay.answered >= max(0.99 * stay.sampled, min(stay.hits, 1))
     return age_s >= READ_WITHIN_S or (answered and (complete or age_s >= COMPLETE_WITHIN_S))
+
+
+def _with_dropouts(stay: Stay) -> Stay:
+    """As if all its frames with beam had had a jet."""
+    return replace(stay, usable=stay.usable + stay.no_jet, hits=stay.hits + stay.no_jet_hits)
 
 
 def _counts(stay: Stay) -> bool:
