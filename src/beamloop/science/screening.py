@@ -317,7 +317,10 @@ _WARNINGS = {
         "detector: a module is missing or dark in {share} of the frames, which lowers the hit rate. Check "
         "the detector."
     ),
-    Finding.NO_JET: ("jet off: {share} of the frames show no solvent ring. They are left out of verdicts."),
+    Finding.NO_JET: (
+        "jet off: {share} of the frames show no solvent ring, and are left out of the rates. The jet may have "
+        "stopped, clogged or left the beam."
+    ),
 }
 _LEAST_SHARE_OF_HITS = 0.03
 _LEAST_SHARE = 0.01

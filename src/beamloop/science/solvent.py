@@ -3,6 +3,9 @@
 Flagged frames are left out of rates, so the flag must not depend on whether a frame is a hit. A hit's spots, or the
 liquor around its crystal, can give it a ring that the blanks lack. Therefore only earlier frames decide about a frame,
 never its own pixels, and they decide alike for a hit and a blank. A reducer that has just started flags nothing.
+
+A ring is judged against its recent height for as long as crystals keep coming. That height follows a jet that drifts
+out of the beam all the way down. So once the crystals have stopped too, the ring is judged against its greatest height.
 """
 
 import math
@@ -22,6 +25,9 @@ _STATE = np.dtype(
         ("absent_in_a_row", "<i8"),
         ("hits_in_a_row", "<i8"),
         ("hits_flagged", "<i8"),
+        ("blanks_in_a_row", "<i8"),
+        ("highest_solvent", "<f8"),  # The greatest usual height since a steady ring was last learned anew.
+        ("highest_background", "<f8"),  # At that moment.
     ],
     align=True,
 )
@@ -29,6 +35,7 @@ _MOST_AVERAGED = 64
 _STEADY_AFTER, _OFF_AFTER = 8, 2
 _HITS_THAT_PROVE_SAMPLE = 10
 _HITS_THAT_REPLACE_BLANKS = 64
+_BLANKS_THAT_END_SAMPLE = 1000  # In a row. Hits that are rarer than this prove nothing.
 _SHELLS = 16  # The ring's height is measured on about one of so many parts of the detector.
 
 
@@ -50,6 +57,11 @@ def _follow_ring(rows: Table, min_peaks: int, shell_pixels: float, states: Table
         if row["monitor"] <= 0:
             continue
         hit = row["n_found"] >= min_peaks
+        if state["blanks_in_a_row"] >= _BLANKS_THAT_END_SAMPLE and state["highest_solvent"]:
+            state["blanks_in_a_row"] = 0
+            state["solvent"], state["background"] = state["highest_solvent"], state["highest_background"]
+            state["steady"], state["averaged"], state["hits_flagged"] = True, _MOST_AVERAGED, 0
+        state["blanks_in_a_row"] = 0 if hit else state["blanks_in_a_row"] + 1
         if state["steady"] and state["absent_in_a_row"] >= _OFF_AFTER:
             row["flags"] |= RowFlag.NO_SOLVENT.value
             # Crystals show that the sample is still there, so now it comes without a ring.
@@ -80,6 +92,7 @@ def _observe(solvent: float, background: float, states: Table) -> None:
     state["present_in_a_row"] = 0 if absent else state["present_in_a_row"] + 1
     if absent and state["steady"]:
         return
+    is_new = state["averaged"] < _MOST_AVERAGED
     state["averaged"] = min(state["averaged"] + 1, _MOST_AVERAGED)
     state["solvent"] += (solvent - state["solvent"]) / state["averaged"]
     state["background"] += (background - state["background"]) / state["averaged"]
@@ -89,3 +102,6 @@ def _observe(solvent: float, background: float, states: Table) -> None:
     state["steady"] = clear and (lasting or state["steady"])
     if lasting:
         state["hits_flagged"] = 0
+    is_learned = state["steady"] and state["averaged"] == _MOST_AVERAGED
+    if is_learned and (is_new or state["solvent"] > state["highest_solvent"]):
+        state["highest_solvent"], state["highest_background"] = state["solvent"], state["background"]

@@ -1,0 +1,43 @@
+"""A solvent ring that fades slowly, as when the jet drifts out of the beam."""
+
+import numpy as np
+import pytest
+
+from beamloop.model.records import ROW, RowFlag
+from beamloop.science.solvent import SolventRing
+
+
+def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0):
+    """For each frame, whether it is taken to have no jet. `overlap` is that of the jet with the beam."""
+    random, rows = np.random.default_rng(1), np.zeros(len(overlap), ROW)
+    rows["monitor"], rows["n_found"] = 1, 30 * (random.random(len(rows)) < hit_rate * overlap)
+    rows["solvent"] = 2 * overlap * flux + random.uniform(0, 0.02, len(rows))
+    rows["background"] = (air + 0.7 * overlap) * flux
+    SolventRing(256 * 256).flag_absent(rows, 12)
+    return rows["flags"] & RowFlag.NO_SOLVENT.value != 0
+
+
+def drifting(frames, left=0.001):
+    """In the beam for 2,000 frames, then on its way for so many, and then at rest for 20,000."""
+    return np.r_[np.ones(2000), left ** np.linspace(0, 1, frames) ** 2, np.full(20_000, left)]
+
+
+@pytest.mark.parametrize("frames", [0, 1000, 12_000, 1_000_000])
+@pytest.mark.parametrize("hit_rate", [0.0, 0.02, 0.25])
+def test_a_jet_that_has_drifted_out_is_off_until_it_is_back_though_it_gives_a_stray_hit(frames, hit_rate):
+    off = flagged(np.r_[drifting(frames), np.full(100_000, 0.001), np.ones(100)], hit_rate)
+    assert off[-115_000:-100].all() and not off[-90:].any() and not off[: 2000 + frames // 4].any()
+
+
+def test_the_flank_of_a_jet_is_measured_while_it_gives_crystals():
+    assert flagged(drifting(0, left=0.03))[-15_000:].mean() < 0.01
+    assert not flagged(drifting(12_000, left=0.1)).any()
+
+
+def test_a_beam_that_fades_slowly_is_no_jet_that_has_gone():
+    assert not flagged(np.ones(34_000), hit_rate=0.0, flux=drifting(12_000, left=0.1)).any()
+
+
+def test_a_thinner_jet_that_has_given_crystals_is_not_off_when_it_runs_out_of_them():
+    overlap = drifting(0, left=0.25)
+    assert not flagged(overlap, hit_rate=0.5 * (np.arange(len(overlap)) < 6000))[3000:].any()
