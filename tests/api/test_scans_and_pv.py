@@ -1,6 +1,7 @@
 """Bluesky and the result PV against the real agent: a reading is of its own position, and is fresh or fails."""
 
 import time
+from itertools import permutations
 
 import pytest
 from bluesky import RunEngine
@@ -10,8 +11,8 @@ import beamloop
 from beamloop.adapters.result_pv import fields_of
 from beamloop.adapters.scans import Verdicts, find_best
 from beamloop.errors import Refused
-from beamloop.model.results import IndexingState
-from tests.api.support import make_result, wait_until
+from beamloop.model.results import Coverage, IndexingState, Interval
+from tests.api.support import make_result, make_verdict, wait_until
 
 
 def without_yield(result, *, has_cell):
@@ -33,6 +34,42 @@ def search(hutch, most_s):
 def test_without_a_cell_the_best_position_is_found_by_hit_rate(hutch):
     hutch.shown = lambda result: without_yield(result, has_cell=False)
     assert (search(hutch, 20), hutch.instrument.values["jet_um"]) == (3, 3)
+
+
+def undecided(yields, share_with_jet=lambda place: 1.0):
+    """Results with these yields at `jet_um` 1, 2 and 3, of which no two can be told apart."""
+
+    def shown(result):
+        place = round(result.setting["jet_um"])
+        value = yields[place - 1]
+        rate, hits = Interval(value, value / 9, 1.0), round(1000 * value * share_with_jet(place))
+        edge = replace(result.edge, coverage=Coverage(1000, 1000, None), hits=hits, hit_rate=rate)
+        return replace(result, edge=edge, remote=replace(result.remote, yield_=rate))
+
+    return shown
+
+
+@pytest.mark.parametrize("yields", list(permutations([0.004, 0.06, 0.1])))
+def test_undecided_positions_are_chosen_by_their_figures_and_the_doubt_is_told(hutch, yields, caplog):
+    hutch.shown, hutch._verdict = undecided(yields), lambda _, against: make_verdict(against.number)
+    assert search(hutch, 1) == hutch.instrument.values["jet_um"] == 1 + yields.index(0.1)
+    assert "not surely better" in caplog.text
+
+
+def test_an_undecided_position_that_mostly_has_no_jet_is_not_the_best(hutch):
+    hutch.shown = undecided([0.2, 0.1, 0.01], lambda place: 0.3 if place == 1 else 1.0)
+    hutch._verdict = lambda _, against: make_verdict(against.number)
+    assert search(hutch, 1) == 2
+
+
+def test_a_search_that_indexed_nothing_names_no_best(hutch):
+    hutch.shown, hutch._verdict = undecided([0.0] * 3), lambda _, against: make_verdict(against.number)
+    with pytest.raises(Refused, match="no yield at any position"):
+        search(hutch, 1)
+
+
+def test_a_sure_choice_comes_without_a_doubt(hutch, caplog):
+    assert search(hutch, 20) == 3 and "not surely better" not in caplog.text
 
 
 def test_a_search_that_measured_nothing_fails_and_names_no_best(hutch):

@@ -1,5 +1,6 @@
 """Bluesky plans that steer by verdicts."""
 
+import logging
 from collections.abc import Generator, Iterable
 from typing import Any
 
@@ -8,12 +9,15 @@ from beamloop.api.wording import intervals
 from beamloop.errors import InputError, Refused, require
 from beamloop.model.results import Result
 
+log = logging.getLogger(__name__)
+
 
 def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Generator[Any, Any, float]:
     """Visit each position, judge it against the best so far, then move to the best and return it.
 
     A clearly worse position is left as soon as its verdict is in, so the beam time goes to the close calls.
-    A position takes the lead only with the verdict `better`: a tie stays with the earlier one.
+    Where the verdict is neither better nor worse, the better figure takes the lead. The positions that could not be
+    told from the best are then logged as a warning.
     If nothing could be measured anywhere, the plan fails and the knob stays at the last position.
     """
     stubs, wrappers = (require(f"bluesky.{name}", "bluesky") for name in ("plan_stubs", "preprocessors"))
@@ -28,6 +32,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
         nonlocal best
         earlier, verdicts.against = verdicts.against, NO_EPOCH
         first: Result | None = None
+        best_merit, rivals = 0.0, list[float]()
         try:
             for place in places:
                 yield from stubs.checkpoint()
@@ -39,16 +44,27 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
                         raise Refused(
                             f"Something else changed the setting before {knob.name} = {place:g} was measured."
                         )
-                if result is None or intervals(result)[metric := verdicts.metric_of(result)] is None:
+                if result is None or not (merit := _merit(result, metric := verdicts.metric_of(result))):
                     continue  # Nothing was measured here, such as with the jet out of the beam.
-                if verdicts.against == NO_EPOCH or result.verdict[metric] == "better":
-                    best, verdicts.against = place, result.epoch
+                call = "better" if verdicts.against == NO_EPOCH else result.verdict[metric]
+                leads = call == "better" or (call != "worse" and merit > best_merit)
+                if call == "better":
+                    rivals.clear()
+                elif call == "undecided":
+                    rivals.append(best if leads else place)
+                if leads:
+                    best, best_merit, verdicts.against = place, merit, result.epoch
             if verdicts.against == NO_EPOCH:
                 raise Refused(
                     f"There is no {verdicts.metric} at any position of {knob.name}, so none is best."
                 )
         finally:
             verdicts.against = earlier
+        if others := ", ".join(f"{place:g}" for place in sorted({*rivals} - {best})):
+            log.warning(
+                "%s = %g has the best %s, but is not surely better than %s. A trial can settle it.",
+                *(knob.name, best, verdicts.metric, others),
+            )
         yield from stubs.mv(knob, best)
 
     metadata = {
@@ -60,3 +76,17 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
     }
     yield from wrappers.run_wrapper(scan(), md=metadata)
     return best
+
+
+def _merit(result: Result, metric: str) -> float:
+    """The figure that ranks positions between which no verdict decides. Higher is better, and 0 is nothing."""
+    edge, interval = result.edge, intervals(result)[metric]
+    if interval is None or edge.hit_rate is None or not edge.hit_rate.value:
+        return 0.0
+    # A few crystals may give any resolution or indexing rate, so these two count by their worse limit.
+    if metric == "resolution":
+        return 1 / interval.high
+    if metric == "index_rate":
+        return interval.low
+    # Rates leave out the frames without jet, and beside the beam most frames are such.
+    return interval.value * edge.hits / (edge.hit_rate.value * max(edge.coverage.included, 1))
