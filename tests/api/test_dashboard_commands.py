@@ -210,6 +210,7 @@ def test_a_trial_names_both_settings_throughout_and_move_does_not_end_it(hutch, 
     expect(opened.locator("#headline")).to_have_text("▼jet_um=-4 is worsethan jet_um=0; kept jet_um=0")
     expect(opened.locator("#epochs tbody tr").first).to_contain_text("jet_um=-4 is worse")
     assert "was" not in opened.inner_text("#metrics")
+    assert ben.get("cards")[-1]["mark"] == "jet_um -4 was worse; kept 0"
     titles, places = opened.evaluate("seen.map((set) => [...set])")
     assert ({"Better", "Worse"} & set(titles), len(places)) == (set(), 1)
 

@@ -15,7 +15,7 @@ from beamloop.api.routes import Count, Number, compared, known_epoch
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.api.timeline import timeline
-from beamloop.api.trial_wording import headline_in
+from beamloop.api.trial_wording import headline_in, mark_of
 from beamloop.api.wording import is_of_a_trial, step_words
 from beamloop.errors import InputError
 from beamloop.ledger.queries import PlotsAnswer, PlotsQuery, SummaryAnswer, SummaryQuery
@@ -42,7 +42,7 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         end_frame = result.first_frame + result.edge.coverage.captured
         ended_unix_s = unix_time_of(result.frame_times, end_frame, result.rate_hz or cluster.detector.rate_hz)
         news = [News(step.unix_s, step_words(step)) for step in result.jet_steps]
-        return Card(result, headline_in(trial, result), ended_unix_s, news, passing)
+        return Card(result, headline_in(trial, result), ended_unix_s, news, passing, mark_of(trial))
 
     @routes.get("/instrument", Instrument)
     async def instrument() -> Response:

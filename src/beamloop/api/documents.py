@@ -78,6 +78,9 @@ class Card(msgspec.Struct, frozen=True):
     ended_unix_s: float | None  # The clock time of its newest frame.
     news: list[News]
     passing: bool = False  # One of the short stays of a trial, which lists of settings leave out.
+    mark: str = (
+        ""  # For the epoch at which a trial has ended: what was tried and what was kept, in a few words.
+    )
 
 
 class Point(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from beamloop.api.wording import Headline, Tone, headline, is_of_a_trial, setting_text
+from beamloop.api.wording import Headline, Tone, headline, is_of_a_trial, knob_value, setting_text
 from beamloop.model.results import Call, Interval, Result
 from beamloop.model.trials import Trial, trial_behind
 
@@ -39,6 +39,16 @@ def trial_headline(trial: Trial) -> Headline:
             tone, words, link = "undecided", "is undecided", "against"
     kept = {"old": f"; kept {old}", "new": f"; kept {new}"}.get(trial.kept or "", "")
     return Headline(tone, f"{new} {words}", f"{link} {old}{kept}", of_trial=True)
+
+
+def mark_of(trial: Trial | None) -> str:
+    """An ended trial's label on the timeline, such as "jet_um 4 was worse; kept 12". Empty while it runs."""
+    if trial is None or trial.state == "running":
+        return ""
+    new, old = ("/".join(knob_value(each[knob]) for knob in trial.new) for each in (trial.new, trial.old))
+    tone = trial_headline(trial).tone
+    kept = {"old": f"; kept {old}", "new": "; kept it"}.get(trial.kept or "", "")
+    return f"{'/'.join(trial.new)} {new} was {'the same' if tone == 'same' else tone}{kept}"
 
 
 def with_report(trial: Trial, *, since_left: bool = False) -> Trial:

@@ -15,6 +15,7 @@ const REDRAWS_A_SPAN = 300; // A wide view changes slowly, and costs more to fet
 const LABEL_REM = 1.75; // The room that one slanted label needs along the axis.
 const KNOB_CHARS = 20;
 const VERDICT_CHARS = 11;
+const MARK_CHARS = KNOB_CHARS + VERDICT_CHARS; // A trial's label that is longer loses the names of its knobs.
 
 const chart = byId("timeline");
 let view = { spanS: 300, toS: null }; // With no `toS`, it follows the newest frame.
@@ -121,9 +122,9 @@ function shortened(text) {
   return text.length > KNOB_CHARS ? `${text.slice(0, Math.max(1, KNOB_CHARS - 1 - value.length))}…${value}` : text;
 }
 
-function eventsOf({ result, headline, news }, before) {
+function eventsOf({ result, headline, news, mark }, before) {
   const moved = before ? Object.entries(result.setting).filter(([knob, value]) => value !== before.result.setting[knob]) : [];
-  const symbol = before ? SYMBOLS[headline.tone] : "●";
+  const symbol = before || headline.of_trial ? SYMBOLS[headline.tone] : "●";
   const knobs = moved.map(([knob, value]) => `${knob} ${knobValue(value)}`);
   const what = knobs.length ? `${shortened(knobs[0])}${knobs.length > 1 ? ` (+${knobs.length - 1})` : ""}` : before && isCorrection(before.result, result) ? "corrected" : "no knob moved";
   const verdict = headline.title.length <= VERDICT_CHARS ? headline.title.toLowerCase() : headline.tone;
@@ -131,9 +132,14 @@ function eventsOf({ result, headline, news }, before) {
     atS: result.began_unix_s,
     colour: TONES[headline.tone],
     symbol,
-    label: before ? `${what}: ${headline.of_trial ? "trial" : verdict}` : "first setting",
+    label: before ? `${what}: ${verdict}` : "first setting",
     words: `${clockTime(result.began_unix_s)}, epoch ${result.epoch}: ${headline.title}${before ? ` (${changeText(before.result, result)})` : ""}`,
   };
+  // A trial's verdict is on the setting that it tried, and not on its last move, which may have led back.
+  if (headline.of_trial) {
+    change.label = mark.length > MARK_CHARS ? mark.slice(mark.indexOf(" ") + 1) : mark || "trial";
+    change.words = `${clockTime(result.began_unix_s)}, epoch ${result.epoch}: ${headline.title} ${headline.detail}`;
+  }
   const steps = news.map((step) => ({ atS: step.unix_s, colour: TONES.mixed, symbol: "⚡", label: step.words, words: newsText(step) }));
   return [change, ...steps];
 }
