@@ -33,7 +33,7 @@ def test_a_fault_in_answering_a_question_is_a_refusal(monkeypatch):
 
 
 def test_a_fault_in_answering_about_completeness_is_a_refusal(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.completeness.service.sample_of", lambda *_: 1 / 0)
+    monkeypatch.setattr("beamloop.ledger.completeness.service.data_set_of", lambda *_: 1 / 0)
     hutch = Hutch(ledgers=1)
 
     async def story():

@@ -9,9 +9,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from beamloop.api.completeness_wording import worded
 from beamloop.errors import BeamloopError
 from beamloop.ledger.best_setting import of_same_sample
-from beamloop.ledger.completeness import crystals
+from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.queries import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
@@ -44,12 +45,12 @@ async def ask(shift, query, kind):
         return await ledger.call(query, kind, timeout_s=1)
 
 
-async def until(shift, condition):
+async def until(shift, condition, epoch=0):
     async with asyncio.timeout(60):
         while True:
             await asyncio.sleep(0.2)
             try:
-                answer = (await ask(shift, CompletenessQuery(0, AIM), CompletenessAnswer)).completeness
+                answer = (await ask(shift, CompletenessQuery(epoch, AIM), CompletenessAnswer)).completeness
             except (BeamloopError, TypeError):  # No ledger leads.
                 continue
             if condition(answer):
@@ -106,6 +107,45 @@ def test_a_long_shift_is_sampled_only_when_asked_and_its_beam_time_is_the_summar
         assert answer.beam_time_needed_s.value > 0
 
     Shift(2, story).play()
+
+
+def test_a_knob_that_is_not_mere_alignment_separates_data_sets(monkeypatch):
+    monkeypatch.setattr("beamloop.config.instrument.ALIGNMENT_KNOBS", ("jet_um",))
+
+    async def story(shift):
+        for move in {"dilution": 8.0}, {"dilution": 4.0005}, {"jet_um": 3.0}:
+            await asyncio.sleep(3)
+            assert await shift.command(set=move)
+        await asyncio.sleep(3)
+        steady, _ = await at_rest(shift)
+        for dilution in 4, 8:
+            own = [it for it in steady if round(it.setting["dilution"]) == dilution]
+            answer = await until(shift, lambda it: it.state == "current", own[0].epoch)
+            summary = (await ask(shift, SummaryQuery(own[-1].epoch, 1), SummaryAnswer)).summary
+            assert answer.predicted.crystals == summary.indexed_so_far == sum(it.remote.indexed for it in own)
+            assert (answer.epoch, answer.knobs) == (own[-1].epoch, {"dilution": dilution})
+
+    Shift(1, story).play()
+
+
+def test_no_beam_time_is_given_from_a_prediction_for_another_distance(monkeypatch):
+    monkeypatch.setattr("beamloop.science.completeness.predict.SHELLS", 1)
+    monkeypatch.setattr(service, "distance_of", lambda epoch: 120 - 40 * bool(epoch.setting["jet_um"]))
+
+    async def story(shift):
+        await until(shift, lambda it: it.beam_time_needed_s)
+        assert await shift.command(set={"jet_um": 1.0})
+        moved = await until(shift, lambda it: it.epoch > 0)
+        assert moved.beam_time_needed_s is None and worded(moved).headline.startswith("Cannot tell yet")
+        await until(shift, lambda it: it.beam_time_needed_s)
+
+    Shift(2, story).play()
+
+
+def test_a_tags_share_of_the_frames_to_come_is_that_of_the_newest_and_not_of_the_whole_stay():
+    sample = crystals.CrystalSample("on")
+    sample.stretches = {(0, n): crystals.Stretch(0, 1.0, 1000, 500 if n < 8 else 50) for n in range(10)}
+    assert (sample.tag_share(), sample.tag_share(service.LATEST_INDEXED)) == (0.41, 0.05)
 
 
 def test_naming_the_space_group_makes_no_new_sample():

@@ -6,12 +6,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger import plots, queries
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.judging import Judge
 from beamloop.ledger.pages import PLOTS_PAGE
-from beamloop.ledger.summary import summary_of
+from beamloop.ledger.summary import beam_time_needed_s, summary_of
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.warnings import warnings_of
 from beamloop.model.entries import Grid
@@ -21,6 +22,7 @@ from tests.ledger.hutch import GEOMETRY, READER, Hutch, frame_records, is_hit, i
 
 FRAMES = np.arange(4000)
 HITS = FRAMES[is_hit(FRAMES)]
+INSTRUMENT = InstrumentConfig("counter:1")
 
 
 def counted(*batches, frames=4000, closed=True):
@@ -42,7 +44,7 @@ def warnings(*batches, **options):
 
 def summary(*batches, target=10_000):
     book, tally, judge = counted(*batches)
-    return summary_of(book, book.page(PLOTS_PAGE), tally, judge, target)
+    return summary_of(book, book.page(PLOTS_PAGE), tally, judge, INSTRUMENT, target)
 
 
 def crystals(frames, spread=0.003, second_share=0.0, seed=0):
@@ -132,6 +134,26 @@ def test_the_summary_gives_the_cell_and_the_beam_time_still_needed():
     assert needed.low < needed.value == pytest.approx((10_000 - indexed) / (indexed / 4), rel=0.02)
     assert summary(frame_records(FRAMES), crystals(HITS), target=10).beam_time_needed_s.high == 0
     assert summary(frame_records(FRAMES)).beam_time_needed_s is None
+
+
+@pytest.mark.parametrize("what", ["hits", "indexing"])
+@pytest.mark.parametrize(("before", "after"), [(1, 0.1), (0.1, 1), (1, 0)])
+def test_the_beam_time_needed_follows_the_latest_rate_and_not_the_mean(what, before, after):
+    frames, random = np.arange(60_000), np.random.default_rng(1)
+    good = random.random(len(frames)) < np.where(frames < 45_000, before, after)
+    hit = (random.random(len(frames)) < 0.4) & (good | (what != "hits"))
+    outcomes = outcome_records(frames[hit & is_indexable(frames) & good])
+    failures = outcome_records(frames[hit & ~is_indexable(frames)])
+    spoilt = np.resize(failures.rows, np.count_nonzero(lost := hit & is_indexable(frames) & ~good))
+    spoilt["frame"] = frames[lost]
+    batches = frame_records(frames[hit], hit=True), frame_records(frames[~hit], hit=False), outcomes, failures
+    book, _, judge = counted(*batches, *[replace(failures, rows=spoilt)] * bool(len(spoilt)), frames=60_000)
+    needed, rate_hz = beam_time_needed_s(book, judge, 1000), (outcomes.rows["frame"] >= 45_000).sum() / 15
+    if after:
+        assert needed.low < 1000 / rate_hz < needed.high
+        assert needed.value == pytest.approx(1000 / rate_hz, rel=0.15)
+    else:
+        assert needed is None
 
 
 def test_the_ledger_serves_plots_and_the_latest_hit():

@@ -11,7 +11,7 @@ from beamloop.ledger.summary import summary_of
 from beamloop.ledger.warnings import warnings_of
 from beamloop.model.records import Reason, RowFlag
 from tests.ledger.hutch import frame_records, outcome_records
-from tests.ledger.test_insights import FRAMES, HITS, counted, crystals
+from tests.ledger.test_insights import FRAMES, HITS, INSTRUMENT, counted, crystals
 
 
 def failed_on_another_lattice():
@@ -37,7 +37,7 @@ def test_what_a_moving_detector_mimics_is_warned_of_only_in_a_steady_epoch(batch
     assert warnings_of(book)
     book.epoch = replace(book.epoch, kind="transition")
     assert warnings_of(book) == ()
-    summary = summary_of(book, book.page(PLOTS_PAGE), tally, judge, 10_000)
+    summary = summary_of(book, book.page(PLOTS_PAGE), tally, judge, INSTRUMENT, 10_000)
     assert (summary.cell, summary.second_form_share) == ({}, 0.0)
 
 

@@ -32,7 +32,7 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
         multiplicity: float = Aim().multiplicity,
         half_width: float | None = None,
     ) -> Response:
-        """The completeness and multiplicity that the orientations of this epoch's sample predict.
+        """The completeness and multiplicity that the orientations of this epoch's data set predict.
 
         It answers at once with the last prediction and its age. Asking has a new one made, so ask again.
         """

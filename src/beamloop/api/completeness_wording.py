@@ -2,13 +2,14 @@
 
 from msgspec.structs import asdict
 
+from beamloop.api.wording import setting_text
 from beamloop.model.completeness import Completeness, Prediction, State
 
 _STATES: dict[State, str] = {
     "current": "",
     "working": "The compute centre is working it out.",
     "centre_silent": "The compute centre does not answer.",
-    "indexing_again": "Epochs of this sample are being indexed again.",
+    "indexing_again": "Epochs of this data set are being indexed again.",
     "no_crystals": "No such crystal has been indexed at the compute centre.",
     "failed": "",
 }
@@ -34,6 +35,7 @@ def worded(it: Completeness) -> Worded:
     old = it.state != "current" and (it.state != "working" or (it.age_s or 0) > OLD_AFTER_S)
     notes = [
         old and f"These figures are {_duration(it.age_s or 0)} old. {it.reason or _STATES[it.state]}",
+        bool(it.knobs) and f"Only the frames at {setting_text(it.knobs)} count.",
         f"Enough means {100 * aim.completeness:g}% and a multiplicity of {aim.multiplicity:g} in every shell."
         + (" The resolution is the crystals' median." if aim.resolution_a is None else ""),
         f"It rests on the orientations of {predicted.crystals:,} crystals"
@@ -54,6 +56,8 @@ def _answer(it: Completeness, predicted: Prediction) -> str:
     needed = it.beam_time_needed_s
     if predicted.outlook == "enough":
         return "Enough."
+    if predicted.outlook == "unknown":
+        return "Cannot tell yet: the detector has moved, and too few crystals have been counted since."
     if predicted.outlook == "out_of_reach":
         return "Not enough: some shells lie beyond the crystals' resolution, or the detector's edge where it is now."
     if predicted.outlook == "levelled_off":
@@ -61,7 +65,9 @@ def _answer(it: Completeness, predicted: Prediction) -> str:
     if predicted.crystals_needed is None:
         return "Not yet, and these crystals are too few to tell how many it takes."
     if needed is None:
-        return f"Not yet: it takes about {predicted.crystals_needed:,} crystals, and the yield may be zero."
+        return (
+            f"Not yet: it takes about {predicted.crystals_needed:,} crystals, and hardly any are indexed now."
+        )
     if not needed.value:
         return "Enough, once the hits that are already saved have been counted."
     return f"Not yet: about {_duration(needed.value)} more, for {it.target_indexed:,} indexed frames in all."

@@ -12,7 +12,7 @@ if TYPE_CHECKING:
 
 def enough(
     epoch: Annotated[
-        int | None, typer.Option(min=0, help="Any epoch of the sample. Default: the current one.")
+        int | None, typer.Option(min=0, help="Any epoch of the data set. Default: the current one.")
     ] = None,
     tag: Annotated[
         str | None, typer.Option(help="Only this tag. Default: all frames, and then each tag.")
@@ -34,7 +34,7 @@ def enough(
     url: Url = None,
     as_json: Json = False,
 ) -> None:
-    """Predict the sample's completeness and multiplicity, and the beam time still needed."""
+    """Predict a data set's completeness and multiplicity, and the beam time still needed."""
     from beamloop.api.client import connect
 
     with connect(url) as client:
@@ -61,11 +61,13 @@ def _show(answer: "Worded") -> None:
     from rich import box
     from rich.table import Column, Table
 
+    from beamloop.api.wording import setting_text
     from beamloop.cli._render import plain, show
 
     sample = "This sample" if answer.sample is None else f"Sample {answer.sample}"
+    knobs = f" at {setting_text(answer.knobs)}" if answer.knobs else ""
     frames = f", tag {answer.aim.tag}" if answer.aim.tag else ", all tags" * bool(answer.tags)
-    show(plain(f"{sample}{frames}: {answer.headline}", "bold"))
+    show(plain(f"{sample}{knobs}{frames}: {answer.headline}", "bold"))
     if predicted := answer.predicted:
         names = "Shell (Å)", "Reflections", "Predicted completeness", "Predicted multiplicity"
         table = Table(*(Column(name, justify="right") for name in names), box=box.SIMPLE_HEAD)

@@ -39,6 +39,7 @@ class Accounts:
         self.judge = Judge(
             tally, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
         )
+        self.instrument = cluster.instrument
         self.advice = AdviceShown()
         self.reports = Reports(BatchSet())
         self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)

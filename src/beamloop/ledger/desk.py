@@ -54,6 +54,7 @@ class Desk:
         self._tally = accounts.tally
         self._judge = accounts.judge
         self._review = accounts.judge.review
+        self._instrument = accounts.instrument
         self._log = log
         self._active = active
         self._redrawing = Redrawing(accounts.tally.reader, log)
@@ -128,7 +129,9 @@ class Desk:
         self._require_read(min([*(self._tally.unread or ()), query.epoch]))
         drawn = await _page(book, PLOTS_PAGE)
         self._fold()
-        return SummaryAnswer(summary_of(book, drawn, self._tally, self._judge, query.target_indexed))
+        return SummaryAnswer(
+            summary_of(book, drawn, self._tally, self._judge, self._instrument, query.target_indexed)
+        )
 
     async def _stay(self, query: StayQuery, _: memoryview) -> StayAnswer:
         book = self._book(query.epoch)

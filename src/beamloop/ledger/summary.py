@@ -1,11 +1,17 @@
-"""An epoch's summary: lost time, lattices, and how far its sample is from a target number of indexed frames."""
+"""An epoch's summary: lost time, lattices, and how far its data set is from a target number of indexed frames."""
 
+import math
 from collections.abc import Sequence
 
+import numpy as np
+
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger import plots
 from beamloop.ledger.best_setting import of_same_sample
 from beamloop.ledger.book import Book
+from beamloop.ledger.data_sets import data_set_of
 from beamloop.ledger.judging import Judge
+from beamloop.ledger.latest_rate import SPANS_S, latest_over_mean
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.warnings import knows_its_setting
 from beamloop.model.insights import Summary
@@ -14,10 +20,12 @@ from beamloop.model.results import Interval
 from beamloop.refine.hutch_review import ENOUGH_HITS
 
 
-def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_indexed: int) -> Summary:
+def summary_of(
+    book: Book, drawn: Table, tally: Tally, judge: Judge, instrument: InstrumentConfig, target_indexed: int
+) -> Summary:
     totals, rate_hz = book.totals, book.rate_hz
     books = of_same_sample(tally.books[: book.epoch.number + 1], book)
-    indexed, expected = indexed_and_expected(books, judge)
+    indexed, expected = indexed_and_expected(data_set_of(book, books, instrument).books, judge)
     return Summary(
         epoch=book.epoch.number,
         beam_s=(book.included if book.sparse else book.captured) / rate_hz,
@@ -54,13 +62,35 @@ def indexed_and_expected(books: Sequence[Book], judge: Judge) -> tuple[int, floa
 
 
 def beam_time_needed_s(book: Book, judge: Judge, more_indexed: float) -> Interval | None:
-    """At this epoch's yield. None while that may be zero."""
-    left, totals, rate_hz = max(0.0, more_indexed), book.totals, book.rate_hz
+    """The time that so many more indexed frames take, at this epoch's latest rate. None while that may be zero."""
+    if more_indexed <= 0:
+        return Interval(0.0, 0.0, 0.0)
+    if (rate_hz := _latest_indexed_hz(book, judge)) is None or not rate_hz.low:
+        return None
+    return Interval(*(more_indexed / each for each in (rate_hz.value, rate_hz.high, rate_hz.low)))
+
+
+def _latest_indexed_hz(book: Book, judge: Judge) -> Interval | None:
+    """The epoch's mean, times what its hits a second and its indexing rate have done lately."""
+    shown, totals = judge.show(book), book.totals
+    hutch = shown.hutch if shown.verdict.indexer == "hutch" else None
+    if (yield_ := (hutch or shown.remote).yield_) is None:
+        return None
     # Frames that are lost or go missing now will be in future too.
-    usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)
-    shown = judge.show(book)
-    yield_ = (shown.hutch if shown.hutch and shown.verdict.indexer == "hutch" else shown.remote).yield_
-    needed_s = None if left else Interval(0.0, 0.0, 0.0)
-    if left and yield_ and yield_.low * usable_hz > 0:
-        needed_s = Interval(*(left / (usable_hz * each) for each in (yield_.value, yield_.high, yield_.low)))
-    return needed_s
+    frames = max(1, totals["included"] + book.missing)
+    first = max(book.slice_count - math.ceil(SPANS_S[-1] / book.slice_s), 0)
+    slices = book.slices[first:]
+    has_expired = np.arange(first, book.slice_count) < book.expired_slices
+    due = np.where(has_expired, slices["captured"], slices["included"])
+    of_hits = latest_over_mean(slices["hits"], due, book.slice_s, totals["hits"] / frames)
+    if hutch and judge.hutch:
+        tallies = judge.hutch.tallies(book.epoch.number, first, book.slice_count)
+        outcomes, mean = (tallies["indexed"], tallies["answered"]), hutch.indexed / max(hutch.hits_sampled, 1)
+    else:
+        outcomes, mean = (slices["indexed"], slices["refined"]), totals["indexed"] / max(totals["refined"], 1)
+    of_indexing = latest_over_mean(*outcomes, book.slice_s, mean)
+    # The yield is of frames with jet, but hits in other frames are indexed too.
+    frames_hz = book.rate_hz * totals["usable"] / frames * totals["hits"] / max(totals["usable_hits"], 1)
+    return Interval(
+        *(frames_hz * yield_[it] * of_hits[it] * of_indexing[it] for it in ("value", "low", "high"))
+    )

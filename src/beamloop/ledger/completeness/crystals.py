@@ -5,6 +5,7 @@ hashes choose stretches, and frames within them. So every crystal has the same c
 """
 
 import asyncio
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -55,13 +56,14 @@ class CrystalSample:
         self._tag = tag
         self._read_at: dict[int, tuple[int, int]] = {}  # By epoch: `progress` when it was last read.
 
-    def tag_share(self, epoch: int | None = None) -> float:
-        """Of the indexed frames. An epoch that has few in the sample gets the share of all."""
-        own = [it for key, it in self.stretches.items() if epoch in (key[0], None)]
-        indexed = sum(it.indexed for it in own)
-        if epoch is not None and indexed < 100:
-            return self.tag_share()
-        return sum(it.tagged for it in own) / indexed if indexed else 1.0
+    def tag_share(self, newest: float = math.inf) -> float:
+        """The tag's share of the indexed frames, in the newest stretches that hold so many of them."""
+        indexed = tagged = 0
+        for _, stretch in sorted(self.stretches.items(), reverse=True):
+            indexed, tagged = indexed + stretch.indexed, tagged + stretch.tagged
+            if indexed >= newest:
+                break
+        return tagged / indexed if indexed else 1.0
 
     async def refresh(self, books: Sequence[Book], source: "StretchReader") -> None:
         """Raises `Unreachable` if no edge node gives an outcome that counts. What was read until then is kept."""

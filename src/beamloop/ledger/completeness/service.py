@@ -17,14 +17,14 @@ import msgspec
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, InputError, Refused
 from beamloop.ledger.accounts import Accounts
-from beamloop.ledger.best_setting import of_same_sample, sample_of
 from beamloop.ledger.book import Book
 from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, StretchReader, progress
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.data_sets import DataSet, data_set_of
 from beamloop.ledger.guard import guarded
 from beamloop.ledger.reading import distance_of
 from beamloop.ledger.summary import beam_time_needed_s, indexed_and_expected
-from beamloop.model.completeness import Aim, Completeness, Prediction, State
+from beamloop.model.completeness import LEAST_AT_A_DISTANCE, Aim, Completeness, Prediction, State
 from beamloop.model.results import Interval
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Host
@@ -40,24 +40,25 @@ WANTED_FOR_S = 10.0  # After a question was last asked.
 PAUSE_FACTOR, LEAST_PAUSE_S, LONGEST_PAUSE_S = 4, 3.0, 30.0
 CENTRE_SILENT_AFTER_S = 3.0
 LOOK_EVERY_S = 0.1
+LATEST_INDEXED = 2000  # So many of the newest indexed frames give a tag's share of those to come.
 
 
 @dataclass
 class _Question:
-    """One aim for one sample, with its last answer."""
+    """One aim for one data set, with its last answer."""
 
     aim: Aim
-    book: Book  # Any of the sample.
+    book: Book  # Any of the data set.
     asked_at: float = 0.0
     due_at: float = 0.0
-    progress: list[tuple[int, int]] | None = None  # Of the sample's epochs, when it was last worked out.
+    progress: list[tuple[int, int]] | None = None  # Of the data set's epochs, when it was last worked out.
     predicted: Prediction | None = None
+    # `predicted` expects the detector to stay where it was in this epoch. None if too few crystals have met it there.
+    placed_as: Book | None = None
     as_of: float = 0.0
     reason: str = ""
     frames_a_crystal: float = 1.0  # Indexed frames of all tags, for each crystal of this tag.
-    tag_share_ratio: float = (
-        1.0  # The tag's share of the indexed frames: so far, over that in the newest epoch.
-    )
+    tag_share_ratio: float = 1.0  # The tag's share of the indexed frames so far, over its share lately.
 
 
 @dataclass
@@ -101,13 +102,13 @@ class CompletenessService:
         if not self._active() or tally.unread or not 0 <= query.epoch < len(tally.books):
             raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
         book = tally.books[query.epoch]
-        books = self._steady_like(book)
-        tags = tuple(dict.fromkeys(label for each in books for label in each.epoch.tagging.labels))
+        books = (data_set := self._data_set(book)).books
+        tags = tuple(dict.fromkeys(label for each in books or [book] for label in each.epoch.tagging.labels))
         if aim.tag and aim.tag not in tags:
             raise InputError(
-                f"This sample has no tag {aim.tag!r}. Its tags are: {', '.join(tags) or 'none'}."
+                f"This data set has no tag {aim.tag!r}. Its tags are: {', '.join(tags) or 'none'}."
             )
-        key = *sample_of(book), aim
+        key = data_set.key, aim
         question = self._questions.setdefault(key, _Question(aim, book))
         self._questions.move_to_end(key)
         question.book, question.asked_at = book, now
@@ -117,24 +118,42 @@ class CompletenessService:
         if (state := self._state(question, books)) == "current":
             question.as_of = now
         newest = books[-1] if books else book
+        predicted, placed_as = question.predicted, question.placed_as
+        has_moved = placed_as is None or self._place_of(placed_as) != self._place_of(newest)
+        if predicted and predicted.outlook != "enough" and has_moved:
+            predicted = msgspec.structs.replace(predicted, outlook="unknown", crystals_needed=None)
         return CompletenessAnswer(
             Completeness(
                 newest.epoch.number,
                 book.epoch.setting.get("sample"),
                 aim,
                 tags,
-                question.predicted,
+                predicted,
                 round(now - question.as_of, 1) if question.predicted else None,
                 state,
                 question.reason if state == "failed" else "",
-                *self._still_needed(question, newest),
+                *self._still_needed(question, predicted, books),
+                data_set.knobs,
             )
         )
 
-    def _steady_like(self, book: Book) -> list[Book]:
-        """A transition's distance and sample are not sure."""
-        books = of_same_sample(self._accounts.tally.books, book)
-        return [each for each in books if each.epoch.kind == "steady" and not each.sparse]
+    def _data_set(self, book: Book) -> DataSet:
+        books = [each for each in self._accounts.tally.books if not each.sparse]
+        return data_set_of(book, books, self._accounts.instrument)
+
+    def _place_of(self, book: Book) -> Hashable:
+        """Where the detector stood."""
+        return self._accounts.tally.reader.geometry_text(book.epoch), distance_of(book.epoch)
+
+    def _placed_as(self, sample: CrystalSample) -> Book | None:
+        """The epoch of the newest crystals. None if the detector has moved, and too few have met it where it is."""
+        books = [
+            self._accounts.tally.books[number]
+            for (number, _), stretch in sample.stretches.items()
+            for _ in stretch.crystals[:LEAST_AT_A_DISTANCE]
+        ]
+        places = list(map(self._place_of, books))
+        return books[-1] if places.count(places[-1]) >= min(LEAST_AT_A_DISTANCE, len(places)) else None
 
     def _state(self, question: _Question, books: Sequence[Book]) -> State:
         if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
@@ -150,19 +169,19 @@ class CompletenessService:
             return "centre_silent"
         return "current" if unchanged else "working"
 
-    def _still_needed(self, question: _Question, newest: Book) -> tuple[int | None, Interval | None]:
-        predicted, accounts = question.predicted, self._accounts
-        if predicted is None or predicted.crystals_needed is None:
+    def _still_needed(
+        self, question: _Question, predicted: Prediction | None, books: Sequence[Book]
+    ) -> tuple[int | None, Interval | None]:
+        accounts = self._accounts
+        if predicted is None or predicted.crystals_needed is None or not books:
             return None, None
         accounts.fold()
-        books = of_same_sample(accounts.tally.books[: newest.epoch.number + 1], newest)
-        in_transitions = sum(book.totals["indexed"] for book in books if book.epoch.kind != "steady")
         more: float = predicted.crystals_needed - predicted.crystals
         if math.isinf(more := more * question.tag_share_ratio if more > 0 else more):
             return None, None
-        target = max(1, round((predicted.crystals + more) * question.frames_a_crystal) + in_transitions)
+        target = max(1, round((predicted.crystals + more) * question.frames_a_crystal))
         expected = indexed_and_expected(books, accounts.judge)[1]
-        return target, beam_time_needed_s(newest, accounts.judge, target - expected)
+        return target, beam_time_needed_s(books[-1], accounts.judge, target - expected)
 
     async def run(self) -> NoReturn:
         while True:
@@ -181,7 +200,8 @@ class CompletenessService:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _renew(self, question: _Question) -> None:
-        books, began = self._steady_like(question.book), self._host.now()
+        data_set = self._data_set(question.book)
+        books, began = data_set.books, self._host.now()
         state, reached = self._state(question, books), list(map(progress, books))
         # While epochs are indexed again, the last figures stand, as those of a result do.
         if state in ("current", "no_crystals") or (state == "indexing_again" and question.predicted):
@@ -189,7 +209,7 @@ class CompletenessService:
         if not books or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
             return
         cell = self._accounts.tally.reader.cell_of(books[-1].epoch)  # It may be corrected during the reading.
-        key = *sample_of(question.book), question.aim.tag
+        key = data_set.key, question.aim.tag
         sample = self._samples.setdefault(key, CrystalSample(question.aim.tag))
         self._samples.move_to_end(key)
         if len(self._samples) > MAX_SAMPLES:
@@ -207,8 +227,8 @@ class CompletenessService:
             if isinstance(answer, str):
                 question.reason = answer
                 return
-            question.predicted, question.reason = answer, ""
-            lately = sample.tag_share(books[-1].epoch.number)
+            question.predicted, question.placed_as, question.reason = answer, self._placed_as(sample), ""
+            lately = sample.tag_share(LATEST_INDEXED)
             question.frames_a_crystal = sample.indexed / max(total, 1)
             question.tag_share_ratio = sample.tag_share() / lately if lately else math.inf
         else:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from beamloop.errors import InputError
-from beamloop.model.completeness import Aim, Outlook, Prediction, Shell
+from beamloop.model.completeness import LEAST_AT_A_DISTANCE, Aim, Outlook, Prediction, Shell
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell
 from beamloop.science.completeness.counting import GROUPS, Counter
@@ -19,7 +19,6 @@ SHELLS = 10  # Of equal volume.
 LEAST_IN_A_SHELL = 50
 # A number of crystals is given if it is at most so many times those counted, or if it is known to within this factor.
 NEAR_AMOUNT, MOST_DOUBT = 3.0, 2.0
-LEAST_AT_A_DISTANCE = 10  # Crystals. Fewer do not show what the detector reaches from where it is.
 
 
 @dataclass(frozen=True)

@@ -130,7 +130,7 @@ export function showSummary(summary, current) {
   const { no_beam_s, no_jet_s, multi_lattice_share, indexed_so_far, target_indexed, beam_time_needed_s: needed } = summary;
   const toGo = needed?.high ? `: ${duration(needed.low)} to ${duration(needed.high)} more for ${count(target_indexed)}` : "";
   const lines = [
-    `${count(indexed_so_far)} indexed from this sample${toGo}`,
+    `${count(indexed_so_far)} indexed in this data set${toGo}`,
     multi_lattice_share !== null && `${percent(multi_lattice_share)} with several lattices`,
     no_beam_s + no_jet_s > 0 && `Lost: ${duration(no_beam_s)} without beam, ${duration(no_jet_s)} without jet`,
   ];

@@ -4,7 +4,7 @@ import { BLUE, axis, draw, showEmpty } from "./charts.js";
 import { byId, count, element, onChoice, percent, setText } from "./page.js";
 import { followChoice, get } from "./server.js";
 
-const TONES = { enough: "better", rising: "", levelled_off: "mixed", out_of_reach: "mixed" };
+const TONES = { enough: "better", rising: "", unknown: "", levelled_off: "mixed", out_of_reach: "mixed" };
 
 export function setUpEnough(newestEpoch, cards) {
   const form = byId("enough-aim");

@@ -1,0 +1,47 @@
+"""Which epochs make up one data set, whose crystals may be merged.
+
+A data set is the steady frames of one sample and cell, at one value of each knob that is not mere alignment. A tag
+divides it further, frame by frame.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.ledger.best_setting import of_same_sample, sample_of
+from beamloop.ledger.book import Book
+
+
+class DataSet(NamedTuple):
+    sample: tuple[object, str]  # Its name, and that of its cell.
+    knobs: dict[str, float | str]  # The other knobs that separate data sets, as its first epoch had them.
+    books: list[
+        Book
+    ]  # Its steady epochs, oldest first. Empty if there has only been a transition towards it.
+
+    @property
+    def key(self) -> tuple[object, ...]:
+        """A name for it, which does not change when it gains epochs."""
+        return *self.sample, *sorted(self.knobs.items())
+
+
+def data_set_of(book: Book, books: Sequence[Book], instrument: InstrumentConfig) -> DataSet:
+    """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
+    ignored = instrument.alignment_knobs | {"sample"}
+
+    def knobs_of(each: Book) -> dict[str, float | str]:
+        return {knob: value for knob, value in each.epoch.setting.items() if knob not in ignored}
+
+    def is_alike(knobs: dict[str, float | str]) -> bool:
+        return knobs.keys() == own.keys() and all(is_same(knob, own[knob], knobs[knob]) for knob in own)
+
+    def is_same(knob: str, one: float | str, other: float | str) -> bool:
+        if isinstance(one, str) or isinstance(other, str) or knob not in instrument.knobs:
+            return one == other
+        return abs(one - other) <= instrument.knobs[knob].tolerance
+
+    own = knobs_of(book)
+    members = [
+        it for it in of_same_sample(books, book) if it.epoch.kind == "steady" and is_alike(knobs_of(it))
+    ]
+    return DataSet(sample_of(book), knobs_of(members[0]) if members else own, members)
