@@ -1,0 +1,25 @@
+# A step of the counter needs time or a saved frame
+
+**Problem.** Two expected failures in `tests/control/test_counter_glitches.py`. A glitch of under 2 s of frames (`PROMPT_S`) was believed at once,
+since a pulse train looks the same. After a longer glitch with no frame saved, a steady epoch opened and followed the wrong count. Real frames later took
+those numbers, under a setting that was no longer in force.
+
+**Choice.** `PROMPT_S` is gone. A reading may be one block ahead of elapsed time. Anything more is doubted, and the edge nodes are asked every 20 ms.
+It is believed as soon as the counter is ahead of the saved frames by no more than a block, or than those frames are ahead of time. If no frame is saved,
+the transition lasts until one is.
+
+| Option | Outcome |
+|---|---|
+| Only delete `PROMPT_S`, and keep the floor of 1,024 frames | At 120 Hz that floor is 8.5 s. The block is now 0.25 s of frames, from 16 to 1,024 |
+| Believe any step once the frames outrun time | Not built: on a detector with trains they always do, so every glitch would pass |
+| Let an idle counter save up time for the next train | Not built: a triggered detector would always have credit for a glitch |
+| Keep the doubted readings, and apply each when a frame reaches it | Not built: clock times and the measured rate take a reading for fresh |
+| End the transition only by a saved frame | Not built: after a lost last burst nobody could move, and a scan would wait for ever. It also ends after 2 s of rest, and the next rise then needs a frame |
+
+**Wrong guess.** That `PROMPT_S` served only pulse trains. It also hid three errors in the elapsed time, each found by an existing test: readings that
+list no series, readings beyond `MAX_FRAME`, and a successor's dating of its inherited count, which is good to 2 s only (seed 1 of `control/seeded`).
+
+**Cost.** A train of over one block is counted when about half of it is saved: within 0.2 s in the test, whose lane saves every 50 ms. After an
+unproven step, no move is accepted while the counter rises and no lane saves.
+
+**What is left.** A glitch within one block is believed. So is one of up to 2 s that falls on a successor's first reading.
