@@ -48,12 +48,6 @@ def overruled_by(loaded: Geometry, opened: Geometry, present: Geometry, indexing
     return indexing.replaced_ev * (1 - _OLD_BAND), indexing.replaced_ev * (1 + _OLD_BAND)
 
 
-def usual_energy(photon_ev: npt.NDArray[np.floating]) -> float | None:
-    """None if no frame has its own."""
-    own = possible_energies(photon_ev)
-    return float(np.median(known)) if len(known := own[~np.isnan(own)]) else None
-
-
 def own_energies(photon_ev: npt.NDArray[np.floating], overruled: Overruled) -> npt.NDArray[np.floating]:
     """NaN where the geometry's counts."""
     own = possible_energies(photon_ev)
