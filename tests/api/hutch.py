@@ -76,6 +76,11 @@ class Instrument:
         self.read()
         self.targets = {}
 
+    def stop_knobs(self, command, knobs):
+        self.orders.append(None)
+        self.read()
+        self.targets = {knob: target for knob, target in self.targets.items() if knob not in knobs}
+
 
 class Hutch(Beamline):
     """`shown` is a function that may change each result. A higher `jet_um` is better."""

@@ -42,6 +42,9 @@ class SlowClient:
             self.stopped.set()
         return Reply("accepted", str(len(self.sent)))
 
+    def stop_move(self, move, timeout_s=10):
+        return self.steer(stop=True)
+
     def wait_for_move(self, reply):
         if reply.status == "rejected":
             raise Refused(reply.reason)

@@ -14,6 +14,7 @@ import beamloop
 from beamloop.adapters.scans import Verdicts, find_best
 from beamloop.api.transport import Transport
 from beamloop.errors import Refused, Unreachable
+from tests.api.hutch import Instrument
 from tests.api.support import wait_until
 
 
@@ -167,41 +168,68 @@ def test_a_look_at_the_position_does_not_hold_against_ones_own_moves(
     assert jet.set(start).exception(60) is None
 
 
-def test_a_new_target_does_not_stop_a_motor_that_the_plan_drives_itself(hutch, verdicts):
+@pytest.fixture(params=[True, False], ids=["separate stops", "one stop for all"])
+def separate_stops(request, monkeypatch):
+    """Must come before `hutch` among a test's arguments."""
+    if not request.param:
+        monkeypatch.delattr(Instrument, "stop_knobs")
+    return request.param
+
+
+@pytest.mark.parametrize("shown", [False, True])
+def test_a_new_target_does_not_stop_another_motor_whether_or_not_results_show_it_moving(
+    separate_stops, hutch, verdicts, shown
+):
     jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 3
-    jet.set(100)
+    first = jet.set(100)
     wait_until(lambda: hutch.instrument.targets)
     hutch.instrument.targets["dilution"], hutch.instrument.move_s = 30.0, 0.02
-    hutch.instrument.values["dilution"] = 3.0
-    wait_until(lambda: verdicts.client.current().readback.get("dilution") == 3)
-    assert jet.set(5).exception(60) is None
+    if shown:
+        hutch.instrument.values["dilution"] = 3.0
+        wait_until(lambda: verdicts.client.current().readback.get("dilution") == 3)
+    assert jet.set(5).exception(10) is None and first.success
     assert hutch.instrument.values["dilution"] == 30
-    assert hutch.instrument.orders == [{"jet_um": 100}, {"jet_um": 5}]
+    assert hutch.instrument.orders == [{"jet_um": 100}, *[None] * separate_stops, {"jet_um": 5}]
 
 
-@pytest.mark.xfail(strict=True, reason="A device cannot tell a cleanup from two knobs that move together.")
-def test_an_abort_stops_the_move_of_a_plan_whose_cleanup_moves_another_knob(hutch, verdicts):
-    engine, hutch.instrument.move_s = RunEngine(context_managers=[]), 3
+def test_a_new_target_waits_for_as_long_as_another_motor_runs_on(hutch, verdicts, monkeypatch):
+    monkeypatch.setattr("beamloop.adapters.scans.moves.EPOCH_WITHIN_S", 2)
+    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 5
+    first = jet.set(100)
+    wait_until(lambda: hutch.instrument.targets)
+    hutch.instrument.targets["dilution"], hutch.instrument.move_s = 30.0, 0.02
+    assert jet.set(5).exception(60) is None and first.success
+
+
+def test_the_stop_of_a_knob_halts_others_only_if_the_gateway_cannot_do_less(separate_stops, hutch, verdicts):
+    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 3
+    status = jet.set(100)
+    wait_until(lambda: hutch.instrument.targets)
+    hutch.instrument.targets["dilution"] = 30.0
+    jet.stop()
+    assert status.exception(60) is None and hutch.instrument.values["jet_um"] == 0
+    assert (hutch.instrument.values["dilution"] == 30) == separate_stops
+
+
+@pytest.mark.parametrize("how", ["abort", "stop"])
+@pytest.mark.parametrize("cleaned_up", ["dilution", "jet_um"])
+def test_an_abort_stops_the_move_of_a_plan_whose_cleanup_moves_another_knob(
+    separate_stops, hutch, verdicts, cleaned_up, how
+):
+    engine, hutch.instrument.move_s, states = RunEngine(context_managers=[]), 3, []
+    engine.state_hook = own_hook = lambda state, _: states.append(state)
 
     def abort():
         wait_until(lambda: hutch.instrument.targets)
         hutch.instrument.move_s = 0.02
-        engine.abort()
+        getattr(engine, how)()
 
     threading.Thread(target=abort).start()
     with suppress(RunEngineInterrupted):
-        engine(finalize_wrapper(mv(verdicts.knobs["jet_um"], 100), mv(verdicts.knobs["dilution"], 4)))
-    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"dilution": 4}]
-
-
-@pytest.mark.xfail(strict=True, reason="A stop is for all motors, and no result shows that another moves.")
-def test_a_new_target_does_not_stop_a_motor_that_results_do_not_show_moving(hutch, verdicts):
-    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 60
-    jet.set(100)
-    wait_until(lambda: hutch.instrument.targets)
-    hutch.instrument.targets["dilution"], hutch.instrument.move_s = 30.0, 0.02
-    jet.set(5).exception(10)
-    assert hutch.instrument.values["dilution"] == 30
+        engine(finalize_wrapper(mv(verdicts.knobs["jet_um"], 100), mv(verdicts.knobs[cleaned_up], 4)))
+    assert hutch.instrument.orders == [{"jet_um": 100}, None, {cleaned_up: 4}]
+    assert states == ["running", {"abort": "aborting", "stop": "stopping"}[how], "idle"]
+    assert engine.state_hook is own_hook
 
 
 def test_an_address_that_hangs_does_not_hold_up_the_stop_of_an_earlier_target(hutch, monkeypatch):
@@ -223,15 +251,4 @@ def test_an_address_that_hangs_does_not_hold_up_the_stop_of_an_earlier_target(hu
         monkeypatch.setattr(Transport, "_exchange", first_hangs)
         assert jet.set(5).exception(60) is None
     assert in_time and all(in_time)
-    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"jet_um": 5}]
-
-
-def test_a_knob_that_rests_beside_its_target_does_not_keep_an_earlier_target_from_stopping(hutch, verdicts):
-    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 3
-    jet.set(100)
-    wait_until(lambda: hutch.instrument.targets)
-    resting = hutch.instrument.values["dilution"] + 0.0015  # The tolerance is 0.001.
-    hutch.instrument.values["dilution"], hutch.instrument.move_s = resting, 0.02
-    wait_until(lambda: verdicts.client.current().readback.get("dilution") == resting)
-    assert jet.set(5).exception(60) is None
     assert hutch.instrument.orders == [{"jet_um": 100}, None, {"jet_um": 5}]

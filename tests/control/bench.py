@@ -115,10 +115,16 @@ class Instrument:
             self.turn(knob, target if self.stalls_at is None else self.stalls_at)
 
     def stop(self, command):
+        self._halt(command, self.config.knobs)
+
+    def stop_knobs(self, command, knobs):
+        self._halt(command, knobs)
+
+    def _halt(self, command, knobs):
         self.actuations.append((command, {}))
         now = self.world.now()
         for motion in self.motions:
-            if motion.ended > now:
+            if motion.knob in knobs and motion.ended > now:
                 motion.target, motion.ended = motion.value(now), now
 
     def turn(self, knob, target):

@@ -170,9 +170,17 @@ class Client:
         send = self._sender.prepare({"set": dict(targets), "by": self._name}, epoch, None)
         return partial(send, DECIDED_WITHIN_S)
 
-    def withdraw_undecided(self) -> bool:
-        """Withdraw what other threads are still sending, and stop nothing. True if one had been accepted."""
-        return any(reply.status == "accepted" for reply in self._sender.withdraw_undecided())
+    def stop_move(self, move: Reply, timeout_s: float = DECIDED_WITHIN_S) -> Reply:
+        """Stop the move that got this reply, and no other motor. Otherwise it is like `steer(stop=True)`.
+
+        It is rejected with the code `nothing_moves` if that move is over, and with `no_separate_stop` if the
+        instrument's gateway can stop its knobs only all together.
+        """
+        return self._sender.prepare({"stop": True, "only": move.id, "by": self._name}, None, None)(timeout_s)
+
+    def withdraw_undecided(self) -> list[Reply]:
+        """Withdraw what other threads are still sending, and stop nothing. Returns those that had been accepted."""
+        return [reply for reply in self._sender.withdraw_undecided() if reply.status == "accepted"]
 
     def withdraw_stop(self) -> None:
         """Take back the last command, if that is a stop which got no answer."""

@@ -294,8 +294,8 @@ class CommandSender:
             aimed = replace(command, epoch=reply.epoch or 0, across_series=True)
             return self._stop(_Stop(aimed, False, False), deadline_s)
         reply = self._send(command, self.stops, deadline_s)
-        is_needless = reply.code == "nothing_moves"
-        if stop.any_epoch and reply.epoch not in (None, command.epoch) and not is_needless:
+        is_final = reply.code in ("nothing_moves", "no_separate_stop")
+        if stop.any_epoch and reply.epoch not in (None, command.epoch) and not is_final:
             anew = replace(command, id=secrets.token_hex(8), epoch=reply.epoch, across_series=True)
             self._sent_anew[command.id] = anew.id
             return self._stop(stop._replace(command=anew), deadline_s)

@@ -6,7 +6,7 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 import asyncio
 import secrets
 from collections.abc import Callable, Collection, Sequence
-from typing import Protocol, TypeAlias, runtime_checkable
+from typing import Protocol, TypeAlias
 
 import msgspec
 
@@ -120,6 +120,12 @@ class MoveKnobs(Message, frozen=True):
 
 
 class Knobs(Protocol):
+    """A gateway's knobs.
+
+    They may also have `stop_knobs(command, knobs)`, which halts only the named ones. Then a client can stop its own
+    move and leave other motors running.
+    """
+
     def read(self) -> KnobReading: ...
 
     def move(self, command: str, targets: Setting) -> None:
@@ -127,14 +133,6 @@ class Knobs(Protocol):
 
     def stop(self, command: str) -> None:
         """Halt every knob."""
-
-
-@runtime_checkable
-class SeparateStops(Protocol):
-    """What `Knobs` may add, so that a client can stop its own move and leave other motors running."""
-
-    def stop_knobs(self, command: str, knobs: tuple[str, ...]) -> None:
-        """Halt these knobs, and no others."""
 
 
 class _Window:
@@ -197,7 +195,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     # A restart forgets those. So every stamp names this start, and an order must quote it. Only a stop need
     # not, while there is something to stop.
     start = secrets.token_hex(8)
-    separate_stops = isinstance(knobs, SeparateStops)
+    stop_knobs = getattr(knobs, "stop_knobs", None)
 
     def fence(term: int) -> None:
         nonlocal newest_term
@@ -215,7 +213,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
             reading,
             stamp=start + reading.stamp,
             stamps={name: start + stamp for name, stamp in reading.stamps.items()},
-            separate_stops=separate_stops,
+            separate_stops=stop_knobs is not None,
         )
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
@@ -233,8 +231,8 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
             if request.targets:
                 knobs.move(request.command, request.targets)
             elif not restarted or (reading := knobs.read()).moving or reading.tentative:
-                if request.only and isinstance(knobs, SeparateStops):
-                    knobs.stop_knobs(request.command, request.only)
+                if request.only and stop_knobs:
+                    stop_knobs(request.command, request.only)
                 else:
                     knobs.stop(request.command)
         return Done()

@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import Any, NamedTuple
 
+from beamloop.adapters.scans.aborts import AbortWatch
 from beamloop.adapters.scans.moves import Moves
 from beamloop.api.client import Client
 from beamloop.api.documents import Instrument
@@ -78,7 +79,8 @@ class Verdicts:
         # One thread, since a second move would be rejected while the first is under way.
         self._worker = ThreadPoolExecutor(1, name)
         knobs: Instrument = client.get("instrument", Instrument)
-        self.moves = Moves(client, knobs.tolerances)
+        self.moves = Moves(client)
+        self.aborts = AbortWatch(self.moves)
         self.knobs = {knob: Knob(self, knob, limits) for knob, limits in knobs.knobs.items() if limits}
 
     def begin(self, work: Callable[[], None]) -> Status:
@@ -200,6 +202,7 @@ class Knob:
 
     def set(self, value: float) -> Status:
         moves = self._verdicts.moves
+        self._verdicts.aborts.note_move(self.name)
         look, self._look, basis = self._look, None, None
         if look and time.monotonic() < look.at_s + RELATIVE_WITHIN_S:
             basis = look.setting if look.last_command is self._verdicts.client.last_command else None

@@ -5,19 +5,16 @@ behind it: the next one would otherwise be sent before its own device is told to
 """
 
 import threading
-import time
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 
 from beamloop.api.client import Client
 from beamloop.api.documents import Sequel
-from beamloop.api.trial_course import same_position
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Reply
 from beamloop.model.results import Result
 
 EPOCH_WITHIN_S = 60.0
-SHOWN_WITHIN_S = 0.3  # From the start of a motor until results show that.
 OWN_STOP_WITHIN_S = 5.0  # To pause a plan, Bluesky stops all its devices, one after the other.
 
 
@@ -29,9 +26,9 @@ class Move:
     value: float
     basis: float | str | None  # The knob's setting, if the value may have been worked out from its position.
     issued: bool = False
-    sent: bool = False  # And the motor may still be moving.
+    sent: Reply | None = None  # To its command, while the motor may still be moving.
     halted: bool = False
-    excused: bool = False  # It was halted as planned, as for a pause, so it has not failed.
+    excused: bool = False  # It was given up as planned, for a pause or a new target, so it has not failed.
     answered: threading.Event = field(default_factory=threading.Event)
     unwanted: threading.Event = field(default_factory=threading.Event)  # Its own knob was told so.
     over: threading.Event = field(default_factory=threading.Event)
@@ -40,28 +37,30 @@ class Move:
 class Moves:
     """`carry_out` runs on one thread, in the order of `add`. The other methods may be called from any."""
 
-    def __init__(self, client: Client, tolerances: dict[str, float]) -> None:
-        self._client, self._tolerances = client, tolerances
+    def __init__(self, client: Client) -> None:
+        self._client = client
         self._unfinished: list[Move] = []
         self._changing = threading.Lock()
 
     def add(self, knob: str, value: float, basis: float | str | None) -> Move:
-        """It takes the place of this knob's earlier move. The cleanup of an aborted plan comes before its stop.
+        """Queues a move in the place of this knob's earlier ones.
 
-        A stop halts every motor. So while another is moving, it waits for that move instead.
+        One that is under way is stopped. If that would halt other motors too, it runs to its end first.
         """
         with self._changing:
-            is_under_way = any(
-                move.knob == knob and move.sent and not move.halted for move in self._unfinished
-            )
-        waits = is_under_way and self._another_has_moved(knob)
-        with self._changing:
             earlier = [move for move in self._unfinished if move.knob == knob and not move.halted]
-            halted = [move for move in earlier if not (waits and move.issued)]
-            self._halt(knob, halted, excused=True)
-        self._stop_motors(halted)
+            self._halt(knob, [move for move in earlier if not move.issued], excused=True)
+            for move in earlier:
+                move.excused = True
+        for move in earlier:
+            if sent := self._under_way(move):
+                reply = self._client.stop_move(sent)
+                if reply.status == "unknown":
+                    raise Unreachable(f"{knob} may still be moving. {reply.reason}")
+                if reply.status == "accepted":
+                    move.halted = True
         with self._changing:
-            self._unfinished.append(move := Move(knob, value, None if earlier or is_under_way else basis))
+            self._unfinished.append(move := Move(knob, value, None if earlier else basis))
         return move
 
     def carry_out(self, move: Move) -> None:
@@ -87,7 +86,8 @@ class Moves:
             running = [move for move in self._unfinished if not move.halted]
             first = next((place for place, move in enumerate(running) if move.knob == knob), len(running))
             self._halt(knob, running[first:], excused=excused)
-        self._stop_motors(running[first:])
+        for move in running[first:]:
+            self._stop_motor(move)
 
     def is_moving(self, knob: str) -> bool:
         with self._changing:
@@ -103,21 +103,6 @@ class Moves:
                     f"{move.knob} has not come to rest within {EPOCH_WITHIN_S:g} s of its stop."
                 )
 
-    def _another_has_moved(self, knob: str) -> bool:
-        """In the transition that is open. If no API can say, a stop is safer.
-
-        A knob may come to rest one tolerance from its setting, and read another one from there.
-        """
-        time.sleep(SHOWN_WITHIN_S)
-        with suppress(Unreachable):
-            result: Result = self._client.get("epochs/current", Result, everywhere=True)
-            return any(
-                not same_position(value, result.setting.get(name, value), 2 * self._tolerances[name])
-                for name, value in result.readback.items()
-                if name != knob and name in self._tolerances
-            )
-        return False
-
     def _halt(self, knob: str, moves: list[Move], *, excused: bool) -> None:
         for move in moves:
             move.excused, move.halted = excused, True
@@ -125,18 +110,24 @@ class Moves:
             if move.knob == knob:
                 move.unwanted.set()
 
-    def _stop_motors(self, halted: list[Move]) -> None:
-        """Only if one of these moves is under way, since a stop would halt anybody's."""
-        for move in halted:
-            if move.issued and self._is_under_way(move):
+    def _stop_motor(self, move: Move) -> None:
+        """Stops this move alone if that succeeds at the first try, and otherwise all motors."""
+        if sent := self._under_way(move):
+            reply = self._client.stop_move(sent, timeout_s=0)
+            if reply.status != "accepted" and reply.code != "nothing_moves":
                 reply = self._client.steer(stop=True)
-                if reply.status == "unknown":
-                    raise Unreachable(f"{move.knob} may still be moving. {reply.reason}")
+            if reply.status == "unknown":
+                raise Unreachable(f"{move.knob} may still be moving. {reply.reason}")
 
-    def _is_under_way(self, move: Move) -> bool:
-        """Its withdrawal may show that it has got through, long before its own request is answered."""
-        if not move.answered.is_set() and self._client.withdraw_undecided():
-            return True
+    def _under_way(self, move: Move) -> Reply | None:
+        """Returns the reply to its command, if its motor may be moving. A command that is undecided is withdrawn.
+
+        The withdrawal may show that it has got through, long before its own request is answered.
+        """
+        if not move.issued:
+            return None
+        if not move.answered.is_set() and (accepted := self._client.withdraw_undecided()):
+            return accepted[-1]
         move.answered.wait()
         return move.sent
 
@@ -153,19 +144,29 @@ class Moves:
             move.issued, send = True, client.prepare_move({move.knob: move.value}, epoch)
         try:
             reply = send()
-            move.sent = reply.status != "rejected"
+            move.sent = None if reply.status == "rejected" else reply
         finally:
             move.answered.set()
         try:
             self._wait_for(reply)
         except Refused:
-            move.sent = False
-            if not move.halted:
+            move.sent = None
+            if not (move.halted or move.excused):
                 raise
-        move.sent = False
+        move.sent = None
         client.withdraw_stop()  # It could only halt somebody else's move now, and the next command would wait for it.
-        with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
-            if next(results, None) is None:
+        self._wait_for_epoch(move)
+
+    def _wait_for_epoch(self, move: Move) -> None:
+        """After a stop of this move alone, other motors may run on for as long as the cluster allows."""
+        client = self._client
+        while True:
+            with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
+                if next(results, None):
+                    return
+            last = client.last_command
+            stop = client.decision(Reply("unknown", last.id)) if last and last.only else None
+            if not stop or stop.state != "started" or stop.failure:
                 raise Unreachable(f"{move.knob} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")
 
     def _epoch_of_basis(self, move: Move, current: Result) -> int:

@@ -90,6 +90,7 @@ class CommandLog:
                     f"{stop.by or 'Somebody'} sent Stop while this command may have been on its way. "
                     "If it is still wanted, send a new one.",
                 )
+            stop_only = rules.knobs_to_stop(command, turn, self._config)
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
         except InputError as error:
@@ -111,6 +112,7 @@ class CommandLog:
         elif command.confirm:
             head.blocked_by = ""
         head.order += 1
+        head.stop_only = stop_only
         head.commanded = head.commanded | targets
         reply = Reply("accepted", command.id, head.order)
         if reindexed:
@@ -132,7 +134,9 @@ class CommandLog:
         overdue = moving and now - self._timed_from > limit_s
         if unsent or (overdue and move.failure_code != "timed_out"):
             targets = {} if overdue else move.targets
-            return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)
+            return Order(
+                move.reply.order, move.command.id, targets, self._head.move_stamp, self._head.stop_only
+            )
         return None
 
     def on_settled(self, since: float, now: float) -> None:

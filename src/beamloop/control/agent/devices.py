@@ -89,6 +89,7 @@ class Devices:
             gateway.stamp + epics.stamp,
             cell=gateway.cell,
             tentative=gateway.tentative or epics.tentative,
+            separate_stops=gateway.separate_stops,
         )
         return joined, max(self._lags.end, self._epics.lags_end if self._epics else -math.inf)
 
@@ -115,10 +116,12 @@ class Devices:
         self, order: Order, permit: Permit, earlier: Stopping | None, note: NoteStopping
     ) -> None:
         if self._epics:
-            await self._epics.stop(order.step, permit, earlier, note)
+            await self._epics.stop(order.step, permit, earlier, note, order.only)
 
     async def stop_gateway(self, term: int, order: Order) -> None:
-        await self._tell_gateway(term, order)
+        only = tuple(name for name in order.only if name in self._gateway_knobs)
+        if only or not order.only:
+            await self._tell_gateway(term, order._replace(only=only))
 
     async def _read_images(self, channels: Channels, name: str) -> int | None:
         """Series must get their runs without it, or no frame could be saved."""

@@ -34,13 +34,15 @@ class Turn(NamedTuple):
     still: bool  # A readback has just shown that nothing moves.
     changes: str  # Who has moved what since the command's epoch.
     halted: str = ""  # Why nothing may be moved, if so.
+    separate_stops: bool = False  # The gateway can halt some of its knobs and leave the others.
 
 
 def check_size(command: Command) -> None:
     """A command that fails here cannot be stored as it is."""
     reindex = command.reindex or Reindex()
     values = [*command.set.values(), *command.step.values(), *(reindex.shift_mm or ())]
-    texts = [reindex.basis, command.id, command.by, command.after or "", *command.set, *command.step, *values]
+    ids = command.id, command.after, command.only
+    texts = [reindex.basis, command.by, *ids, *command.set, *command.step, *values]
     if any(isinstance(text, str) and len(text) > MAX_TEXT_CHARS for text in texts):
         raise InputError(f"Ids, names and values have at most {MAX_TEXT_CHARS} characters.")
     if len(values) > MAX_KNOBS:
@@ -101,6 +103,26 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
             "nothing_moves", f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop."
         )
     return epoch
+
+
+def knobs_to_stop(command: Command, turn: Turn, config: InstrumentConfig) -> tuple[str, ...]:
+    """Returns the knobs of the move that a stop names in `only`, and none for any other command."""
+    if command.only is None:
+        return ()
+    if not command.stop:
+        raise InputError("`only` names the move that a `stop` is for, so it goes with no other command.")
+    if not (turn.move and turn.move.targets and turn.move.command.id == command.only):
+        raise Rejected(
+            "nothing_moves", f"No move {command.only!r} is under way, so there is nothing to stop."
+        )
+    knobs = tuple(turn.move.targets)
+    shares_a_gateway = "gateway" in kinds(config, knobs) & kinds(config, config.knobs.keys() - knobs)
+    if shares_a_gateway and not turn.separate_stops:
+        raise Rejected(
+            "no_separate_stop",
+            "The gateway can stop its knobs only all together. Leave out `only`, or give the gateway `stop_knobs`.",
+        )
+    return knobs
 
 
 def send_within_s(config: InstrumentConfig, move: Decision) -> float:

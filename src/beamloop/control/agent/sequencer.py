@@ -80,6 +80,7 @@ class Sequencer:
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
+        self._separate_stops = False  # As the gateway last said.
         self._leaps = Leaps(config.counter_lag_s)
         if timeline.epoch and timeline.epoch.leap:
             self._leaps.await_proof(timeline.counts.captured, now)
@@ -160,6 +161,7 @@ class Sequencer:
     def on_knobs(self, reading: KnobReading, lags_end: float, span: Span) -> None:
         """By `lags_end` the beam has seen every motion that the instrument has shown."""
         self._read_at, self._stamp = span.received, reading.stamp
+        self._separate_stops = reading.separate_stops
         at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
         held = {name: value for name, value in self.head.held.items() if name in at_first}
         reduced_by = self.head.reduction.changes
@@ -217,7 +219,9 @@ class Sequencer:
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
         halted = FALLEN.partition(": ")[2] * self._leaps.has_fallen(now)
-        turn = Turn(self.timeline.epoch, self.head.move, after_decided, still, changes, halted)
+        turn = Turn(
+            self.timeline.epoch, self.head.move, after_decided, still, changes, halted, self._separate_stops
+        )
         planned: list[corrections.Correction] = []
 
         def plan(request: Reindex) -> dict[int, int]:

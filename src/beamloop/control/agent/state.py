@@ -36,6 +36,7 @@ class Order(NamedTuple):
     command: str
     targets: Setting
     stamp: str  # Of the knobs, before it was first sent.
+    only: tuple[str, ...] = ()  # Limits a stop to these knobs.
 
     @property
     def step(self) -> tuple[int, bool]:
@@ -75,6 +76,7 @@ class Head(msgspec.Struct):
     order: int = 0
     last_stop: LastStop = LastStop()
     move: Decision | None = None  # The command under way.
+    stop_only: tuple[str, ...] = ()  # The knobs that it halts, if it is a stop that is not for all.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
     # The knobs were silent then. So it is sent only after a commit that clears this, and any agent may give it a stamp.
     move_withheld: bool = False

@@ -7,7 +7,7 @@ every motion, also those that begin and end between two readings.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
 from itertools import compress
 from typing import NamedTuple
@@ -156,16 +156,19 @@ class EpicsMotors:
         permit: Permit,
         earlier: Stopping | None = None,
         note: NoteStopping = lambda _: None,
+        only: Collection[str] = (),
     ) -> None:
-        """`earlier` is what the last try at this `stop` has noted, by any agent. No record waits for another.
+        """Stops all the records, or those of the knobs in `only`. No record waits for another.
 
+        `earlier` is what the last try at this `stop` has noted, by any agent.
         Raises `Unreachable` while any is away. One that has come back is stopped only if it is still moving.
         """
         if stop != self._stop:
             all_answer = earlier is None and self._host.now() <= self._read_at + LONGEST_GAP_S
             self._stop, self._answers_since = stop, {name: -math.inf for name in self._records if all_answer}
             self._braking_from = {}
-        names = [name for name in self._records if earlier is None or name in earlier.left]
+        wanted = (only or self._records) if earlier is None else earlier.left
+        names = [name for name in self._records if name in wanted]
         refusals = list(earlier.refusals if earlier else ())
         if due := [name for name in names if self._records[name].connected]:
             await permit()
