@@ -20,7 +20,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD
 from beamloop.control import reduction
 from beamloop.control.agent import corrections
-from beamloop.control.agent.catalogue import Catalogue
+from beamloop.control.agent.catalogue import Catalogue, energy_source
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
@@ -33,6 +33,7 @@ from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, revision_writes
 from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, KnobReading, Series, Setting, twin_of
+from beamloop.control.readable import GEOMETRY_KNOBS
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import SCREENING, Epoch, Watermark
@@ -359,9 +360,9 @@ class Sequencer:
         return self.catalogue.add(stored, self.timeline.epoch) if stored else {}
 
     def _check_distance(self, readback: Setting, now: float) -> None:
-        """A transition's hits are exported with a geometry only if the detector is known to have stood still."""
-        if "distance_mm" in self._config.knobs and (epoch := self.timeline.epoch):
-            moved = "distance_mm" in differing(self._config, epoch.setting, readback)
+        """A transition's hits are exported with a geometry only if distance and energy are known to be unchanged."""
+        if GEOMETRY_KNOBS.intersection(self._config.knobs) and (epoch := self.timeline.epoch):
+            moved = GEOMETRY_KNOBS.intersection(differing(self._config, epoch.setting, readback))
             if (moved or epoch.cause == "late") and self.timeline.doubt_distance():
                 self._write(now)
 
@@ -461,7 +462,8 @@ class Sequencer:
         elif epoch is not None:
             # The new series began after the last counter reading, so the next readback vouches for all of it.
             cause = "restart" if epoch.kind == "steady" else epoch.cause
-            timeline.begin(replace(epoch, cause=cause, tagging=self.head.tagging))
+            indexing = replace(epoch.indexing, replaced_ev=0.0, energy_from=energy_source(epoch.indexing))
+            timeline.begin(replace(epoch, cause=cause, indexing=indexing, tagging=self.head.tagging))
             self._write(span.received)
 
     def _name_run(self, series: Series, run: int) -> None:
@@ -544,7 +546,7 @@ class Sequencer:
         epoch = replace(epoch, tagging=head.tagging, screening=screening, by_hand=by_hand)
         self.timeline.begin(epoch)
         self.catalogue.note(epoch)
-        if head.move and "distance_mm" in head.move.targets:
+        if head.move and GEOMETRY_KNOBS.intersection(head.move.targets):
             self.timeline.doubt_distance()
 
     def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:
