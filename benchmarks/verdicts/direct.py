@@ -48,7 +48,7 @@ class Stay:
         self._shown, self._settled = self._unanswered.copy(), 0
         self._sums = {name: [0, *self._answered[name].cumsum().tolist()] for name in ("frames", "answered")}
         self._slices = np.zeros(len(self._answered), SLICE)
-        self._slices["usable"] = self._answered["frames"]
+        self._slices["captured"], self._slices["usable"] = self._size, self._answered["frames"]
         self._slices["hits"] = self._slices["usable_hits"] = self._answered["hits"]
         firsts = np.arange(len(self._slices)) * self._size
         self._slices["no_jet"] = np.add.reduceat(columns[0] & ~frames.jet, firsts, dtype=int)

@@ -65,8 +65,14 @@ def slices_of(off):
     """From one flag for every 5 ms."""
     slices = np.zeros(len(off) // 10, SLICE)
     slices["no_jet"] = 50 * off.reshape(-1, 10).sum(axis=1)
-    slices["usable"] = 500 - slices["no_jet"]
+    slices["captured"], slices["usable"] = 500, 500 - slices["no_jet"]
     return slices
+
+
+def test_a_brief_sputter_is_measured_in_seconds_and_proves_nothing():
+    calm, sputter = (dropouts_in(slices_of(off), 0.05) for off in (np.zeros(4000), np.arange(400) % 40 < 20))
+    assert (calm.on_s, sputter.on_s, sputter.off_s) == pytest.approx((20, 1, 1))
+    assert not surely_differ(sputter, calm)
 
 
 def test_frames_that_hit_as_often_as_any_are_no_dropout_though_they_show_no_ring():

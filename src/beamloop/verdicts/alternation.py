@@ -4,8 +4,8 @@ The times of a pair's two stays are fixed before its coin is tossed. So when the
 still waits for as long as a move takes.
 
 Yield is tested twice: on the frames with jet, and on all frames with beam. The coins make both tests valid whatever the
-jet does. The second decides if drop-outs recur and it has a direction. Otherwise the first does, with limits that reach
-to what the recurring drop-outs would make of it.
+jet does. If drop-outs recur, the second decides once it has a direction or their shares surely differ. Otherwise the
+first does, with limits that reach to what the recurring drop-outs would make of it.
 """
 
 from random import Random
@@ -109,16 +109,16 @@ class Alternation:
 
     def _yield_ratio(self) -> tuple[Interval | None, str]:
         """New over old, and what is to be said about the drop-outs."""
-        old, new = self._dropout_share(is_new=False), self._dropout_share(is_new=True)
-        ratio = self._yields_with_dropouts.interval() if old or new else None
-        counted = ratio is not None and not ratio.low <= 1 <= ratio.high
+        old, new = self._dropouts(is_new=False), self._dropouts(is_new=True)
+        ratio = self._yields_with_dropouts.interval() if old.off_s or new.off_s else None
+        counted = ratio is not None and (dropouts.surely_differ(new, old) or not ratio.low <= 1 <= ratio.high)
         if not counted and (ratio := self._yields.interval()):
-            factor = (1 - new) / (1 - old)
+            factor = (1 - new.share) / (1 - old.share)
             ratio = Interval(ratio.value * factor, ratio.low * min(factor, 1), ratio.high * max(factor, 1))
-        return ratio, dropouts.sentence({"new": new, "old": old}, counted=counted)
+        return ratio, dropouts.sentence({"new": new.share, "old": old.share}, counted=counted)
 
-    def _dropout_share(self, *, is_new: bool) -> float:
-        """Of one setting's time with beam, in drop-outs that recur."""
+    def _dropouts(self, *, is_new: bool) -> dropouts.Dropouts:
+        """The recurring drop-outs at one setting. Each stay takes the place of a slice."""
         slices = np.zeros(len(self._in_order), SLICE)
         # A stay at the other setting only shows whether the jet came back in between.
         slices[["usable", "no_jet", "usable_hits", "hits"]] = [
@@ -127,7 +127,8 @@ class Alternation:
             else (min(it.usable, 1), 0, 0, 0)
             for turn, it in self._in_order
         ]
-        return dropouts.dropouts_in(slices, 1.0).share
+        slices["captured"] = [it.captured for _, it in self._in_order]
+        return dropouts.dropouts_in(slices, max(turn.stay_s for turn, _ in self._in_order))
 
     @property
     def is_sure(self) -> bool:

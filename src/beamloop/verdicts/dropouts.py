@@ -43,8 +43,9 @@ class Dropouts(NamedTuple):
 
 def dropouts_in(slices: Table, slice_s: float, known_spell_s: float = 0.0) -> Dropouts:
     """The drop-outs in consecutive SLICEs. `known_spell_s` is what earlier epochs have shown of the jet."""
-    on = slices["usable"] * slice_s
-    off = _recurring(slices["no_jet"] * slice_s * _empty_share(slices), on == 0)
+    frame_s = slice_s / slices["captured"].max(initial=1)
+    on = slices["usable"] * frame_s
+    off = _recurring(slices["no_jet"] * frame_s * _empty_share(slices), on == 0)
     on_s, off_s = float(on.sum()), float(off.sum())
     if not (on_s and off_s):
         return Dropouts(on_s, spell_s=known_spell_s)
