@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from beamloop.api.agent_record import AgentRecord
-from beamloop.config.instrument import KnobConfig
+from beamloop.config.instrument import KnobConfig, same_position
 from beamloop.control.instrument import Setting
 from beamloop.control.store import Store
 from beamloop.model.epochs import Epoch
@@ -75,9 +75,3 @@ class Course(AgentRecord):
             same_position(value, epoch.setting[name], knobs[name].tolerance if name in knobs else 0.0)
             for name, value in setting.items()
         )
-
-
-def same_position(first: float | str, second: float | str, tolerance: float) -> bool:
-    if isinstance(first, str) or isinstance(second, str):
-        return first == second
-    return abs(first - second) <= tolerance

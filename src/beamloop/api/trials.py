@@ -14,13 +14,12 @@ from beamloop.api.guard import decoded_body
 from beamloop.api.routes import ANOTHER_EXPERIMENT
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
-from beamloop.api.trial_course import same_position
 from beamloop.api.trial_runner import TrialRunner
 from beamloop.api.trial_store import EndRequest
 from beamloop.api.trial_wording import with_report
 from beamloop.api.wording import setting_text
 from beamloop.config.cluster import Cluster
-from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.config.instrument import REDUCTION_KNOBS, same_position
 from beamloop.control.agent import rules
 from beamloop.control.reasons import Rejected, code_of
 from beamloop.errors import InputError, Unreachable

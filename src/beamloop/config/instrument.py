@@ -62,6 +62,13 @@ class KnobConfig(Section, frozen=True):
             raise ValueError("`start` is a number for a knob with `limits`, and a name for one without")
 
 
+def same_position(first: float | str, second: float | str, tolerance: float) -> bool:
+    """Whether two values of a knob with this tolerance are one position."""
+    if isinstance(first, str) or isinstance(second, str):
+        return first == second
+    return abs(first - second) <= tolerance
+
+
 class InstrumentConfig(Section, frozen=True):
     counter: str  # Where the detector's frame counter answers, as host:port.
     motors: str | None = None  # Where the knobs answer, as host:port.

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
+from beamloop.config.instrument import same_position
 from beamloop.ledger.book import Book
 from beamloop.ledger.tally import Tally
 from beamloop.model.epochs import Epoch
@@ -36,8 +37,7 @@ def never_best(epochs: Sequence[Epoch], tolerances: Mapping[str, float]) -> set[
 
     def is_alike(one: Setting, other: Setting) -> bool:
         return one.keys() == other.keys() and all(
-            a == b if isinstance(a, str) or isinstance(b, str) else abs(a - b) <= tolerances.get(knob, 0.0)
-            for knob, a, b in ((knob, one[knob], other[knob]) for knob in one)
+            same_position(one[knob], other[knob], tolerances.get(knob, 0.0)) for knob in one
         )
 
     passed_over = passing_epochs({epoch.number: epoch.cause for epoch in epochs})

@@ -7,7 +7,7 @@ divides it further, frame by frame.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.instrument import InstrumentConfig, same_position
 from beamloop.ledger.best_setting import of_same_sample, sample_of
 from beamloop.ledger.book import Book
 
@@ -28,17 +28,15 @@ class DataSet(NamedTuple):
 def data_set_of(book: Book, books: Sequence[Book], instrument: InstrumentConfig) -> DataSet:
     """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
     ignored = instrument.alignment_knobs | {"sample"}
+    tolerances = {name: knob.tolerance for name, knob in instrument.knobs.items()}
 
     def knobs_of(each: Book) -> dict[str, float | str]:
         return {knob: value for knob, value in each.epoch.setting.items() if knob not in ignored}
 
     def is_alike(knobs: dict[str, float | str]) -> bool:
-        return knobs.keys() == own.keys() and all(is_same(knob, own[knob], knobs[knob]) for knob in own)
-
-    def is_same(knob: str, one: float | str, other: float | str) -> bool:
-        if isinstance(one, str) or isinstance(other, str) or knob not in instrument.knobs:
-            return one == other
-        return abs(one - other) <= instrument.knobs[knob].tolerance
+        return knobs.keys() == own.keys() and all(
+            same_position(own[knob], knobs[knob], tolerances.get(knob, 0.0)) for knob in own
+        )
 
     own = knobs_of(book)
     members = [
