@@ -138,6 +138,8 @@ class Hutch(Beamline):
         verdict = self._verdict(epoch, earlier[-1]) if earlier and epoch.kind == "steady" else Verdict()
         facts = {name: getattr(epoch, name) for name in ("kind", "setting", "cause", "warnings", "run")}
         facts["readback"] = self.instrument.values if epoch.kind == "transition" else {}
+        mark = self.map.watermark
+        facts["targets"] = mark.targets if mark and epoch.end_frame is None else {}
         state = "open" if epoch.end_frame is None else "final"
         result = make_result(
             self.version, epoch.number, state=state, verdict=verdict, experiment="first", **facts

@@ -488,7 +488,7 @@ def endless_jet(monkeypatch):
 def test_a_knob_without_finite_limits_can_be_moved_from_the_terminal(endless_jet, hutch, run):
     code, text = run("steer", "jet_um=5000")
     assert code == 0, text
-    assert hutch.instrument.orders == [{"jet_um": 5000}]
+    assert wait_until(lambda: hutch.instrument.orders) == [{"jet_um": 5000}]
 
 
 def test_a_plan_that_is_stopped_withdraws_a_move_whose_request_hangs(hutch, ana, monkeypatch):

@@ -101,6 +101,10 @@ def test_the_terminal_gives_a_verdicts_basis_and_the_steps_of_the_jet():
 
 def test_the_terminal_shows_a_moving_motor_where_it_is():
     moving = make_result(kind="transition", cause="c1", setting={"jet_um": 50.0}, readback={"jet_um": 12.5})
+    assert (
+        "jet_um=12.5" in result_line(moving).plain and "→" not in result_line(moving).plain
+    )  # As after a stop.
+    moving = replace(moving, targets=moving.setting)
     assert "jet_um=12.5 → 50" in printed(result_view(moving, None))
     assert "jet_um=? → 50" in result_line(replace(moving, readback={})).plain
 

@@ -283,3 +283,19 @@ def test_a_move_that_got_no_answer_for_half_a_minute_is_withdrawn(hutch, opened)
         )
     expect(opened.locator("#reply")).to_contain_text(re.compile("settled|✕"))
     assert hutch.instrument.orders == []
+
+
+def test_a_stop_that_comes_too_late_says_so_and_shows_no_target_of_its_own(hutch, opened):
+    hutch.instrument.move_s = 4
+    # The motor needs the rest of its way to brake.
+    hutch.instrument.stop = lambda _: hutch.instrument.values.update(jet_um=60.0)
+    press_move(opened, jet_um="100")
+    expect(opened.locator("#change")).to_contain_text("→ 100")
+    opened.evaluate("""() => {
+        window.seen = new Set();
+        setInterval(() => seen.add(document.querySelector("#change").textContent), 20);
+    }""")
+    opened.click("#stop")
+    expect(opened.locator("#reply")).to_contain_text("Stop came too late", timeout=15_000)
+    expect(opened.locator("#reply")).to_contain_text("The move has settled")
+    assert set(re.findall(r"→ (\S+)", " ".join(opened.evaluate("[...seen]")))) == {"100"}

@@ -127,10 +127,7 @@ def test_a_command_that_is_over_does_not_time_out_on_a_later_move_by_hand(stoppe
     bench.run(story)
 
 
-UNDATED = pytest.mark.xfail(strict=True, reason="It is the same request as one that is sent after the stop.")
-
-
-@pytest.mark.parametrize("counted", [True, pytest.param(False, marks=UNDATED)])
+@pytest.mark.parametrize("counted", [True, False])
 def test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop(counted):
     bench = Bench()
 
@@ -143,6 +140,66 @@ def test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop(counted):
         await asyncio.sleep(10)
         assert (await bench.steering.submit(delayed, "tester")).status == "rejected"
         await bench.change(set={"jet_um": 6.0}, decisions=(await read_head(bench.store)).decisions)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("dated_by", ["after", "the count in its rejection", "its epoch"])
+def test_a_plain_move_after_a_needless_stop_passes_once_it_shows_that_it_is_newer(dated_by):
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        assert (await bench.send(id="stop", stop=True)).code == "nothing_moves"
+        reply = await bench.send(set={"jet_um": 5.0})
+        assert (reply.code, bench.map.current.number) == ("overtaken_by_stop", 0)
+        date = {"after": "stop"} if dated_by == "after" else {"decisions": int(reply.reason.split()[-1][:-1])}
+        if dated_by == "its epoch":
+            bench.instrument.turn("jet_um", 1.0)
+            await bench.settled(0)
+            date = {}
+        await bench.change(set={"jet_um": 5.0}, **date)
+        await bench.change(set={"jet_um": 6.0})
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("late_by", [None, "a pause", "a takeover", "the knob's lag"])
+def test_a_move_is_called_stopped_only_if_it_has_not_arrived(late_by):
+    bench = Bench(agents=1, more_knobs={"dilution": KnobConfig((0.1, 64.0), lag_s=8.0)})
+
+    async def story():
+        await bench.send(id="move", set={"dilution": 30.0})
+        await asyncio.sleep(1 if late_by == "the knob's lag" else 0.1)
+        stop = bench.command(id="stop", stop=True)
+        if late_by == "a pause":
+            bench.world.pause("agent0")
+            asyncio.get_running_loop().call_later(4, bench.world.resume, "agent0")
+        elif late_by == "a takeover":
+            bench.world.kill("agent0")
+            asyncio.get_running_loop().call_later(1, bench.world.start, "agent0")
+        while (await bench.steering.submit(stop, "tester")).status == "unknown":
+            pass
+        await asyncio.sleep(1)
+        move = await bench.decision("move")
+        assert (move.state, move.failure_code) == (("settled", None) if late_by else ("failed", "stopped"))
+        await bench.settled(0)
+        assert (await bench.decision("stop")).too_late == bool(late_by)
+
+    bench.run(story)
+
+
+def test_only_a_move_gives_a_transition_targets():
+    bench = Bench()
+    bench.instrument.move_s = 5
+
+    async def story():
+        await bench.send(set={"dilution": 30.0})
+        await asyncio.sleep(1)
+        assert bench.map.watermark.targets == {"dilution": 30.0}
+        await bench.send(id="stop", stop=True)
+        await bench.until(lambda: bench.map.current.cause == "stop")
+        assert (bench.map.current.kind, bench.map.watermark.targets) == ("transition", {})
 
     bench.run(story)
 

@@ -27,7 +27,7 @@ async def steer(bench, random, replies):
         replies.append((command, reply))
 
 
-async def meddle(bench, random):
+async def meddle(bench, random, turns):
     instrument = bench.instrument
     while True:
         await asyncio.sleep(random.expovariate(0.4))
@@ -37,6 +37,7 @@ async def meddle(bench, random):
             instrument.restart(random.choice([0, 0.5]))
         elif not any(motion.ended > bench.world.now() for motion in instrument.motions):
             instrument.turn("dilution", random.uniform(1, 9))
+            turns.append(instrument.motions[-1])
 
 
 async def break_one(bench, random):
@@ -68,10 +69,10 @@ async def break_one(bench, random):
 def test_no_fault_costs_a_right_answer(seed):
     random = Random(seed)
     bench = Bench(seed, readback_lag_s=random.choice([0, 0.15]), counter_lag_s=random.choice([0, 0.08]))
-    replies = []
+    replies, turns = [], []
 
     async def story():
-        people = [steer(bench, random, replies), steer(bench, random, replies), meddle(bench, random)]
+        people = [steer(bench, random, replies), steer(bench, random, replies), meddle(bench, random, turns)]
         tasks = [asyncio.create_task(person) for person in people]
         while bench.world.now() < BEAM_S:
             await asyncio.sleep(random.expovariate(1))
@@ -91,8 +92,14 @@ def test_no_fault_costs_a_right_answer(seed):
             assert bench.map.epochs[decision.command.epoch + 1].cause == decision.command.id
         made = [command for command, _ in bench.instrument.actuations]
         assert made == [
-            d.command.id for d in accepted if d.command.id in made or "stopped by" not in d.failure
+            d.command.id
+            for d in accepted
+            if d.command.id in made or d.failure_code not in ("stopped", "outdated")
         ]
+        for decision in accepted:
+            if decision.failure_code == "outdated" and decision.command.id not in made:
+                before = bench.map.epochs[decision.command.epoch].setting["dilution"]
+                assert any(abs(turn.source - before) <= 0.001 for turn in turns)
         stored = type(bench.map)()
         stored.apply(await bench.store.scan("map/"), None)
         assert stored.epochs == bench.map.epochs

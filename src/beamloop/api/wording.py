@@ -6,7 +6,6 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from beamloop.model.epochs import WITHOUT_A_MOVE
 from beamloop.model.results import Interval, JetStep, Result
 from beamloop.model.trials import has_won, trial_behind
 
@@ -111,12 +110,13 @@ def position_text(result: Result) -> str:
     """The setting. While knobs move it is where they are, each with its target, or "?" without a readback."""
     if result.kind == "steady" or result.state != "open":
         return setting_text(result.setting)
-    commanded = result.cause not in ("start", "hand", *WITHOUT_A_MOVE)
     positions = {}
     for knob, target in result.setting.items():
         here = knob_value(result.readback[knob]) if knob in result.readback else "?"
         positions[knob] = (
-            f"{here} → {knob_value(target)}" if commanded and here != knob_value(target) else here
+            f"{here} → {knob_value(target)}"
+            if knob in result.targets and here != knob_value(target)
+            else here
         )
     return setting_text(positions)
 

@@ -33,6 +33,11 @@ def failure_of(decision: Decision) -> Failure | None:
     return Failure(decision.failure_code, decision.failure) if decision.failure_code else None
 
 
+def lasting_failure(decision: Decision, *, arrived: bool) -> Failure | None:
+    """Its failure once the knobs rest. If they have `arrived` at its targets after all, only a refusal holds."""
+    return None if arrived and decision.failure_code != "refused" else failure_of(decision)
+
+
 def with_failure(decision: Decision, failure: Failure | None) -> Decision:
     """The decision with this failure in place of any that it had. Its state stays."""
     code, reason = failure or (None, "")

@@ -331,6 +331,7 @@ class Publisher:
             rate_hz=epoch.rate_hz,
             cause=epoch.cause,
             readback=mark.readback if mark and not closed else {},
+            targets=mark.targets if mark and not closed else {},
         )
 
     def _warnings(self, book: Book) -> tuple[str, ...]:

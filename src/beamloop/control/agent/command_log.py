@@ -12,12 +12,14 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import RELOAD
 from beamloop.control.agent import rules
+from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import command_words, with_change
 from beamloop.control.agent.state import Head, LastStop, Order
 from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import Setting
-from beamloop.control.reasons import Failure, Rejected, code_of, failure_of, with_failure
+from beamloop.control.reasons import Failure, Rejected, code_of, failure_of, lasting_failure, with_failure
 from beamloop.control.steering import command_key
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision, Reply
@@ -84,12 +86,8 @@ class CommandLog:
                 raise Rejected("withdrawn", "Its sender withdrew it before it was decided.")
             self._head.permit.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
-            if (command.set or command.step) and (stop := self._head.last_stop).has_overtaken(command):
-                raise Rejected(
-                    "overtaken_by_stop",
-                    f"{stop.by or 'Somebody'} sent Stop while this command may have been on its way. "
-                    "If it is still wanted, send a new one.",
-                )
+            if command.set or command.step:
+                self._check_no_stop_since(command)
             stop_only = rules.knobs_to_stop(command, turn, self._config)
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
@@ -104,9 +102,9 @@ class CommandLog:
         head, self._timed_from, self._first_rest_at = self._head, now, None
         if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.
             head.cell_asked = cell
+        too_late = command.stop and head.retuning and not head.loading
         if head.move:
-            stopped = Failure("stopped", f"It was stopped by {command.id!r}.")
-            self.conclude(None if command.confirm else failure_of(head.move) or stopped)
+            self._end_move_by(command, head.move)
         if command.confirm and targets:
             head.held = head.held | targets
         elif command.confirm:
@@ -119,7 +117,8 @@ class CommandLog:
             decision = self._log(command, sender, reply, "settled", {}, reindexed)
         else:
             state: Literal["started", "accepted"] = "started" if command.confirm else "accepted"
-            head.move = decision = self._log(command, sender, reply, state, targets)
+            decision = self._log(command, sender, reply, state, targets)
+            head.move = replace(decision, too_late=too_late)
         words = command_words(decision, head.setting)
         head.recent_changes = with_change(head.recent_changes, ended.number, words)
         return reply
@@ -139,10 +138,21 @@ class CommandLog:
             )
         return None
 
-    def on_settled(self, since: float, now: float) -> None:
-        """The motion after a command's first rest may be a person's, so it gets the whole time limit."""
+    def on_settled(self, since: float, values: Setting, now: float) -> None:
+        """The knobs have rested at `values` from `since` on. That shows what has become of a stopped move."""
+        head = self._head
+        if head.move and (stopped := head.stopped_move):
+            arrived = not differing(self._config, stopped.targets, values)
+            self._finish(stopped, lasting_failure(stopped, arrived=arrived))
+            head.move, head.stopped_move = replace(head.move, too_late=arrived), None
+        # The motion after a command's first rest may be a person's, so it gets the whole time limit.
         if self._first_rest_at in (None, since):
             self._first_rest_at, self._timed_from = since, now
+
+    def on_outdated(self, knobs: list[str]) -> None:
+        """These knobs have moved since the move under way was accepted, so it is not sent."""
+        reason = f"{' and '.join(knobs)} had moved meanwhile, so the move was not sent, or not sent again."
+        self._start(Failure("outdated", reason))
 
     def is_current(self, order: Order) -> bool:
         return self._head.move is not None and self._head.move.reply.order == order.order
@@ -160,8 +170,7 @@ class CommandLog:
         if move := self._head.move:
             if move.reply.order == self._head.reduction.order:  # It is committed, and so is made in full.
                 failure = None
-            move = replace(move, state="failed" if failure else "settled")
-            self._unwritten.append(with_failure(move, failure))
+            self._finish(move, failure)
         self._head.move = None
 
     def take_writes(self) -> dict[str, bytes]:
@@ -180,6 +189,28 @@ class CommandLog:
             raise Rejected("blocked", blocked_notice(head.blocked_by))
         return targets
 
+    def _check_no_stop_since(self, move: Command) -> None:
+        stop = self._head.last_stop
+        if stop.has_overtaken(move) or stop.may_have_overtaken(move):
+            date = f' with "decisions": {self._head.decisions}' if move.decisions is None else ""
+            raise Rejected(
+                "overtaken_by_stop",
+                f"{stop.by or 'Somebody'} sent Stop while this command may have been on its way. "
+                f"If it is still wanted, send a new one{date}.",
+            )
+
+    def _end_move_by(self, command: Command, move: Decision) -> None:
+        """`command` is a stop or a confirmation. Motors may have arrived already, or do so before they hear of it."""
+        failure = failure_of(move) or Failure("stopped", f"It was stopped by {command.id!r}.")
+        if command.stop and rules.moves_motors(self._config, move.targets) and not self._head.move_withheld:
+            self._start(failure)
+            self._head.stopped_move = self._head.move
+        else:
+            self.conclude(failure if command.stop else None)
+
+    def _finish(self, move: Decision, failure: Failure | None) -> None:
+        self._unwritten.append(with_failure(replace(move, state="failed" if failure else "settled"), failure))
+
     def _start(self, failure: Failure | None) -> None:
         if move := self._head.move:
             self._head.move = with_failure(replace(move, state="started"), failure)
@@ -196,8 +227,9 @@ class CommandLog:
     ) -> Decision:
         self._head.decisions += 1
         if command.stop:
-            self._head.last_stop = LastStop(self._head.decisions, command.id, command.by, self._unix_time())
-        elif targets and not command.confirm:
+            stop = LastStop(self._head.decisions, command.id, command.by, self._unix_time(), reply.epoch)
+            self._head.last_stop = stop
+        elif targets.keys() - {RELOAD} and not command.confirm:  # The agent reloads by itself.
             self._head.last_stop = LastStop()
         if not (is_beginning(command) and self._head.last_stop.has_overtaken(command)):
             self._head.permit = self._head.permit.after(command, self._head.decisions)

@@ -144,6 +144,11 @@ def kinds(config: InstrumentConfig, names: Iterable[str]) -> set[Kind]:
     return {kind(config.knobs.get(name)) for name in names}
 
 
+def moves_motors(config: InstrumentConfig, names: Iterable[str]) -> bool:
+    """Whether a command for these knobs goes to a gateway or to a motor record."""
+    return bool(kinds(config, names) & {"gateway", "record"})
+
+
 def cell_of(command: Command, targets: Setting) -> str | None:
     """As the new sample's epochs will keep it. `targets` are those that the command sets or confirms."""
     if command.cell is None:

@@ -21,13 +21,14 @@ from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD
 from beamloop.control import reduction
 from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue, energy_source
+from beamloop.control.agent.clearance import Clearance
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
 from beamloop.control.agent.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
-from beamloop.control.agent.rules import Turn
+from beamloop.control.agent.rules import Turn, moves_motors
 from beamloop.control.agent.settling import settle
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
@@ -79,6 +80,8 @@ class Sequencer:
         self._unsaved_from: tuple[int, int] | None = None
         self._series_waits_until = now
         self._vouched_at = -math.inf
+        self._asked_at = -math.inf  # When the latest reading of the knobs was asked for.
+        self._clearance, self._cleared_order = Clearance(config), 0
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
         self._separate_stops = False  # As the gateway last said.
@@ -122,7 +125,8 @@ class Sequencer:
     def watermark(self, now: float) -> Watermark | None:
         readback = {} if self.steady else self._readback
         mark = self.timeline.next_watermark(now - self._times.uncounted_after, readback)
-        return mark and replace(self._times.added_to(mark), unsaved_from=self._unsaved_from)
+        targets = self.head.move.targets if self.head.move and not self.steady else {}
+        return mark and replace(self._times.added_to(mark), unsaved_from=self._unsaved_from, targets=targets)
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self.timeline
@@ -170,7 +174,8 @@ class Sequencer:
         if self.steady and self.head.retuning:
             reduced_by = {name: it for name, it in self.head.readback.items() if name in REDUCTION_KNOBS}
         reading = replace(reading, values=reading.values | at_first | held | reduced_by)
-        self._readback = reading.values
+        self._readback, self._asked_at = reading.values, span.sent
+        self._clearance.see(reading, span)
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
         if self.steady:
             if as_before:
@@ -196,19 +201,31 @@ class Sequencer:
         self._rests.see(reading, lags_end, move.targets if move else {}, span.received, trusted=trusted)
         rest = self._rests.current
         if move and rest and self._rests.settled(rest, move.targets, span):
-            self._log.on_settled(rest.since, span.received)
+            self._log.on_settled(rest.since, reading.values, span.received)
+            if self._log.changed:
+                self._write(span.received)
             if not differing(self._config, move.targets, reading.values):
                 self._settled_order = self.head.order
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
         self._rests.current, self._readback = None, {}
+        self._clearance.see(None, Span(now, now))
         if self.steady and now - self._read_at > BLIND_S:
             self._interrupt("hand", "readback: The knobs do not answer.")
             self._write(now)
         if not self.steady:
             self._check_distance({}, now)
             self._cross(Span(now, now))
+
+    def can_decide(self, command: Command, arrived_at: float, now: float) -> bool:
+        """False while a move could be accepted against an epoch that a turn by hand has ended unseen.
+
+        Knobs that have only just fallen silent hold up no decision. `Clearance` then guards the move.
+        """
+        if not self.steady or not moves_motors(self._config, command.set | command.step):
+            return True
+        return self._asked_at >= arrived_at or (not self._readback and now - self._asked_at <= BLIND_S)
 
     def decide(
         self, command: Command, sender: str, earlier: Decision | None, after_decided: bool, now: float
@@ -263,7 +280,10 @@ class Sequencer:
         if self.changes.committed < self._accepted_in:
             return None
         at_rest = self._rests.current is not None or self._settled_order == self.head.order
-        return self._log.order_due(now, at_rest=at_rest)
+        order = self._log.order_due(now, at_rest=at_rest)
+        if order and moves_motors(self._config, order.targets) and not self._is_cleared(order, now):
+            return None
+        return order
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):
@@ -341,6 +361,21 @@ class Sequencer:
             self.head.blocked_by = ""
             self._write(now)
 
+    def _is_cleared(self, order: Order, now: float) -> bool:
+        """Whether this move may be tried now. One that a turn by hand has outdated fails here."""
+        if order.order != self._cleared_order:  # It has just been committed.
+            self._cleared_order = order.order
+            self._clearance.require_reading_from(max(now, self._trusted_from))
+        displaced = self._clearance.displaced(self.head.readback, order.targets, now)
+        if displaced:
+            self.end_outdated_epoch(now)
+            self._log.on_outdated(displaced)
+            self._rests.wait_for(displaced)
+            self._write(now)
+        elif displaced == [] and not self.steady:
+            self._clearance.require_reading_from(now)  # For the next try.
+        return displaced == []
+
     def _correct(self, correction: corrections.Correction, cause: str, now: float) -> None:
         """Only closed epochs get a new version. The one that opens goes on from what the last has become."""
         catalogue = self.catalogue
@@ -377,6 +412,10 @@ class Sequencer:
         if is_wild := series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
         unread_s += self._unlisted_s + series.late_s * (series.late_below > timeline.counts.captured)
+        if not self._counted:
+            unread_s += (
+                MAX_ERROR_S  # A predecessor's count is dated by clock times, which may be off by that.
+            )
         step = "frames"
         if not series.recorded:
             step = self._leaps.judge(

@@ -9,7 +9,7 @@ from beamloop.control.agent.recent_changes import show
 from beamloop.control.agent.state import Head
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import storable_cell
-from beamloop.control.reasons import Failure, failure_of
+from beamloop.control.reasons import Failure, lasting_failure
 from beamloop.errors import InputError
 from beamloop.model.indexing import NO_CELL
 
@@ -29,9 +29,7 @@ def settle(
     move, values = head.move, reading.values
     targets = move.targets if move else {}
     notes = _misses(config, targets, values)
-    failure = failure_of(move) if move else None
-    if failure and failure.code in ("timed_out", "given_up") and targets and not notes:
-        failure = None  # The knobs have arrived after all.
+    failure = lasting_failure(move, arrived=bool(targets) and not notes) if move else None
     if failure:
         notes = [failure.reason]
     elif notes:
@@ -40,10 +38,9 @@ def settle(
         motors = [name for name, knob in config.knobs.items() if not knob.manual]
         notes += _misses(config, {name: it for name, it in head.commanded.items() if name in motors}, values)
     subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
+    commanded = () if failure and failure.code == "outdated" else (*targets, *head.commanded)
     by_hand = [
-        name
-        for name in differing(config, head.readback, values)
-        if name in values and name not in (*targets, *head.commanded)
+        name for name in differing(config, head.readback, values) if name in values and name not in commanded
     ]
     warnings = [f"{subject}: {note}" for note in notes] + [
         f"readback: {name} was changed to {show(values[name])} by hand." for name in by_hand

@@ -24,6 +24,7 @@ from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Watermark
 from beamloop.model.indexing import Indexer
 from beamloop.model.tags import Tagging
+from beamloop.model.trials import trial_behind
 
 HEAD_KEY = "agent/head"
 MAX_UNCOMMITTED = 1000  # Beyond it the agent resigns, and its successor starts from what the store has.
@@ -51,10 +52,16 @@ class LastStop(msgspec.Struct, frozen=True):
     id: str = ""
     by: str = ""
     unix_s: float = 0.0
+    epoch: int | None = None  # The current one, if the stop was rejected and so did not end it.
 
     def has_overtaken(self, command: Command) -> bool:
         is_older = command.decisions is not None and command.decisions < self.decision
         return is_older and command.after != self.id
+
+    def may_have_overtaken(self, command: Command) -> bool:
+        """Whether a move leaves open that it is older than this stop. A trial's are guarded by its permit."""
+        is_undated = command.decisions is None and command.after != self.id
+        return is_undated and command.epoch == self.epoch and not trial_behind(command.id)
 
 
 class Head(msgspec.Struct):
@@ -77,6 +84,7 @@ class Head(msgspec.Struct):
     last_stop: LastStop = LastStop()
     move: Decision | None = None  # The command under way.
     stop_only: tuple[str, ...] = ()  # The knobs that it halts, if it is a stop that is not for all.
+    stopped_move: Decision | None = None  # The move that it stops, until the knobs rest and show its outcome.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
     # The knobs were silent then. So it is sent only after a commit that clears this, and any agent may give it a stamp.
     move_withheld: bool = False

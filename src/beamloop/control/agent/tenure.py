@@ -30,7 +30,7 @@ from beamloop.control.reasons import with_failure
 from beamloop.control.steering import SubmitCommand, read_decision
 from beamloop.control.store import Store
 from beamloop.errors import BeamloopError, Refused, Unreachable
-from beamloop.model.commands import Reply
+from beamloop.model.commands import Command, Reply
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -72,9 +72,8 @@ def _give_up_if_stale(head: Head, config: InstrumentConfig, unix_s: float) -> No
     if (
         (move := head.move)
         and move.state == "accepted"
-        and move.targets
         and abs(unix_s - head.move_unix_s) > rules.send_within_s(config, move)
-        and rules.kinds(config, move.targets) <= {"gateway", "record"}
+        and rules.moves_motors(config, move.targets)
     ):
         head.move = with_failure(move, rules.given_up(config, move))
 
@@ -98,6 +97,8 @@ class Tenure:
         self._devices = devices
         devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
+        self._read_now = asyncio.Event()  # A command waits for the next reading.
+        self._has_read = asyncio.Condition()
 
     async def run(self, cluster: Cluster, mover: Mover) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -117,6 +118,7 @@ class Tenure:
         return [*self._troubles.values(), self.committer.trouble, blocked_by and blocked_notice(blocked_by)]
 
     async def submit(self, request: SubmitCommand) -> Reply:
+        await self._await_knobs(request.command)
         waiting = _Waiting(request, asyncio.get_running_loop().create_future())
         try:
             self._commands.put_nowait(waiting)
@@ -126,6 +128,16 @@ class Tenure:
             raise Refused(f"{MAX_WAITING_COMMANDS} commands are waiting already.") from None
         except TimeoutError:
             raise Unreachable("The control store has not confirmed the command.") from None
+
+    async def _await_knobs(self, command: Command) -> None:
+        """A move waits for a reading outside the queue, so that no stop waits behind it."""
+        now, arrived_at = self._host.now, self._host.now()
+        self._read_now.set()
+        try:
+            async with asyncio.timeout(COMMAND_WAIT_S), self._has_read:
+                await self._has_read.wait_for(lambda: self.sequencer.can_decide(command, arrived_at, now()))
+        except TimeoutError:
+            raise Unreachable("The knobs have not been read since the command arrived.") from None
 
     async def _keep_reading(self, mover: Mover, outages: OutageDating) -> NoReturn:
         if self.sequencer.timeline.epoch is None:
@@ -141,7 +153,16 @@ class Tenure:
             ):
                 beat_at = began + BEAT_S
                 self.committer.beat()
-            await asyncio.sleep(BEAT_S if self.sequencer.steady or self._troubles else SETTLING_POLL_S)
+            async with self._has_read:
+                self._has_read.notify_all()
+            if self.sequencer.head.move:
+                mover.wake()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(
+                    BEAT_S if self.sequencer.steady or self._troubles else SETTLING_POLL_S
+                ):
+                    await self._read_now.wait()
+            self._read_now.clear()
 
     async def _read_counter(self, mover: Mover, outages: OutageDating) -> bool:
         sequencer, sent = self.sequencer, self._host.now()
@@ -209,6 +230,7 @@ class Tenure:
                 await self.committer.flush()
                 self.sequencer.on_decision_committed(self._host.now())
                 mover.wake()
+                self._read_now.set()
                 log.info(
                     "command %.200r by %.200r from %.200r: %s", command.id, command.by, request.sender, reply
                 )

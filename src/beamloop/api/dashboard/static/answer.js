@@ -1,6 +1,6 @@
 // The first thing on the page: did the change help, how sure is that, and how complete and fresh is the answer?
 
-import { INDEXED_AT, SYMBOLS, WITHOUT_A_MOVE, angstrom, byId, changeText, clockTime, count, duration, element, factorText, figures, knobValue, newsText, percent, positionText, setText } from "./page.js";
+import { INDEXED_AT, SYMBOLS, angstrom, byId, changeText, clockTime, count, duration, element, factorText, figures, knobValue, newsText, percent, positionText, setText } from "./page.js";
 
 const STALE_AFTER_S = 1;
 export const STRIP_CELLS = 30;
@@ -67,11 +67,10 @@ export function showAnswer({ result, headline }, before, news) {
 }
 
 function whereText(result) {
-  // Only a command has a target. A change by hand goes wherever the person takes it.
-  const commanded = result.kind !== "steady" && !["start", "hand", ...WITHOUT_A_MOVE].includes(result.cause);
+  // Only a move has targets. After a stop or a turn by hand, a knob ends up wherever it comes to rest.
   const knobs = Object.entries(result.setting).map(([knob, target]) => {
     const position = positionText(result, knob);
-    return `${knob} ${position}${commanded && position !== knobValue(target) ? ` → ${knobValue(target)}` : ""}`;
+    return `${knob} ${position}${knob in result.targets && position !== knobValue(target) ? ` → ${knobValue(target)}` : ""}`;
   });
   return knobs.join(" · ");
 }

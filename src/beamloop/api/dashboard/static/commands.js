@@ -151,7 +151,7 @@ async function follow({ id, epoch, stop }, line) {
   // A motor that has ignored a stop may run on for long.
   const failed = () => decision.state === "failed" || (stop && decision.failure);
   while (decision.state !== "settled" && !failed()) {
-    const course = !decision.state ? "Whether it has ended cannot be found out just now." : stop ? "Stopping…" : "Moving…";
+    const course = !decision.state ? "Whether it has ended cannot be found out just now." : stop || decision.failure_code === "stopped" ? "Stopping…" : "Moving…";
     line(decision.state ? "better" : "mixed", `✓ Accepted. ${course}`, { open: true });
     await pause(0.3);
     decision = await get(`commands/${id}`).catch(() => ({}));
@@ -163,6 +163,7 @@ async function follow({ id, epoch, stop }, line) {
   // The next move is sent against the new epoch, so the page should have that first.
   settledFrom = epoch;
   for (const until = now() + RESULT_WITHIN_S; lacksOwnMove() && now() < until; ) await pause(0.05);
+  if (decision.too_late) return ["mixed", "! Stop came too late: the move has been made in full."];
   return ["better", stop ? "✓ The motors have stopped." : "✓ The move has settled."];
 }
 

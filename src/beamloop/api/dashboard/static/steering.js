@@ -92,10 +92,9 @@ export function showSetting({ result, headline }) {
 }
 
 // What a person is asked to set, such as "nozzle_um to 75". Empty unless the epoch waits for one.
-function requestIn({ warnings, setting, readback }) {
+function requestIn({ warnings, targets }) {
   if (!warnings.some((warning) => warning.startsWith("manual: "))) return "";
-  const changed = manual.filter((knob) => setting[knob] !== readback[knob]);
-  return (changed.length ? changed : manual).map((knob) => `${knob} to ${knobValue(setting[knob])}`).join(", ");
+  return Object.entries(targets).map(([knob, target]) => `${knob} to ${knobValue(target)}`).join(", ");
 }
 
 // Fills in every knob, so that Move leads to that setting whatever is changed meanwhile. Nothing moves until then.

@@ -1,0 +1,87 @@
+"""No move undoes a turn by hand that the agent could not see when it was made."""
+
+import asyncio
+
+import pytest
+
+from beamloop.api.sequel import sequel
+from beamloop.control.agent.devices import Devices
+from beamloop.control.lease import Lease
+from tests.control.bench import Bench
+
+
+async def until_decided(bench, command):
+    while (reply := await bench.steering.submit(command, "tester")).status == "unknown":
+        pass
+    return reply
+
+
+async def assert_turn_stands(bench):
+    await asyncio.sleep(10)
+    assert bench.instrument.actuations == []
+    assert (bench.map.current.kind, bench.map.current.setting["jet_um"]) == ("steady", 30.0)
+    assert bench.map.current.by_hand == ("jet_um",)
+    assert await sequel(bench.store, 0, ["move"]) < bench.map.current.number
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("absence", ["killed", "paused", "without its store"])
+def test_an_agent_that_returns_rejects_a_move_against_the_epoch_before_the_turn(absence, seed, monkeypatch):
+    bench = Bench(seed, agents=1)
+    world, read_knobs = bench.world, Devices.read_knobs
+
+    async def read_slowly(*arguments):
+        await asyncio.sleep(0.3)
+        return await read_knobs(*arguments)
+
+    async def story():
+        monkeypatch.setattr(Devices, "read_knobs", read_slowly)
+        await asyncio.sleep(1)
+        node = "store0" if absence == "without its store" else "agent0"
+        (world.kill if absence == "killed" else world.pause)(node)
+        sending = asyncio.create_task(until_decided(bench, bench.command(id="move", step={"jet_um": 1.0})))
+        await asyncio.sleep(1)
+        bench.instrument.turn("jet_um", 30.0)
+        await asyncio.sleep(8)
+        (world.start if absence == "killed" else world.resume)(node)
+        assert (await sending).code == "wrong_epoch"
+        await assert_turn_stands(bench)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("held_up_by", ["its commit", "the gateway", "a takeover"])
+def test_an_accepted_move_is_not_sent_after_a_turn(held_up_by, monkeypatch):
+    bench = Bench(agents=1)
+    commit = Lease.commit
+
+    async def commit_slowly(*arguments):
+        await asyncio.sleep(0.4)
+        await commit(*arguments)
+
+    async def never_sent(*_):
+        await asyncio.Future()
+
+    async def story():
+        if held_up_by == "its commit":
+            monkeypatch.setattr(Lease, "commit", commit_slowly)
+        elif held_up_by == "the gateway":
+            bench.world.kill("instrument")
+        else:
+            monkeypatch.setattr(Devices, "move", never_sent)
+        await asyncio.sleep(0.1)
+        sending = asyncio.create_task(bench.send(id="move", set={"jet_um": 5.0}))
+        await asyncio.sleep(0.2)
+        if held_up_by == "a takeover":
+            bench.world.kill("agent0")
+        bench.instrument.turn("jet_um", 30.0)
+        assert (await sending).status == "accepted"
+        await asyncio.sleep(1)
+        monkeypatch.undo()
+        if held_up_by != "its commit":
+            bench.world.start("agent0" if held_up_by == "a takeover" else "instrument")
+        await assert_turn_stands(bench)
+        decision = await bench.decision("move")
+        assert (decision.state, decision.failure_code) == ("failed", "outdated")
+
+    bench.run(story)
