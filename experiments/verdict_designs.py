@@ -56,7 +56,7 @@ class Filtered:
 
     def direction(self, tallies, gap_s):
         pair = comparison.Pair(self.old, self.weigh(tallies), gap_s)
-        verdict = comparison.judge(pair, (), comparison.Terms(0), VerdictConfig())
+        verdict = comparison.judge(pair, comparison.Terms(0), VerdictConfig())
         return {"better": 1, "worse": -1}.get(verdict.hit_rate, 0)
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from beamloop.refine.hutch_sample import compile_kernels
 from beamloop.refine.review import warm_up
 from benchmarks.verdicts.cases import (
+    LONG_LAGS,
     ODD_SPEED,
     ODD_TRUST,
     OPEN,
@@ -36,6 +37,7 @@ SUITES = {
     "trust": TRUST,
     "odd-trust": ODD_TRUST,
     "odd-speed": ODD_SPEED,
+    "long-lags": LONG_LAGS,
     "open": OPEN,
     "link-speed": WITHOUT_CENTRE_SPEED,
     "link-trust": WITHOUT_CENTRE_TRUST,
@@ -56,7 +58,7 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
             cells[-1] += f" (late {' / '.join(late)})"
             if never := sum(map(math.isinf, times_s)):
                 cells[-1] += f" ({never} never)"
-            met &= case.name in {it.name for it in SIZES} or math.isfinite(
+            met &= case.name in {it.name for it in SIZES + LONG_LAGS} or math.isfinite(
                 judged if case.start.longest_s else p99
             )
             if case.targets_s and metric != "index_rate":
@@ -64,6 +66,7 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
     wrong = np.mean([bool(change.wrong) for change in changes])
     remade = np.mean([change.remade for change in changes])
     row = f"{', '.join(cells)}; wrong {wrong:.1%} of {len(changes)}; made again {remade:.1%}"
+    row += f"; called after 'waiting will not help' {np.mean([it.called_anyway for it in changes]):.1%}"
     return row, met and wrong <= ALLOWED_SHARE and remade <= REMADE_SHARE
 
 

@@ -245,6 +245,8 @@ TRUST = [
 ]
 
 _DIP = {"upset": -0.69}
+_HELD = {**_DIP, "upset_shape": "holds"}
+_MIDDLING = {"hit_probs": (0.08, 0.15, 0.32)}
 _FIRST = {"changes_a_run": 1, "quiet_moves": 4}
 # Moves that upset the jet for a moment, and jets that are nothing like a normal wander. Most lie on 10% over 0.5 s.
 ODD_JETS = {
@@ -276,6 +278,9 @@ ODD_JETS = {
 }
 # The first few such moves of a shift are just like changes, so these are played in shifts of 50.
 _LONG_UPSETS = [
+    Case("halved for 12 to 18 s", _jet(**_HELD, upset_s=(12, 18), seconds=30), **_MIDDLING, rate_hz=2000),
+    Case("halved, back over 15 s", _jet(**_DIP, upset_s=(15, 15), seconds=40), **_MIDDLING, rate_hz=2000),
+    Case("halved for 5 to 7 s, at 400 Hz", _jet(**_HELD, upset_s=(5, 7)), **_MIDDLING, rate_hz=400),
     Case("two knobs in turn, one down to 0.4 for 2 s", _jet(upset_shape="holds", upset_s=(2, 2)), other_knob),
     Case("halved for 5 to 7 s", _jet(**_DIP, upset_shape="holds", upset_s=(5, 7))),
     Case("halved, back over 6 s", _jet(**_DIP, upset_s=(6, 6))),
@@ -291,6 +296,13 @@ ODD_TRUST = [
     Case("the first move to start it off by 30%", _jet(upset_s=(1, 3)), start_off, **_FIRST),
     Case("20% over 4 s, afresh", _jet(sigma=0.2, tau_s=4, afresh=True)),
     Case("the first move to halve it for 3 s", _jet(upset_s=(3, 3)), dip, **_FIRST),
+    Case(
+        "the first move to hold it halved",
+        _jet(upset_shape="holds", upset_s=(1.5, 3), seconds=10),
+        dip,
+        **_FIRST,
+        declared_s=None,
+    ),
     Case("the first move to roughen a drifting jet", _real(**_LCLS, longest_s=0), roughen_and_slow, **_FIRST),
     Case("the move roughens the jet", _jet(), roughen, share=2),
     Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),
@@ -313,6 +325,29 @@ ODD_SPEED = [
         twofold_hits,
         targets_s=(5, 5),
         quantile=0.9,
+    ),
+]
+
+# A new slurry takes a minute to reach the beam.
+_LAG, _FEW_HITS = {"move_s": 60.0, "seconds": 30, "longest_s": 0}, {"rate_hz": 400, "hit_probs": (0.08, 0.15)}
+LONG_LAGS = [
+    *(
+        Case(f"a lag of 60 s, {name}", _real(**_LAG, **jet), changes_a_run=4, **_FEW_HITS)
+        for name, jet in {
+            "38% over 18 s": _LCLS,
+            "16% over 29 s, steps": {**_EUXFEL, "step_gap_s": 120},
+            "drift of 40% a minute": {"drift": 0.05},
+        }.items()
+    ),
+    *(
+        Case(
+            f"a lag of 60 s, steady, {factor} times",
+            _real(**_LAG),
+            partial(scale_hits, factor),
+            changes_a_run=1,
+            **_FEW_HITS,
+        )
+        for factor in (2, 3)
     ),
 ]
 

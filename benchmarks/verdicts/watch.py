@@ -30,6 +30,8 @@ class Change:
     uncovered: set[str] = field(default_factory=set)  # Metrics whose interval ever missed the truth.
     withdrawn: set[str] = field(default_factory=set)  # Metrics whose right call was ever taken back.
     remade: bool = False  # One of those was made again.
+    given_up: bool = False  # A verdict said that waiting would not help.
+    called_anyway: bool = False  # The yield got a direction after that.
     seconds: float = 0.0
     wrong_s: float = math.inf  # When the first wrong verdict came.
     # For each step of the jet that was twofold or more: the time until it was reported. Then the reports of no step.
@@ -76,6 +78,8 @@ def watch(shift: WatchedShift, change: Change) -> None:
     shift.watching = True
     for time_s, report in shift.run(change.after):
         change.seconds = time_s
+        change.called_anyway |= change.given_up and report.verdict.yield_ in ("better", "worse")
+        change.given_up |= "Waiting will not help" in report.verdict.detail
         for step in report.jet_steps:
             reported.setdefault(step.frame, time_s)
         intervals = (report.hit_rate, report.index_rate, report.yield_, report.resolution_a)

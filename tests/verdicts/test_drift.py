@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.signal import lfilter
 
+from beamloop.refine.review import Review
 from tests.refine.books import GRID, Hand, calm_review, finished, flags
 
 
@@ -102,14 +103,14 @@ def test_a_move_without_effect_says_how_large_a_change_it_can_have_made():
     assert verdict.frames == 240_000
 
 
-def test_epochs_far_apart_are_compared_by_the_moves_between_them_and_not_by_where_the_jet_has_got_to():
+def test_a_gain_that_a_fading_jet_has_hidden_is_not_called_a_loss_and_leaves_no_best_setting():
     review, jet = calm_review(), 0.25 * np.exp(np.linspace(0, -1.8, 2400))
     for number, (shares, effect) in enumerate(zip(np.split(jet, 4), (1, 1, 1, 2), strict=True)):
         stay(review, number, effect * shares)
     assert review.report(3).yield_.high < review.report(0).yield_.low
     assert review.verdict(2, 0).yield_ not in ("better", "worse")
-    assert (review.verdict(3, 0).yield_, review.verdict(0, 3).yield_) == ("better", "worse")
-    assert review.best(range(4)) == 3
+    assert (review.verdict(3, 0).yield_, review.verdict(0, 3).yield_) == ("undecided", "undecided")
+    assert review.best(range(4)) is None
 
 
 @pytest.mark.parametrize("unstable", [np.r_[level(0.3, 6), level(0.075, 8)], np.geomspace(0.3, 0.075, 280)])
@@ -120,7 +121,7 @@ def test_a_setting_that_does_not_last_spoils_no_comparison_across_it(unstable):
     assert review.verdict(2, 0).yield_ != "better"
     assert review.verdict(3, 0).yield_ not in ("better", "worse")
     assert review.verdict(3, 0).change["yield"].value == pytest.approx(1, abs=0.15)
-    assert review.best(range(3)) == 0
+    assert review.best(range(3)) is None  # A jet that fell by itself would give the same frames.
 
 
 def test_the_best_setting_is_never_one_that_a_comparison_shows_to_be_beaten():
@@ -185,7 +186,7 @@ def test_a_step_in_between_is_not_put_down_to_a_fading_that_both_stays_show(unst
         stay(review, number, shares)
     assert review.verdict(2, 0).yield_ != "better"
     assert review.verdict(3, 0).yield_ not in ("better", "worse")
-    assert review.best(range(3)) == 0
+    assert review.best(range(3)) is None  # A jet that fell by itself would give the same frames.
 
 
 def test_a_smooth_break_up_in_between_is_not_put_down_to_a_fading_that_both_stays_show():
@@ -201,3 +202,48 @@ def test_a_jet_that_fades_for_minutes_makes_no_later_stay_worse():
     for number, shares in enumerate(np.split(jet, 12)[:11]):
         stay(review, number, shares)
     assert review.verdict(10, 0).yield_ != "worse"
+
+
+@pytest.mark.parametrize(("stays", "stay_s"), [(20, 10), (200, 1)])
+def test_a_fading_jet_makes_no_later_stay_worse_however_many_moves_lie_between(stays, stay_s):
+    review, jet = calm_review(), 0.25 * np.exp(np.linspace(0, -2.5, stays * stay_s * 20))
+    for number, shares in enumerate([level(0.25, 15), *np.split(jet, stays), level(jet[-1], 15)]):
+        stay(review, number, shares)
+    assert review.verdict(stays + 1, 0).yield_ == "undecided"
+
+
+def test_a_change_on_which_both_routes_agree_is_called_across_many_moves():
+    review = calm_review()
+    for number in range(30):
+        stay(review, number, level(0.05 if number < 15 else 0.1, 6))
+    assert (review.verdict(29, 0).yield_, review.verdict(0, 29).yield_) == ("better", "worse")
+    assert review.best(range(30)) >= 15
+
+
+def test_a_threefold_change_is_called_after_a_lag_of_a_minute_on_a_steady_jet():
+    review = Review(GRID)
+    stay(review, 0, level(0.01, 30))
+    stay(review, 1, level(0.01, 60), "transition")
+    assert stay(review, 2, level(0.03, 30)).report().verdict.yield_ == "better"
+
+
+def test_nobody_is_told_that_waiting_will_not_help_while_a_steady_jet_can_still_bring_a_call():
+    review = Review(GRID)
+    stay(review, 0, level(0.01, 10))
+    stay(review, 1, level(0.01, 30), "transition")
+    hand = stay(review, 2, level(0.0175, 1))
+    verdicts = [go_on(hand, level(0.0175, 2)).verdict for _ in range(50)]
+    assert (verdicts[3].yield_, verdicts[-1].yield_) == ("undecided", "better")
+    assert not any("will not help" in verdict.detail for verdict in verdicts)
+
+
+def test_a_verdict_says_how_long_it_must_wait_and_how_long_it_has_held():
+    review = Review(GRID)
+    stay(review, 0, level(0.1, 15))
+    hand = stay(review, 1, level(0.2, 2))
+    early = hand.report().verdict
+    assert (early.wait_s, early.held_s) == (4.5, 2) and "no verdict comes in its first 4.5 s" in early.detail
+    held = go_on(hand, level(0.2, 10)).verdict
+    assert (held.yield_, held.held_s, held.detail) == ("better", 12, "The change has held for 12 s.")
+    gone = go_on(hand, level(0.1, 5)).verdict
+    assert (gone.held_s, gone.detail) == (12, "The change held for 12 s, and then went back.")

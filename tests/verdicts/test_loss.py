@@ -36,9 +36,7 @@ def tallied(slices):
 def judged(before, after, rate_hz):
     earlier = weigh(before, np.zeros(0, SENT), Lessons(), (), slice_s := Grid.at(rate_hz).slice_s)
     later = weigh(after, np.zeros(0, SENT), earlier.lessons, (), slice_s)
-    return judge(Pair(earlier, later, 0.3), (), Terms(0), VerdictConfig()).hit_rate, later.interval(
-        "hit_rate"
-    )
+    return judge(Pair(earlier, later, 0.3), Terms(0), VerdictConfig()).hit_rate, later.interval("hit_rate")
 
 
 @pytest.mark.parametrize(

@@ -317,4 +317,4 @@ def warm_up() -> None:
     evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
     tag_ratios(tallies, tallies)
     KeptSlices()
-    judge(Pair(evidence, evidence, 1.0), (), Terms(0), VerdictConfig())
+    judge(Pair(evidence, evidence, 1.0), Terms(0), VerdictConfig())

@@ -1,16 +1,20 @@
 """The one rule for the best setting: the highest yield that is certain, among the settings that no other beats.
 
+A jet that fades gives its highest yield at the first setting, whatever that is worth. So no setting is named while the
+moves themselves put an undecided rival ahead of the one with the highest yield.
+
 Every setting competes. The work stays small because a comparison is made only if it could end in the rival's favour,
 and is not made again until something that it rests on has changed.
 """
 
 import math
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Hashable, Mapping
 from itertools import chain
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.results import Verdict
+from beamloop.verdicts.between import Course
 from beamloop.verdicts.comparison import least_drift
 from beamloop.verdicts.estimate import CHANGE_ODDS, least_deviations
 from beamloop.verdicts.evidence import Evidence
@@ -19,6 +23,11 @@ from beamloop.verdicts.study import Levels
 from beamloop.verdicts.wander import JET
 
 _LOWEST_YIELD = 0.5  # That the limits of a sharper setting may allow, relative to the one that it beats.
+_FIRST_TRIED = (
+    24  # The rivals within so many epochs are the likeliest to win, since the jet has drifted least.
+)
+
+_Outcome = Literal["wins", "undecided", "does not win"]
 
 
 class _End(NamedTuple):
@@ -28,6 +37,7 @@ class _End(NamedTuple):
     slack: float  # A comparison corrects the yield for missing frames and for drop-outs, by less than this.
     variance_below: float  # Of counting, for the yield.
     variance_above: float
+    variance: float  # Of the yield, from all causes.
     log_resolution: float
     resolution_variance: float  # At least.
 
@@ -40,6 +50,7 @@ class _End(NamedTuple):
             - levels.dropouts.log_factor,
             yield_.below.variance if yield_ else math.nan,
             yield_.above.variance if yield_ else math.nan,
+            yield_.variance if yield_ else math.nan,
             resolution.log_value if resolution else math.nan,
             min(resolution.below.variance, resolution.above.variance) if resolution else math.nan,
         )
@@ -56,7 +67,7 @@ def merit_of(evidence: Evidence) -> Merit | None:
     """None if no yield is certain."""
     if not ((yield_ := evidence.interval("yield")) and yield_.low):
         return None
-    walk = JET.median_walk(evidence.lessons.jet.belief)
+    walk = JET.walk_at(evidence.lessons.jet.belief, 0.5)
     certain = yield_.low * (1 - evidence.end.dropouts.share)
     return Merit(certain, _End.of(evidence.start), _End.of(evidence.end), walk)
 
@@ -64,8 +75,9 @@ def merit_of(evidence: Evidence) -> Merit | None:
 class Shift(Protocol):
     def verdict(self, number: int, against: int) -> Verdict: ...
 
-    def near(self, number: int) -> range:
-        """The epochs with which this one may be compared by way of the moves in between."""
+    def is_same_setting(self, number: int, other: int) -> bool: ...
+
+    def yield_between(self, earlier: int, later: int) -> Course: ...
 
     def seconds_between(self, earlier: int, later: int) -> float: ...
 
@@ -81,27 +93,41 @@ class Ranking:
         self._yield_deviations = least_deviations(YIELD_AFTER_A_FACTOR.odds)
         self._limit_deviations = least_deviations(CHANGE_ODDS)
         self._resolution_deviations = least_deviations(STANDARDS["resolution"].odds)
-        self._outcomes: dict[tuple[int, int], tuple[Hashable, bool]] = {}
+        self._outcomes: dict[tuple[int, int], tuple[Hashable, _Outcome]] = {}
         self._victors: dict[int, int] = {}  # Over each epoch, when it was last looked at.
 
     def best(self, merits: Mapping[int, Merit], shift: Shift) -> int | None:
-        """If every one is beaten, which takes a circle of comparisons, the highest certain yield decides alone."""
+        """None if an undecided rival may be better. In a circle of comparisons, the highest certain yield decides."""
         ranked = sorted(merits, key=lambda n: -merits[n].certain_yield)
         for number in ranked:
-            near = shift.near(number)
-            for rival in chain([self._victors.get(number, number)], _outwards(number, near), ranked):
+            near = (number + side * distance for distance in range(1, _FIRST_TRIED + 1) for side in (-1, 1))
+            for rival in chain([self._victors.get(number, number)], near, ranked):
                 if rival == number or rival not in merits:
                     continue
-                could_win = rival in near or self._could_win_across(rival, number, merits, shift)
-                if could_win and self._beats(rival, number, shift):
+                if (
+                    self._could_win(rival, number, merits, shift)
+                    and self._outcome(rival, number, shift) == "wins"
+                ):
                     self._victors[number] = rival
                     break
             else:
-                return number
+                ahead = (it for it in ranked if it != number and self._is_ahead(it, number, merits, shift))
+                return (
+                    None if any(self._outcome(it, number, shift) == "undecided" for it in ahead) else number
+                )
         return next(iter(ranked), None)
 
-    def _beats(self, rival: int, number: int, shift: Shift) -> bool:
-        """By a higher yield, or by being sharper with about the same yield."""
+    def _is_ahead(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:
+        """Whether the moves between the two give the rival more yield, by the margin and a standard error."""
+        earlier, later, sign = (rival, number, -1) if rival < number else (number, rival, 1)
+        before, after = merits[earlier].end, merits[later].start
+        within, variance, _ = shift.yield_between(earlier, later)
+        lead = sign * (after.log_yield - before.log_yield - within)
+        least = math.sqrt(before.variance + after.variance + variance) - math.log(self._least_yield)
+        return lead > least and not shift.is_same_setting(rival, number)
+
+    def _outcome(self, rival: int, number: int, shift: Shift) -> _Outcome:
+        """A rival wins by a higher yield, or by being sharper with about the same yield."""
         basis, known = shift.basis(*sorted((rival, number))), self._outcomes.get((rival, number))
         if known is None or known[0] != basis:
             verdict = shift.verdict(rival, number)
@@ -109,16 +135,21 @@ class Ranking:
             is_sharper = verdict.resolution == "better" and "resolution" in verdict.change
             as_many = bool(yields and yields.value >= self._least_yield and yields.low >= _LOWEST_YIELD)
             wins = verdict.yield_ == "better" or (is_sharper and as_many and verdict.yield_ != "worse")
-            known = self._outcomes[rival, number] = basis, wins
+            is_open = verdict.yield_ == "undecided" and yields is not None
+            outcome: _Outcome = "wins" if wins else "undecided" if is_open else "does not win"
+            known = self._outcomes[rival, number] = basis, outcome
         return known[1]
 
-    def _could_win_across(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:
-        """False only if its lead is within the narrowest limits that a comparison across their gap can have."""
+    def _could_win(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:
+        """False only if its lead is within the narrowest limits that their comparison can have."""
         earlier, later = (rival, number) if rival < number else (number, rival)
         before, after, sign = merits[earlier].end, merits[later].start, 1 if rival == later else -1
         lead = sign * (after.log_yield - before.log_yield) + before.slack + after.slack
         if not math.exp(lead) >= self._least_yield:
             return False
+        along = shift.yield_between(earlier, later).variance
+        if not along:  # They are neighbours, and a call on a move stands on less than it took.
+            return True
         theirs, own = (after, before) if rival == later else (before, after)
         counting = theirs.variance_below + own.variance_above
         error = math.sqrt(before.resolution_variance + after.resolution_variance)
@@ -126,9 +157,4 @@ class Ranking:
         if is_sharper and lead - self._limit_deviations * math.sqrt(counting) >= math.log(_LOWEST_YIELD):
             return True
         drift = least_drift(merits[later].walk, shift.seconds_between(earlier, later))
-        return lead > self._yield_deviations * math.sqrt(drift + counting)
-
-
-def _outwards(number: int, near: range) -> Iterator[int]:
-    """The nearest are the likeliest to win, since the jet has drifted least."""
-    yield from sorted(near, key=lambda other: abs(other - number))
+        return lead > self._yield_deviations * math.sqrt(min(drift, along) + counting)

@@ -91,7 +91,7 @@ class Evidence:
     @property
     def seconds(self) -> float:
         """The length of the stay, without the times that are known to have lacked beam or jet."""
-        return self.mean.seconds + self.left_out_s
+        return float(self.mean.seconds + self.left_out_s)
 
     @property
     def has_settled(self) -> bool:

@@ -1,4 +1,4 @@
-"""Says what a comparison knows while the yield is undecided, and whether waiting can help."""
+"""Says how long a call has held, or else what a comparison knows so far and whether waiting can help."""
 
 import math
 from typing import NamedTuple
@@ -6,11 +6,14 @@ from typing import NamedTuple
 from beamloop.model.results import Call, Interval
 from beamloop.verdicts import dropouts
 from beamloop.verdicts.estimate import Estimate
+from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.headline import TOO_EARLY, headline
-from beamloop.verdicts.study import Levels
+from beamloop.verdicts.upset import UNSETTLED_S
 
 EARLY_S = 5.0  # Until then a move may have upset the jet or made it rough, and waiting always helps.
 WORTH_WAITING = 0.3  # The share of a ratio's variance that more data must be able to remove.
+LEARNING_S = 60.0  # Until a stay is this long, it may still show that the jet wanders less than was feared.
+CALLED_DEVIATIONS = 2.5  # Hardly any change is called that is fewer standard errors than this.
 SHORT_STAY_S = 3.0
 LONG_MOVE_S = 1.5
 FEW_INDEXED = 0.1  # Of the hits.
@@ -23,20 +26,38 @@ class Question(NamedTuple):
     calls: dict[str, Call]
     limits: dict[str, Interval]  # 0 and infinity where one side had none.
     ratios: dict[str, Estimate]
-    earlier: Levels
-    later: Levels
+    earlier: Evidence
+    later: Evidence
     gap_s: float
-    gap_variance: float
+    gap_variance: float  # Of what the jet may have done in the gap.
+    least_gap_variance: float  # What that could come down to, if the jet went on to hold steady.
     is_open: bool  # The later epoch is still taking frames.
+
+    @property
+    def called(self) -> set[str]:
+        """The metrics that have a direction."""
+        return {metric for metric, call in self.calls.items() if call in ("better", "worse")}
+
+    @property
+    def went_back_s(self) -> float:
+        """When a jump that a call rests on had gone back. 0 if none has."""
+        metrics = self.called | ({"hit_rate", "index_rate"} if "yield" in self.called else set())
+        return min((it.held_s for it in self.later.jumps if it.held_s and it.metric in metrics), default=0.0)
 
 
 def explain(question: Question) -> tuple[str, str]:
     """The headline, and a few sentences to go under it."""
     short, detail = _on_the_rates(question)
-    later, earlier = question.later.dropouts, question.earlier.dropouts
+    later, earlier = question.later.start.dropouts, question.earlier.end.dropouts
     shares = {"later": later.share, "earlier": earlier.share}
     on_dropouts = dropouts.sentence(shares, counted=dropouts.surely_differ(later, earlier))
-    return short, f"{on_dropouts} {detail}".strip()
+    return short, " ".join(filter(None, [_on_holding(question), on_dropouts, detail]))
+
+
+def _on_holding(question: Question) -> str:
+    if question.went_back_s:
+        return f"The change held for {question.went_back_s:.0f} s, and then went back."
+    return f"The change has held for {question.later.seconds:.0f} s." if question.called else ""
 
 
 def _on_the_rates(question: Question) -> tuple[str, str]:
@@ -52,21 +73,29 @@ def _on_the_rates(question: Question) -> tuple[str, str]:
     if calls["yield"] != "undecided":
         return short, _zero_on_one_side(limits)
     known, helps = _known(limits), _waiting_helps(question)
+    if question.is_open and not question.later.has_settled and question.later.wait_s > UNSETTLED_S:
+        return (
+            short,
+            f"This move may upset the jet, so no verdict comes in its first {question.later.wait_s:.1f} s.",
+        )
     if short == TOO_EARLY and (known or not helps):
         short = known or "Cannot tell"
         known = ""
-    advice = "Waiting will narrow that." if helps else f"Waiting will not help: {_cause(question)}"
-    if helps and short == TOO_EARLY:
-        advice = "Waiting will help."
+    if helps:
+        advice = "Waiting will help." if short == TOO_EARLY else "Waiting will narrow that."
+    elif _may_yet_be_called(question):
+        advice = f"Waiting may help if the jet holds steady. For now, {_cause(question)}"
+    else:
+        advice = f"Waiting will not help: {_cause(question)}"
     return short, f"{known}. {advice}" if known else advice
 
 
 def _nothing_to_compare(question: Question) -> str:
-    if not question.later.estimates:
+    if not question.later.start.estimates:
         return "No frame with beam and jet has been counted yet."
-    if not question.earlier.estimates:
+    if not question.earlier.end.estimates:
         return "The setting before has no frames with beam and jet to compare with."
-    which = "the later setting" if "yield" not in question.later.estimates else "the earlier setting"
+    which = "the later setting" if "yield" not in question.later.start.estimates else "the earlier setting"
     return f"No hit of {which} has come back from indexing yet."
 
 
@@ -89,16 +118,27 @@ def _known(limits: Interval) -> str:
 
 
 def _waiting_helps(question: Question) -> bool:
-    ratio, later = question.ratios["yield"], question.later
+    ratio, later = question.ratios["yield"], question.later.start
     outcomes = question.ratios.get("index_rate")
     if outcomes and max(outcomes.below.unknown, outcomes.above.unknown) > math.sqrt(ratio.variance):
         return True  # Hits are still being indexed.
     if not question.is_open:
         return False
-    if dropouts.may_come_to_count(later.dropouts, question.earlier.dropouts):
+    if dropouts.may_come_to_count(later.dropouts, question.earlier.end.dropouts):
         return True
     early = later.seconds < EARLY_S and not later.ends_at_step
     return early or (ratio.reducible > WORTH_WAITING * ratio.variance and not _loss_hides(ratio))
+
+
+def _may_yet_be_called(question: Question) -> bool:
+    """Whether the yield would be called if the rest of the stay went as well as can be hoped."""
+    ratio = question.ratios["yield"]
+    side = ratio.below if ratio.log_value > 0 else ratio.above
+    of_gap = max(question.gap_variance - question.least_gap_variance, 0.0)
+    may_narrow = question.later.seconds < LEARNING_S or ratio.reducible > 0 or question.gap_s > LONG_MOVE_S
+    size = abs(ratio.log_value) - side.unknown - side.scattered + 2 * math.sqrt(max(ratio.reducible, 0.0))
+    error = math.sqrt(max(ratio.variance - ratio.reducible - of_gap, 0.0))
+    return question.is_open and may_narrow and size > CALLED_DEVIATIONS * error
 
 
 def _loss_hides(ratio: Estimate) -> bool:
@@ -106,8 +146,14 @@ def _loss_hides(ratio: Estimate) -> bool:
 
 
 def _cause(question: Question) -> str:
-    ratio, earlier, later = question.ratios["yield"], question.earlier, question.later
+    ratio, earlier, later = question.ratios["yield"], question.earlier.end, question.later.start
     before, after = (each.estimates["yield"].variance for each in (earlier, later))
+    for which, stay in ("later", question.later), ("earlier", question.earlier):
+        if not stay.has_settled and (which == "later" or stay.wait_s > UNSETTLED_S):
+            return (
+                f"the {which} setting was left after {stay.seconds:.1f} s, while its move may still have upset the "
+                f"jet. Stay for at least {stay.wait_s:.1f} s."
+            )
     if _loss_hides(ratio):
         return "frames went missing that could have been the hits. Find the cause, then make the move again."
     rates = [each.estimates["index_rate"] for each in (earlier, later) if "index_rate" in each.estimates]

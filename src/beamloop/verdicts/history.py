@@ -3,7 +3,6 @@
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Hashable, Iterable
 from functools import cache, lru_cache
-from itertools import islice, pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -14,9 +13,10 @@ from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.best import Merit, Ranking, merit_of
-from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge
+from beamloop.verdicts.between import NOTHING_BETWEEN, Between, Course
+from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
-from beamloop.verdicts.knob_memory import LATE_S, PRESUMED_UPSET_S, KnobMemory, Move
+from beamloop.verdicts.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
 from beamloop.verdicts.likeness import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.upset import wait_for
@@ -77,6 +77,8 @@ class History:
         self._changed_at: dict[int, int] = {}  # By a count of all changes to spans and evidence.
         self._changes = 0
         self._starts_s = [0.0]  # For each of the first epochs, the seconds of all before it.
+        self._stays: dict[int, tuple[Hashable, Between]] = {}  # Of each steady epoch, with what it rests on.
+        self._totals = [NOTHING_BETWEEN]  # For each of the first epochs, the sums over all stays before it.
         self._judge = lru_cache(maxsize=128)(judge)
 
     def enter(self, number: int, span: Span) -> None:
@@ -96,6 +98,7 @@ class History:
 
     def _note_change(self, number: int) -> None:
         self._changed_at[number] = self._changes = self._changes + 1
+        del self._totals[number + 1 :]
 
     def forget(self, number: int) -> None:
         """Its evidence is of a superseded indexing version."""
@@ -148,7 +151,7 @@ class History:
         """Tell the memory what became of this epoch's jumps. A short stay teaches nothing unless one went back."""
         held_s, sudden = max(((jump.held_s, jump.sudden) for jump in evidence.jumps), default=(0.0, False))
         if held_s or evidence.seconds >= wait_for(PRESUMED_UPSET_S):
-            move = Move(float(min(evidence.seconds // 1, LATE_S)), bool(evidence.jumps), held_s, sudden)
+            move = Move(min(evidence.seconds // 1, LATE_S), bool(evidence.jumps), held_s, sudden)
             self.memory.learn({knob: {number: move} for knob in self._moved(number)})
 
     def _moved(self, number: int) -> tuple[str, ...]:
@@ -210,11 +213,11 @@ class History:
             is_open=second.is_open,
             hits_differ=first.indexed.screened.differs_from(second.indexed.screened),
         )
-        pair, moves = self._pair(earlier, later), () if part else self._moves(earlier, later)
+        pair = self._pair(earlier, later)
         if part:
-            pair = Pair(part.earlier, part.later, pair.gap_s)
+            pair = pair._replace(earlier=part.earlier, later=part.later)
             terms = terms._replace(strictness=part.strictness)
-        verdict = self._judge(pair, moves if len(moves) > 1 else (), terms, self._config)
+        verdict = self._judge(pair, terms, self._config)
         verdict = as_far_as_alike(verdict, first.indexed, second.indexed)
         if any(versions):
             verdict = replace(
@@ -236,13 +239,35 @@ class History:
                 merits[number] = merit
         return self._ranking.best(merits, self)
 
-    def near(self, number: int) -> range:
-        """The epochs that are at most `MOST_JUMPS` moves away."""
-        place, steady = bisect_left(self._steady, number), self._steady
-        reached = [number]
-        for places in range(place - 1, -1, -1), range(place + 1, len(steady)):
-            reached += islice((steady[it] for it in places if self._has_frames(steady[it])), MOST_JUMPS)
-        return range(min(reached), max(reached) + 1)
+    def is_same_setting(self, number: int, other: int) -> bool:
+        """False if their knobs are not known."""
+        one, two = self.spans[number].setting, self.spans[other].setting
+        return bool(one and two) and self.memory.moved(one, two) == (NO_KNOB,)
+
+    def between(self, earlier: int, later: int) -> Between:
+        """The sums over the stays that lie between two epochs."""
+        if (
+            self.reference_of(later) or 0
+        ) <= earlier:  # A live verdict must not wait for old epochs to be unpacked.
+            return NOTHING_BETWEEN
+        return self._total_before(later).less(self._total_before(earlier + 1))
+
+    def yield_between(self, earlier: int, later: int) -> Course:
+        """The yield's part of `between`, for a quarter of the work."""
+        return self._total_before(later).of("yield").less(self._total_before(earlier + 1).of("yield"))
+
+    def _total_before(self, end: int) -> Between:
+        totals = self._totals
+        for number in range(len(totals) - 1, end):
+            totals.append(totals[-1].plus(self._stay(number)) if self.is_steady(number) else totals[-1])
+        return totals[end]
+
+    def _stay(self, number: int) -> Between:
+        reference = self.reference_of(number)
+        basis = self._changed_at[number], 0 if reference is None else self._changed_at[reference]
+        if number not in self._stays or self._stays[number][0] != basis:
+            self._stays[number] = basis, Between.of_stay(self.evidence(number), self.evidence(reference))
+        return self._stays[number][1]
 
     def seconds_between(self, earlier: int, later: int) -> float:
         starts_s = self._starts_s
@@ -252,26 +277,17 @@ class History:
 
     def basis(self, earlier: int, later: int) -> Hashable:
         """It changes with anything that their comparison rests on."""
-        read = range(earlier, later + 1) if later in self.near(earlier) else (earlier, later)
         last = self.standing.get(later)
         calls = [last[metric] for metric in STANDARDS] if last and last.against == earlier else []
-        return max(self._changed_at.get(n, 0) for n in read), self.seconds_between(earlier, later), *calls
-
-    def _moves(self, earlier: int, later: int) -> tuple[Pair, ...]:
-        """From one epoch to the other, by way of the steady ones with data. Nothing if they are too many or unlike."""
-        route = [later]
-        while route[0] > earlier and len(route) <= MOST_JUMPS:
-            route.insert(0, max(self.reference_of(route[0]) or 0, earlier))
-        if route[0] != earlier or any(self.differences(*ends) for ends in pairwise(route)):
-            return ()
-        return tuple(self._pair(*ends) for ends in pairwise(route))
+        changed_at = max(self._changed_at.get(n, 0) for n in (earlier, later))
+        return changed_at, self.seconds_between(earlier, later), self.between(earlier, later), *calls
 
     def _pair(self, earlier: int, later: int) -> Pair:
         """The gap is the longer of what the frames and the clock say: a detector may pause, or a clock be wrong."""
         gap_s = self.seconds_between(earlier, later)
         if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
             gap_s = max(gap_s, after[0] - before[1])
-        return Pair(self.evidence(earlier), self.evidence(later), gap_s)
+        return Pair(self.evidence(earlier), self.evidence(later), gap_s, self.between(earlier, later))
 
 
 @lru_cache(maxsize=64)

@@ -119,4 +119,6 @@ def _on_hit_rate_alone(verdict: Verdict, headline: str, detail: str) -> Verdict:
         change={metric: ratio for metric, ratio in verdict.change.items() if metric == "hit_rate"},
         detail=detail,
         frames=verdict.frames,
+        held_s=verdict.held_s,
+        wait_s=verdict.wait_s,
     )

@@ -3,6 +3,8 @@
 Each way in which the jet may behave gives one. Those that are alike are merged, so that a mixture has some dozens.
 """
 
+import math
+from bisect import bisect_left
 from typing import TypeAlias
 
 import msgspec
@@ -17,6 +19,7 @@ Floats: TypeAlias = npt.NDArray[np.float64]
 _LADDER = np.exp(np.arange(-42, 3) * np.log(2) / 2)
 _RUNGS, _CENTRES = len(_LADDER), 6  # The second counts the classes of centres on each side of the middle one.
 _NEGLIGIBLE = 1e-7  # Of a weight.
+_BOUNDS = np.arange(0, 30, 0.002)
 
 
 class Errors(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -51,6 +54,16 @@ class Errors(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def less(self, amount: float) -> "Errors":
         return Errors(self.expected, self.feared, self.centres - amount, self.variances)
+
+    def bound(self, risk: float) -> float:
+        """The size that an error is expected to exceed with this chance, to within 0.002."""
+        parts = [*zip(self.expected, self.centres, np.sqrt(2 * self.variances + 1e-12), strict=True)]
+
+        def is_rare(size: float) -> bool:
+            tails = (w * math.erfc((size + side * c) / s) for w, c, s in parts for side in (1, -1))
+            return bool(sum(tails) / 2 <= risk)
+
+        return float(_BOUNDS[bisect_left(_BOUNDS, True, hi=len(_BOUNDS) - 1, key=is_rare)])
 
     @property
     def mean(self) -> float:

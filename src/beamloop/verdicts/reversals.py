@@ -66,7 +66,7 @@ def find_jumps(
         sudden = any(abs(cut - back) <= settled / 2 for cut in cuts)
         # An upset may end in stages, and holds until the last.
         back = max([back, *(step for step in steps if step <= max(1.5 * back, PROMPT_S / stay.slice_s))])
-        jumps.append(Jump(metric, round(back * stay.slice_s, 2), sudden))
+        jumps.append(Jump(metric, round(float(back * stay.slice_s), 2), sudden))
     return tuple(jumps)
 
 

@@ -71,9 +71,10 @@ class WanderModel:
         carried = self._size_spread.T.dot(by_drift.reshape(len(self.sizes), -1)).ravel()
         return np.asarray((1 - self.fresh_start) * carried + self.fresh_start * self.first_belief)
 
-    def median_walk(self, belief: Floats) -> float:
+    def walk_at(self, belief: Floats, share: float) -> float:
+        """This quantile of the variance that drift adds in a second."""
         by_drift = belief.reshape(-1, len(self.drifts)).sum(axis=0)
-        return float(self.walk[by_drift.cumsum().searchsorted(0.5)])
+        return float(self.walk[by_drift.cumsum().searchsorted(share)])
 
     def fit(self, series: Series, jumps: Floats, shapes: Floats, slice_s: float) -> Upsets:
         """`jumps` is the variance of a step just before each slice, and is mostly zero. `shapes` are of upsets."""
