@@ -28,6 +28,9 @@ of the first exposure, and a wait for the trigger does not look like lateness.
 The first version applied the newest offset to a series for its whole length. With a wall clock that slews by 400 ppm, a punctual series
 seemed to come from the future after some minutes, and was undated; a late one lost its delay. Readings now improve a date for only 5 s.
 
+A stopping gateway at first took any image within `counter_lag_s` for punctual. With a lag of 1 s it hung up on a backlog, which the detector drops.
+It now waits until images come within 0.1 s of their exposure. A stream with a longer constant delay makes it wait its full 60 s, but costs nothing more.
+
 ## Results and costs
 
 On real processes with a delay of 1.5 s, no frame counts under the wrong setting, and 352 get the new one. In the simulated backlogs,

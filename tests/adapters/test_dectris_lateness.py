@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.errors import Unreachable
@@ -382,8 +383,11 @@ def test_a_late_series_at_another_rate_has_its_own_rate_and_clock_time():
     assert any(it.startswith("rate: ") for it in last.warnings)
 
 
-def test_a_gateway_that_is_stopped_while_a_backlog_drains_slowly_reads_all_of_it():
+@pytest.mark.parametrize("counter_lag_s", [0.2, 1.0])
+def test_a_gateway_that_is_stopped_while_a_backlog_drains_slowly_reads_all_of_it(counter_lag_s):
     beamline = StoppableNarrow()
+    instrument = replace(beamline.cluster.instrument, counter_lag_s=counter_lag_s)
+    beamline.cluster = replace(beamline.cluster, instrument=instrument)
     beamline.most_hz = 105
 
     async def story():

@@ -12,7 +12,7 @@ from beamloop.adapters.dectris.protocol import Sighting
 from beamloop.control.instrument import BEHIND_KEPT_S
 
 _SPARE_S = 0.03  # Of the counter's lag: the next image may be this much later than the last.
-_JITTER_S = 0.1  # What the counter's lag is meant to have beyond one exposure and its usual way.
+_PUNCTUAL_S = 0.1  # An image that arrives within this of the end of its exposure has lain in no queue.
 _WORST_KEPT_S = 30.0  # For an agent that has missed some readings.
 _WILD_STEP = 1 << 17  # An id so far beyond the count needs a second one near it.
 
@@ -43,6 +43,7 @@ class Count:
         # The first image that is not counted was taken no earlier than this, and exactly then if it has come itself.
         self._next, self._next_came = self._newest, False
         self._waits_since = math.inf
+        self._period_s = math.inf  # The shortest time from one image to the next. No exposure is longer.
         self._late: list[tuple[float, float]] = []  # Recent late steps: when, and how late.
         self._wild = -_WILD_STEP  # The newest id that lay far beyond the count.
 
@@ -58,6 +59,9 @@ class Count:
         if highest >= self.seen:
             if origin is None or last_s <= self._newest.time_s:
                 origin = self._stream.begin(last_s, sighting.series_date_s, now, in_turn=in_turn)
+            else:
+                period_s = (last_s - self._newest.time_s) / (highest + 1 - self.seen)
+                self._period_s = min(self._period_s, period_s)
             self._stream.note(origin, last_s, idle_at, now)
             self._newest, self.seen = _Stamp(origin, last_s), highest + 1
             if self._next.origin is None:
@@ -110,7 +114,7 @@ class Count:
     def is_punctual(self, time_s: float, now: float) -> bool:
         """Whether the image with this timestamp, which has just been noted, came too soon to have lain in a queue."""
         origin, stream = self._newest.origin, self._stream
-        usual_s = max(stream.counter_lag_s - _JITTER_S, (stream.declared_s or 0.0) + _JITTER_S)
+        usual_s = (stream.declared_s or min(self._period_s, stream.counter_lag_s)) + _PUNCTUAL_S
         return _Stamp(origin if time_s <= self._newest.time_s else None, time_s).delay_s(now) <= usual_s
 
     def waiting_s(self, now: float) -> float:

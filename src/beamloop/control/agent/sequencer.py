@@ -487,6 +487,8 @@ class Sequencer:
         if self.steady and (may_grow or unvouched):
             self._interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
+        if series.recorded:
+            timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self._leaps.begin_run()
         if (
