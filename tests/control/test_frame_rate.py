@@ -1,0 +1,140 @@
+"""A detector whose frame rate is not the cluster file's."""
+
+import asyncio
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.control.agent.dating import MAX_ERROR_S
+from beamloop.control.agent.frame_rate import FrameRate
+from beamloop.model.clock_time import unix_time_of
+from tests.control.bench import RATE_HZ, Bench
+
+
+def rates_of(count_at, seconds, declared_hz=400.0, seed=0):
+    """The measured rate after each rise, by time. `count_at` gives the run and the count at a time."""
+    rate, random, time, last, rates = FrameRate(declared_hz), Random(seed), 0.0, None, {}
+    while (time := time + random.uniform(0.03, 0.04)) < seconds:
+        if last != (last := count_at(time)) and last[1]:
+            rate.note(*last, time + random.uniform(0, 0.005))
+            rates[time] = rate.measured_hz
+    return rates
+
+
+@pytest.mark.parametrize(
+    ("true_hz", "within_s"), [(1, 6), (10, 1.3), (50, 1.1), (360, 1.1), (385, 5), (3200, 0.4)]
+)
+def test_another_rate_is_measured_soon(true_hz, within_s):
+    rates = rates_of(lambda time: (1, int(true_hz * time)), 100)
+    assert all(hz == pytest.approx(true_hz, rel=0.03) for time, hz in rates.items() if time > within_s)
+
+
+def trains(period_s, length_s):
+    return lambda time: (1, int(400 * period_s * (time // period_s + min(time % period_s / length_s, 1))))
+
+
+AS_DECLARED = {
+    "steady": lambda time: (1, int(401 * time)),
+    "trains at 10 Hz": trains(0.1, 0.001),
+    "trains at 1 Hz": trains(1.0, 0.3),
+    "trains every 1.8 s": trains(1.8, 0.5),
+    "rows with long pauses": lambda time: (1, int(400 * (time // 8 * 3 + min(time % 8, 3)))),
+    "a short pause": lambda time: (1, int(400 * (min(time, 0.5) + max(time - 1.2, 0)))),
+    "a counter that sticks": lambda time: (1, int(400 * (0.4 if 0.4 < time < 0.9 else time))),
+    "a leap": lambda time: (1, int(400 * time) + 10**9 * (time > 0.5) + 5000 * (time > 40)),
+    "short series": lambda time: (int(time), int(400 * min(time % 1, 0.3))),
+}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("counter", AS_DECLARED)
+def test_the_declared_rate_stands_however_unevenly_frames_are_counted(counter, seed):
+    assert set(rates_of(AS_DECLARED[counter], 200, seed=seed).values()) == {None}
+
+
+def test_series_that_are_too_short_are_measured_together():
+    rates = rates_of(lambda time: (int(time), int(100 * min(time % 1, 0.4))), 10)
+    assert rates[max(rates)] == pytest.approx(100, rel=0.1)
+
+
+class Rearmed(Bench):
+    """From `arm` on, the detector takes frames at `hz`, which can be changed at any time."""
+
+    def __init__(self):
+        super().__init__(agents=1, readback_lag_s=0.05)
+        self.hz, self.counts = 0, []  # The second has pairs of a count and its time.
+        self.instrument.extra = lambda it: replace(it, captured=self.counts[-1][0]) if it.id == "1" else it
+
+    def check(self):
+        """The instrument's truth knows only the declared rate."""
+
+    async def arm(self):
+        self.counts.append((0, self.world.now()))
+        self.instrument.restart()
+        while True:
+            await asyncio.sleep(0.02)
+            self.counts.append((self.counts[-1][0] + round(0.02 * self.hz), self.world.now()))
+
+    def dating_errors_s(self):
+        for frame, unix_s in self.counts[1:-50]:
+            epoch = self.map.locate(2, frame)
+            yield abs(unix_time_of(epoch.frame_times, frame, epoch.rate_hz or RATE_HZ) - unix_s)
+
+
+@pytest.mark.parametrize("factor", [1 / 8, 2])
+def test_the_epochs_of_a_series_have_its_rate_across_a_move_and_a_change_of_agent(factor):
+    bench = Rearmed()
+
+    async def story():
+        bench.hz = factor * RATE_HZ
+        taking = asyncio.create_task(bench.arm())
+        await asyncio.sleep(10)
+        assert len(bench.map.current.frame_times) == 1
+        await bench.change(set={"jet_um": 5.0})
+        bench.world.kill("agent0")
+        await asyncio.sleep(5)
+        bench.world.start("agent0")
+        await asyncio.sleep(40)
+        assert {it.rate_hz for it in bench.map.epochs if it.run == 1} == {None}
+        rates = [it.rate_hz for it in bench.map.epochs if it.run == 2]
+        assert rates == pytest.approx([bench.hz] * len(rates), rel=0.03)
+        assert max(bench.dating_errors_s()) <= MAX_ERROR_S
+        taking.cancel()
+
+    bench.run(story)
+
+
+def test_a_rate_that_changes_within_a_series_begins_an_epoch_and_leaves_earlier_times_alone():
+    bench = Rearmed()
+
+    async def story():
+        bench.hz = RATE_HZ
+        taking = asyncio.create_task(bench.arm())
+        await asyncio.sleep(40)
+        bench.hz = RATE_HZ / 4
+        await asyncio.sleep(20)
+        old, new = (it for it in bench.map.epochs if it.run == 2)
+        assert (old.rate_hz, new.kind, new.setting) == (None, "steady", old.setting)
+        assert new.rate_hz == pytest.approx(bench.hz, rel=0.03)
+        assert max(bench.dating_errors_s()) <= MAX_ERROR_S + 0.05  # A reading is made every 30 ms.
+        taking.cancel()
+
+    bench.run(story)
+
+
+def test_a_recorded_series_has_the_declared_rate_whatever_was_measured_before():
+    bench = Rearmed()
+
+    async def story():
+        bench.hz = RATE_HZ / 8
+        taking = asyncio.create_task(bench.arm())
+        await bench.until(lambda: bench.map.current.rate_hz)
+        taking.cancel()
+        live = bench.instrument.extra
+        bench.instrument.extra = lambda it: replace(live(it), recorded=it.id == "2")
+        bench.instrument.restart()
+        await asyncio.sleep(2)
+        assert (bench.map.current.run, bench.map.current.rate_hz) == (3, None)
+
+    bench.run(story)
