@@ -59,6 +59,7 @@ class Fact(IntFlag):
     ONCE_ANSWERED = 4  # It has an outcome of an earlier indexing version, which counts only for coverage.
     ONCE_INDEXED = 8  # This indexing version or an earlier one found a lattice in it.
     TO_RECHECK = 16  # Screening took it for salt or ice. It is indexed too, and a lattice makes it a hit.
+    ROW_ALONE = 32  # The record that counts is of the kind ROWS, so it has no pixels.
 
 
 SLICE = np.dtype(
@@ -85,6 +86,9 @@ SLICE = np.dtype(
         ("rechecked", "<i4"),  # Those of them that have an outcome.
         ("recovered", "<i4"),  # Hits that only a lattice has made hits. They are in no sample.
         ("recovered_refined", "<i4"),
+        ("rows_alone", "<i4"),  # Hits with `Fact.ROW_ALONE` that are not lost. Their pixels may still come.
+        ("without_pixels", "<i4"),  # Those, and the hits with `Mark.LOST`.
+        ("indexed_without_pixels", "<i4"),
     ]
 )
 

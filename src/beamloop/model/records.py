@@ -98,9 +98,14 @@ class Reason(IntEnum):
 
 
 class Kind(IntEnum):
+    ROWS = 0  # The rows and peaks of frames, saved ahead of their whole records, which may never follow.
     FRAMES = 1
     OUTCOMES = 2
     WITNESS = 3
+
+
+FRAME_KINDS = (Kind.FRAMES, Kind.ROWS)
+"""The kinds that hold the rows of frames. A frame is counted from either, and acknowledged only from FRAMES."""
 
 
 class Author(IntEnum):
@@ -125,6 +130,7 @@ class Records:
 
     | Kind     | rows    | details                   | bulk                                  |
     | FRAMES   | ROW     | PEAK, `n_peaks` a row     | compressed pixels, `pixel_bytes` a row |
+    | ROWS     | ROW     | PEAK, `n_peaks` a row     | empty, whatever `pixel_bytes` says     |
     | OUTCOMES | OUTCOME | CRYSTAL, `n_crystals` a row | empty                               |
     | WITNESS  | bytes   | empty                     | empty, or a piece of a stored file    |
     """
@@ -136,8 +142,14 @@ class Records:
     bulk: bytes | memoryview = b""
 
 
-ROW_TYPE: dict[Kind, np.dtype[Any]] = {Kind.FRAMES: ROW, Kind.OUTCOMES: OUTCOME, Kind.WITNESS: np.dtype("u1")}
+ROW_TYPE: dict[Kind, np.dtype[Any]] = {
+    Kind.ROWS: ROW,
+    Kind.FRAMES: ROW,
+    Kind.OUTCOMES: OUTCOME,
+    Kind.WITNESS: np.dtype("u1"),
+}
 DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {
+    Kind.ROWS: PEAK,
     Kind.FRAMES: PEAK,
     Kind.OUTCOMES: CRYSTAL,
     Kind.WITNESS: np.dtype("u1"),

@@ -36,6 +36,15 @@ class Coverage(Snapshot, frozen=True):
     fraction: float | None  # Set once `captured` is final.
 
 
+class PixelCopies(Snapshot, frozen=True):
+    """An epoch's hits, by the copies that their pixels have reached. The four counts add up to its hits."""
+
+    two: int = 0
+    one: int = 0  # Always 0, since pixels are saved on two nodes or not at all.
+    pending: int = 0  # Their senders may still hold them.
+    lost: int = 0  # It falls if a sender delivers them after all.
+
+
 class EdgeResult(Snapshot, frozen=True):
     coverage: Coverage
     missing: int
@@ -45,6 +54,13 @@ class EdgeResult(Snapshot, frozen=True):
     hit_rate: Interval | None
     # Included numbers under which different frames arrived. They are no hits, even if they were counted as such before.
     disputed: int = 0
+    pixels: PixelCopies = PixelCopies()
+
+    def __post_init__(self) -> None:
+        if (
+            self.pixels == PixelCopies()
+        ):  # Release 0.4 and earlier counted a hit only together with its pixels.
+            msgspec.structs.force_setattr(self, "pixels", PixelCopies(self.hits))
 
 
 class RemoteResult(Snapshot, frozen=True):
