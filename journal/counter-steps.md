@@ -16,7 +16,7 @@ the transition lasts until one is.
 | Keep the doubted readings, and apply each when a frame reaches it | Not built: clock times and the measured rate take a reading for fresh |
 | End the transition only by a saved frame | Not built: after a lost last burst nobody could move, and a scan would wait for ever. It also ends after 2 s of rest, and the next rise then needs a frame |
 
-**Wrong guess.** That `PROMPT_S` served only pulse trains. It also hid three errors in the elapsed time, each found by an existing test: readings that
+**Wrong guess.** That `PROMPT_S` served only pulse trains. It also hid four errors in the elapsed time, each found by an existing test: a count PV that is away, readings that
 list no series, readings beyond `MAX_FRAME`, and a successor's dating of its inherited count, which is good to 2 s only (seed 1 of `control/seeded`).
 
 **Cost.** A train of over one block is counted when about half of it is saved: within 0.2 s in the test, whose lane saves every 50 ms. After an

@@ -197,3 +197,19 @@ def test_a_counter_that_has_forgotten_its_series_vouches_for_the_age_of_none_of_
         assert bench.map.watermark.lag_s > 2.9
 
     bench.run(story)
+
+
+def test_a_counter_that_has_said_that_it_is_behind_may_catch_up():
+    """So says one whose PV does not answer."""
+    bench = Bench()
+
+    async def story():
+        captured = bench.instrument.series()[0].captured
+        bench.instrument.extra = lambda series: replace(series, captured=captured, behind_s=3600.0)
+        await asyncio.sleep(5)
+        bench.instrument.extra = lambda series: series
+        await asyncio.sleep(0.2)
+        assert bench.map.watermark.frame > captured + 5 * RATE_HZ
+        assert bench.map.current.number == 0
+
+    bench.run(story)

@@ -75,7 +75,7 @@ class Sequencer:
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
         self._inherited_count_at = now - timeline.count_age_s()
-        self._unlisted_s = 0.0  # For so long the counter has answered, but shown no count of the current run.
+        self._uncounted_s = 0.0  # For so long the counter has answered, but without the run's true count.
         self._times = CaptureTimes(config.counter_lag_s, now)
         self._unsaved_from: tuple[int, int] | None = None
         self._series_waits_until = now
@@ -130,6 +130,7 @@ class Sequencer:
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self.timeline
+        before = timeline.counts.captured
         still_listed = may_grow = False
         for series in listed:
             if series.id not in self.head.runs and (twin := twin_of(series, self.head.runs)):
@@ -149,7 +150,11 @@ class Sequencer:
                 if not self._count_unless_doubted(series, listed, Span(sent, span.received)):
                     return
                 still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
-        self._unlisted_s = 0.0 if still_listed else self._unlisted_s + span.sent - self._counted_at
+        self._uncounted_s += span.sent - self._counted_at
+        if still_listed:  # A count that stands still may be as far behind as it says.
+            self._uncounted_s = min(
+                self._uncounted_s, self._times.behind_s * (timeline.counts.captured == before)
+            )
         self._counted_at, self._counted = span.sent, True
         self._unsaved_from = _oldest_unsaved(listed, self.head.runs)
         if still_listed:
@@ -411,7 +416,7 @@ class Sequencer:
         is_last = series is listed[-1]
         if is_wild := series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
-        unread_s += self._unlisted_s + series.late_s * (series.late_below > timeline.counts.captured)
+        unread_s += self._uncounted_s + series.late_s * (series.late_below > timeline.counts.captured)
         if not self._counted:
             unread_s += (
                 MAX_ERROR_S  # A predecessor's count is dated by clock times, which may be off by that.
