@@ -155,18 +155,8 @@ class Moves:
                 raise
         move.sent = None
         client.withdraw_stop()  # It could only halt somebody else's move now, and the next command would wait for it.
-        self._wait_for_epoch(move)
-
-    def _wait_for_epoch(self, move: Move) -> None:
-        """After a stop of this move alone, other motors may run on for as long as the cluster allows."""
-        client = self._client
-        while True:
-            with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
-                if next(results, None):
-                    return
-            last = client.last_command
-            stop = client.decision(Reply("unknown", last.id)) if last and last.only else None
-            if not stop or stop.state != "started" or stop.failure:
+        with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
+            if next(results, None) is None:
                 raise Unreachable(f"{move.knob} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")
 
     def _epoch_of_basis(self, move: Move, current: Result) -> int:
