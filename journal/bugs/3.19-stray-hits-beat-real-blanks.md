@@ -14,3 +14,5 @@ the count and the export, and `edge.hits` would fall. The records of the two cas
 **Test.** `tests/ledger/test_disputed_frames.py`, with an expected failure for `edge.hits`.
 
 **Cost.** A second bit in an entry's `once_blank`. Disputes in a checkpoint of 0.3.0 stay in its verdicts.
+
+What was left is dealt with in [counts-follow-all-records.md](../counts-follow-all-records.md).

@@ -21,6 +21,7 @@ class Rechecks:
         """`entries_of` gives the entries of a slice, or None while they are read from disk."""
         self._entries_of = entries_of
         self._due: set[int] = set()  # Slices that may have frames to give out.
+        self._order: list[int] = []  # A heap of those, and of some that are due no more.
         self._pending: dict[int, set[int]] = {}  # By slice, the rows that were given out.
 
     @property
@@ -38,8 +39,9 @@ class Rechecks:
         """Take in the summaries at the `changed` places of `slices`."""
         counts = slices.take(changed)
         unanswered = counts["rechecked"] < counts["to_recheck"]
-        self._due.difference_update(changed.tolist())
-        self._due.update(changed[unanswered & (unanswered_hits(counts) == 0)].tolist())
+        due = unanswered & (unanswered_hits(counts) == 0)
+        self._due.difference_update(changed[~due].tolist())
+        self._add_due(changed[due].tolist())
         for index in self._pending.keys() & changed.tolist():
             if (rows := self._unanswered_rows(index)) is not None:
                 self._pending[index].intersection_update(rows)
@@ -49,18 +51,28 @@ class Rechecks:
     def take(self, room: int, most_slices: int) -> list[tuple[int, int]]:
         """The slice and row of at most `room` frames, oldest first."""
         taken: list[tuple[int, int]] = []
-        for index in heapq.nsmallest(most_slices, self._due):
-            if (left := room - len(taken)) <= 0:
-                break
+        unfinished = []
+        while self._due and most_slices > 0 and (left := room - len(taken)) > 0:
+            if (index := heapq.heappop(self._order)) not in self._due:
+                continue
+            self._due.remove(index)
+            most_slices -= 1
             if (rows := self._unanswered_rows(index)) is None:
+                unfinished.append(index)
                 continue
             rows = [row for row in rows if not self.is_pending(index, row)]
             if rows:
                 self._pending.setdefault(index, set()).update(rows[:left])
                 taken += [(index, row) for row in rows[:left]]
-            if len(rows) <= left:
-                self._due.remove(index)
+            if len(rows) > left:
+                unfinished.append(index)
+        self._add_due(unfinished)
         return taken
+
+    def _add_due(self, indices: list[int]) -> None:
+        for index in set(indices) - self._due:
+            heapq.heappush(self._order, index)
+        self._due.update(indices)
 
     def _unanswered_rows(self, index: int) -> list[int] | None:
         if (entries := self._entries_of(index)) is None:
