@@ -2,9 +2,11 @@
 
 import json
 import re
+import time
 from urllib.request import Request, urlopen
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import beamloop
@@ -210,7 +212,6 @@ def test_a_trial_names_both_settings_throughout_and_move_does_not_end_it(hutch, 
     expect(opened.locator("#headline")).to_have_text("▼jet_um=-4 is worsethan jet_um=0; kept jet_um=0")
     expect(opened.locator("#epochs tbody tr").first).to_contain_text("jet_um=-4 is worse")
     assert "was" not in opened.inner_text("#metrics")
-    assert ben.get("cards")[-1]["mark"] == "jet_um -4 was worse; kept 0"
     titles, places = opened.evaluate("seen.map((set) => [...set])")
     assert ({"Better", "Worse"} & set(titles), len(places)) == (set(), 1)
 
@@ -218,6 +219,17 @@ def test_a_trial_names_both_settings_throughout_and_move_does_not_end_it(hutch, 
     opened.reload()
     expect(opened.locator("#trial")).to_contain_text("They have been moved since")
     assert "The knobs are at" not in opened.inner_text("#trial")
+
+
+def test_a_lost_trials_mark_on_the_timeline_names_the_setting_that_lost(hutch, opened, ben):
+    began_s = time.time() - 1000
+    hutch.shown = lambda it: replace(
+        it, frame_times=((0, began_s + it.epoch),), began_unix_s=began_s + it.epoch
+    )
+    ben.current()
+    assert ben.try_setting(jet_um=-4).kept == "old"
+    opened.locator("#timeline").scroll_into_view_if_needed()
+    expect(opened.locator("#timeline")).to_contain_text("jet_um -4 was worse; kept 0")
 
 
 def test_stop_withdraws_a_trial_that_is_still_on_its_way(hutch, opened):
