@@ -368,6 +368,9 @@ async def lose_a_final_epoch(hutch):
     await asyncio.sleep(0.5)
     hutch.beam_on = False
     await hutch.until(lambda: hutch.seen.results[0].state == "final")
+    # An outcome that is still on its way would be saved after the wipe.
+    hits, results = is_hit(np.arange(hutch.captured)).sum(), hutch.seen.results
+    await hutch.until(lambda: sum(result.remote.hits_refined for result in results.values()) == hits)
     for name in EDGES:
         hutch.world.wipe(name)
         hutch.world.start(name)

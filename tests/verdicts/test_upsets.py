@@ -105,3 +105,9 @@ def test_a_tenfold_change_is_called_against_a_short_stay_with_few_hits():
             hand = Hand(review, number, number * 1_000_000)
             hand.capture(flags(share, seconds, [seed, number]))
         assert hand.report().verdict.hit_rate == "better"
+
+
+def test_a_moment_without_hits_just_before_a_move_is_not_the_level_that_it_is_judged_against():
+    review = calm_review()
+    stay(review, 0, np.r_[level(0.1, 15), level(0.0, 0.6)])
+    assert stay(review, 1, level(0.1, 6)).report().verdict.hit_rate == "undecided"

@@ -193,6 +193,9 @@ def weigh(
         agreement,
     )
     start = replace(start, ends_at_step=bool(found))
+    if places and (end - bounds[-2]) * slice_s < CONFIRM_S:
+        # The last step may be a burst that was about to end, so the next call must also hold without it.
+        last = _reaching_to(last, _log_values(whole.between(*bounds[-3:-1]).at_end(newest)))
     if wait_s > UNSETTLED_S and mean.seconds < wait_s:
         # The stay may end while it is still upset, so the next call must also hold against the level before it.
         last = _reaching_to(last, earlier.log_values)
@@ -206,13 +209,13 @@ def _also_once_settled(
     watched = min(len(stay), math.ceil(max(PROMPT_S, wait_for(upset_s) + SETTLED_S) / stay.slice_s))
     first = max(math.ceil(upset_s / stay.slice_s), 3 * watched // 4, *(it for it in steps if it < watched))
     end = min((it for it in steps if it > first), default=len(stay))
-    settled = _log_values(stay.between(first, end).at_start(noise, may_grow=False))
-    unseen = {
-        metric: it.widened(variance=ANY_VARIANCE)
-        for metric, it in start.estimates.items()
-        if metric not in settled
-    }
-    return _reaching_to(replace(start, estimates=start.estimates | unseen), settled)
+    settled, estimates = stay.between(first, end).at_start(noise, may_grow=False), {}
+    for metric, early in start.estimates.items():
+        # The later level's own error counts as far as the two differ.
+        late = settled.estimates.get(metric)
+        variance = min(late.variance, (late.log_value - early.log_value) ** 2) if late else ANY_VARIANCE
+        estimates[metric] = early.widened(variance=variance)
+    return _reaching_to(replace(start, estimates=estimates), _log_values(settled))
 
 
 def _log_values(levels: Levels) -> dict[str, float]:

@@ -68,8 +68,8 @@ def _draw_cluster(random: Random) -> Cluster:
         "instrument:1",
         "instrument:1",
         {
-            "jet_um": KnobConfig((-200.0, 200.0)),
-            "dilution": KnobConfig((0.1, 64.0), lag_s=random.choice((0, 0.2))),
+            "jet_um": KnobConfig((-200.0, 200.0), upset_s=1.2),
+            "dilution": KnobConfig((0.1, 64.0), lag_s=random.choice((0, 0.2)), upset_s=1.2),
         },
         readback_lag_s=random.choice((0, 0, 0.1)),
         counter_lag_s=random.choice((0, 0, 0.1)),
