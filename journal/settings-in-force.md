@@ -22,11 +22,13 @@ reducer in force from the stored setup. Every committed `Reduction` has a genera
 | What of a higher generation from another past? | The agent's word wins after 2 s (0.4.0); the agent commits above it | The second. It needs no timer, and a replaced agent cannot do it. Lanes report theirs, so `sure` is gone |
 | Another frame shape? | A new experiment; allow it | Allowed, as in 0.4.0. It costs one condition: frames that only the node's own files fit are reduced by those, and keep their pixels |
 
-Two holes were closed on the way. The store's `reduction` key was written before the change had its first frame, so a node that started just
+Three holes were closed on the way. A `step` of a threshold started from the agent's own cluster file.
+The store's `reduction` key was written before the change had its first frame, so a node that started just
 then applied it to every frame. And a successor read the files again for a change that was committed already.
 
 ## What it costs
 
+- The source is only about 60 lines shorter. `edge/` lost about 140, and the agent and the storage protocol gained the rest.
 - An edit has a transition: 1 or 2 frames at 50 Hz. A series that begins while the cluster starts with edited files lies in a transition until they are loaded.
 - Raw blocks that are in flight at a switch are refused once, so their lane avoids that node for 0.2 s.
 - A node whose files differ needs the stored mask and calibration, unless its own are the same. If the edge has trimmed them and the
@@ -42,3 +44,11 @@ hears no node that knows of a change, frames get the old settings. Their rows sa
 Two edge nodes, a raw and a reducing lane, 50 Hz, every frame a crystal: a lowering by rolling restart, a rise while store and agent were
 paused, a steered lowering, a restart with the unchanged file, and `reload=1` for an edited geometry. All 3,477 frames were saved, 732 of them
 in 14 s without store and agent, and each frame of a steady epoch had a record with that epoch's settings.
+
+That passed three times of four. The other run shared four cores with two more clusters. Nothing was saved between its first restarts, the
+first edit was overwritten before it applied, and 7 raw frames passed their window of 30 s and were reported lost. Slow restarts are the likely
+cause, but its logs were not kept, and a run beside eight simulation processes did not repeat it.
+
+Asking the other nodes at the start changed the random draws of `test_a_node_leaves_a_partner_whose_link_alone_is_narrow`, which then gave 0.799
+against its limit of 0.8. Seeds 0 to 9 give 0.71 to 0.95 on 0.4.0, and 0.76 to 0.92 with the question, so the limit lies within the noise.
+That test's cluster has no agent, and such a node now asks nobody, as in 0.4.0.

@@ -221,3 +221,13 @@ def test_the_camera_length_that_the_cluster_file_replaces_is_known(tmp_path):
             assert reducers.surveyed(digest).unused_clens_mm == pytest.approx((100.0,) * len(EDGES))
 
     hutch.run(story)
+
+
+def test_a_step_starts_from_the_threshold_in_force_and_not_from_the_agents_file(tmp_path):
+    hutch = Hutch(tmp_path)
+    hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        assert (await hutch.change(step={"min_peaks": -2.0})).setup.min_peaks == 18
+
+    hutch.run(story)

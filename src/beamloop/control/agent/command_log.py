@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.detector import Thresholds
 from beamloop.config.instrument import RELOAD
 from beamloop.control.agent import rules
 from beamloop.control.agent.evidence import differing
@@ -184,7 +185,11 @@ class CommandLog:
                 return head.move.targets
             if not head.blocked_by or epoch.kind != "steady":
                 raise Rejected("nothing_to_confirm", "Nothing is waiting to be confirmed.")
-        targets = rules.targets_of(command, self._cluster, epoch.setting)
+        # The agent's own cluster file may lack an edit that is in force.
+        thresholds = {
+            name: getattr(epoch.setup, name) for name in Thresholds.__struct_fields__ if epoch.setup
+        }
+        targets = rules.targets_of(command, self._cluster, thresholds | epoch.setting)
         if head.blocked_by and "record" in rules.kinds(self._config, targets):
             raise Rejected("blocked", blocked_notice(head.blocked_by))
         return targets
