@@ -317,7 +317,7 @@ def test_an_old_stop_does_not_end_the_epoch_that_grows_during_a_load(tmp_path, m
     async def story():
         stops = [hutch.command(stop=True), hutch.command(stop=True)]
         await hutch.steering.submit(stops[0])
-        epoch = await hutch.change(set={"jet_um": 1.0})
+        epoch = await hutch.change(set={"jet_um": 1.0}, decisions=1)
         slow_down_loading(monkeypatch, 3.0)
         await hutch.send(set={"min_peaks": 20.0})
         assert [(await hutch.steering.submit(stop)).status for stop in stops] == ["rejected"] * 2
