@@ -21,12 +21,16 @@ of the first exposure, and a wait for the trigger does not look like lateness.
 | The clock is set | Use the newest offset: a step back would hide that much delay of a series that was on its way | Keep the last four offsets. Prefer one that was in force at the time that it gives, then one that keeps the order of series, then the earliest |
 | The clock shows whole seconds, or stands still, as tickit's does | Trust one reading | A reading's resolution widens its bounds, and an offset is used only once the clock was seen to run |
 | What declares an undated stream's delay | `counter_lag_s`: every gateway's file has it already, so nothing would have changed, and both bugs would have stayed for any site whose SIMPLON is unreachable | A key of its own, `stream_delay_s`. It also switches dates off, which is the way out if a real detector's dates are not what the format says |
-| A declared stream that the gateway itself held up | Keep a small test of pace | The declaration counts from when a receiver last found its socket empty, having read it for 1 s |
+| A declared stream that the gateway itself held up | Keep a small test of pace | The declaration counts from when a receiver last found its socket empty, having read it for 1 s, while the stream was quiet or punctual |
 
 ## What failed
 
 The first version applied the newest offset to a series for its whole length. With a wall clock that slews by 400 ppm, a punctual series
 seemed to come from the future after some minutes, and was undated; a late one lost its delay. Readings now improve a date for only 5 s.
+
+With a declared delay, any empty socket at first counted as proof that nothing was queued. But behind a narrow link, sockets run empty between the images
+of a backlog: on real processes, 351 frames counted under the next setting. Now that proof needs a stream that is quiet or already punctual. The price is that
+an undated series stays in a transition from a restart or takeover until its next pause.
 
 A stopping gateway at first took any image within `counter_lag_s` for punctual. With a lag of 1 s it hung up on a backlog, which the detector drops.
 It now waits until images come within 0.1 s of their exposure. A stream with a longer constant delay makes it wait its full 60 s, but costs nothing more.

@@ -77,8 +77,9 @@ class StoppableNarrow(NarrowLink, Stoppable):
 
 
 @pytest.mark.parametrize(("cause", "most_hz"), [("restart", 104), ("burst", 110), ("burst", 101)])
-def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause, most_hz):
-    beamline = Narrow()
+@pytest.mark.parametrize("stream_delay_s", [None, 0.05])
+def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause, most_hz, stream_delay_s):
+    beamline = Narrow(stream_delay_s=stream_delay_s)
     beamline.most_hz = most_hz
 
     async def story():
@@ -355,6 +356,9 @@ def test_a_declared_delay_does_not_cover_a_backlog_that_the_gateway_has_caused(f
         undo()
         beamline.free_at = beamline.world.now() + 0.1  # Its sockets seem empty at first.
         await taking
+        assert ("joined this series midway" in await beamline.alarms()) == (fault == "kill")
+        await asyncio.sleep(0.5)
+        await beamline.series(100)
         await beamline.counts_when_final()
 
     beamline.run(story)

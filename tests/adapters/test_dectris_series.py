@@ -8,6 +8,7 @@ from random import Random
 import pytest
 
 from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
@@ -260,11 +261,14 @@ def test_a_series_that_was_noted_on_disk_before_it_was_listed_gets_the_id_that_a
 
 
 def test_a_series_after_a_reboot_becomes_punctual_though_a_new_socket_has_its_first_image():
-    book = SeriesBook(Lateness(0.25, declared_s=0.05), Random(0), None, 0.0)
+    book = SeriesBook(stream := Lateness(0.25), Random(0), None, 0.0)
     book.note(ReportSightings(0, [Sighting("a/7", start=1), Sighting("a/7", end=True)], drained=True), 0.0)
     book.read(0.0)
     for number in range(300):
-        sighting = Sighting("b/1", images=1, numbers=(number, number), times_s=(number / 100,) * 2)
+        stream.clock.note(ClockReading(1e9 + number / 100, 0.001), 1 + number / 100, 1 + number / 100)
+        sighting = Sighting(
+            "b/1", images=1, numbers=(number, number), times_s=(number / 100,) * 2, series_date_s=1e9
+        )
         book.note(ReportSightings(1 - number % 2, [sighting], drained=True), now := 1 + number / 100)
         newest = book.read(now)[-1]
     assert (newest.captured, newest.behind_s, newest.misjudged) == (300, 0, False)

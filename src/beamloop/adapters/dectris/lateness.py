@@ -13,10 +13,8 @@ from beamloop.adapters.dectris.clock import DetectorClock
 UNKNOWN_DELAY_S = 3600.0
 QUIET_S = 0.3  # Longer than TCP takes to send a lost packet again, or ZeroMQ to connect.
 PATIENCE_S = 2.0  # Long enough to learn the offset of a clock that has just been set, or shows whole seconds.
-UNDATED = (
-    "detector: its images cannot be dated, so results are stale, and frames go to transitions. {cause} "
-    "Or declare stream_delay_s under [detector]."
-)
+_CONSEQUENCE = "detector: its images cannot be dated, so results are stale, and frames go to transitions."
+UNDATED = _CONSEQUENCE + " {cause} Or declare stream_delay_s under [detector]."
 
 _TICK_DRIFT = 2e-4  # The most that timestamps are taken to differ in pace from the gateway's clock.
 _REDATED_S = (
@@ -24,6 +22,7 @@ _REDATED_S = (
 )
 _DATE_ERROR_S = 0.1  # An image that arrives longer than this before its own date refutes that date.
 _NO_DATE = "They have no series_date with a time zone. Let whatever sends them add it."
+_JOINED = f"{_CONSEQUENCE} The gateway joined this series midway, so they may be a backlog. Arm it again."
 _WRONG_DATE = "Their series_date does not fit the detector's clock. Arm it again."
 
 
@@ -103,7 +102,9 @@ class Lateness:
 
     def warnings(self, origin: Origin, now: float) -> tuple[str, ...]:
         """What the operator must be told if these images cannot be dated."""
-        if self.declared_s is not None or origin.doubt_s < math.inf:
+        if origin.doubt_s < math.inf:
             return ()
+        if self.declared_s is not None:
+            return (_JOINED,)
         cause = _NO_DATE if origin.date_s is None else self.clock.trouble(now) or _WRONG_DATE
         return (UNDATED.format(cause=cause),)

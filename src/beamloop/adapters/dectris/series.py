@@ -97,8 +97,6 @@ class _Progress:
         if now > self.heard_at + QUIET_S or not (report.drained or report.sightings):
             self.reading_since = now
         self.reading_since, self.heard_at, self.place = min(self.reading_since, now), now, report.place
-        if report.drained and now >= self.reading_since + _REFILL_S:
-            self.idle_at = now
 
     def may_hold_images(self, now: float) -> bool:
         hung_up = self.drained_at == math.inf
@@ -121,7 +119,10 @@ class SeriesBook:
         copy = copy or BookCopy([], 0, [])
         self._stream, self._quiet, self._fed_at = stream, False, now
         self._imaged: _Entry | None = None  # The latest series that has images.
-        self._imaged_at = -math.inf  # When it last had one.
+        self._imaged_at, self._punctual = (
+            -math.inf,
+            False,
+        )  # When it last had one, and whether that was punctual.
         self._entries: list[_Entry] = []
         self._listed = copy.listed  # How many of the entries a reading has shown.
         self._overdue: list[_Entry] = []  # Those with images follow the running series.
@@ -188,6 +189,9 @@ class SeriesBook:
         if report.drained:
             progress.drained_at = now
             self._quiet = min(it.drained_at for it in self._awake(now)) >= self._imaged_at + QUIET_S
+            # Behind a narrow link, a socket also runs empty between the images of a backlog.
+            if (self._quiet or self._punctual) and now >= progress.reading_since + _REFILL_S:
+                progress.idle_at = now
         if report.hung_up:
             progress.drained_at = math.inf
         self._note_unsaved(report, progress, sighted)
@@ -331,12 +335,12 @@ class SeriesBook:
             if entry is not self._imaged and not entry.overdue and entry in self._entries:
                 later = self._entries[self._entries.index(entry) :]
                 self._imaged = self._imaged if self._imaged in later else entry
-            if entry is self._imaged:
-                self._imaged_at = now
             # A series that comes after a later one has been held up, whatever delay is declared.
             held_up = sighting.retold or entry.overdue
             idle_at = -math.inf if held_up else progress.idle_at
             entry.count.note(sighting, idle_at, now, in_turn=entry is self._imaged)
+            if entry is self._imaged:
+                self._imaged_at, self._punctual = now, entry.count.is_punctual(sighting.times_s[1], now)
         return entry
 
     def _remember(self, arming: Arming, now: float) -> _Entry:
