@@ -21,5 +21,6 @@ geometry named it. So were an unapplied flat field or count-rate table, `data_da
 - *Mask every non-zero bit of a CXI mask* was rejected: Cheetah sets 0x2000 on the peaks. Bits on which the conventions disagree are refused.
 - *Note and carry on* was rejected for a flat field or dark level of unknown meaning, since the stored photons would stay wrong. `--ignore-field` keeps every such file usable.
 
-**Not checked.** No real file of these kinds was at hand. That DECTRIS multiplies by its flat field, and that European XFEL's files hold 0 for an absent module's cell, are from memory.
+**Not checked.** No real file of these kinds was at hand. That DECTRIS multiplies by its flat field was from memory; yamtbx's script for uncorrected EIGER files does so too. EXtra-data gives `cellId` no fill value, so an absent module's is 0.
+The one rule for all masks [failed on three facilities' ordinary files](bugs/masks-of-facilities.md).
 A mask for each frame whose unknown bits first appear late is refused only when the replay reaches that frame.

@@ -96,6 +96,7 @@ def test_a_flat_field_that_may_multiply_or_divide_is_refused(path):
         ("gain", 30.0),
         ("offset", np.full(SHAPE, 900)),
         ("mask", np.ones(SHAPE, "u2")),
+        ("mask", np.indices(SHAPE)[0] > 2),
         ("mask", np.ones((2, *SHAPE), "u2")),
         ("mask", mask_at((1, 2), bits=0x2000)),
         ("mask", mask_at((1, 2)).T),
@@ -113,6 +114,52 @@ def test_a_mask_beside_the_frames_is_applied_unless_the_geometry_says_what_it_me
     assert list(map(flagged_at, pixels(path, geometry=COMPLETE))) == [[[1, 2]], [[3, 4]]]
     named = f"mask = {DETECTOR}/mask\nmask_bad = 4\n" + COMPLETE
     assert list(map(flagged_at, pixels(path, geometry=named))) == [[], [[3, 4]]]
+
+
+def write_swissfel(path, good, factor, meta="meta/"):
+    with h5py.File(path, "w") as file:
+        group = file.create_group("data/JF06T32V07")
+        group.update({f"{meta}pixel_mask": good, f"{meta}conversion_factor": factor})
+        group["data"] = frames(1, dtype="f4")
+    return "data = /data/JF06T32V07/data\n"
+
+
+@pytest.mark.parametrize("meta", ["meta/", ""])
+@pytest.mark.parametrize("bad_rows", [1, 3, 5])
+def test_swissfels_mask_is_true_for_good_pixels(path, meta, bad_rows):
+    good = np.ones(SHAPE, bool)
+    good[:bad_rows] = False
+    [frame] = pixels(path, geometry=write_swissfel(path, good, 12.4, meta) + COMPLETE)
+    assert flagged_at(frame) == np.argwhere(~good).tolist()
+
+
+def test_swissfels_frames_in_kev_need_a_scale(path):
+    line = write_swissfel(path, np.ones(SHAPE, bool), np.nan)
+    with pytest.raises(InputError, match="conversion_factor"):
+        prepared(path, geometry=line + UNSCALED)
+    prepared(path, geometry=line + "adu_per_eV = 0.001\n" + UNSCALED)
+
+
+@pytest.mark.parametrize(
+    ("sign", "harmless", "bad"),
+    [
+        ("cheetah/event_data/hit", [0x20, 0x100, 0x800, 0x2000, 0x4000, 0x8000], [1, 0x80, 0x1000, 0x2002]),
+        ("entry_1/trainId", [1 << 22], [1, 0x20, 0x100, 0x1000, 0x2000, 1 << 21, 0xFFFFFFFF]),
+        (f"{DETECTOR}/trainId", [1 << 22], [0x2000]),
+    ],
+)
+def test_the_bits_of_cheetah_and_european_xfel_have_their_writers_meaning(path, sign, harmless, bad):
+    mask = np.zeros((2, *SHAPE), "u4")
+    mask[1, 0, : len(harmless)], mask[1, 1, : len(bad)] = harmless, bad
+    write_cxi(path, frames(2, dtype="f4"), mask=mask)
+    with h5py.File(path, "a") as file:
+        file[sign] = [1, 1]
+    assert list(map(flagged_at, pixels(path, geometry=COMPLETE))) == [[], [[1, it] for it in range(len(bad))]]
+
+
+def test_the_storage_cells_of_corrected_frames_share_a_calibration(path):
+    write_cxi(path, frames(2, dtype="f4"), cellId=[[14], [15]])
+    assert len(pixels(path, geometry=COMPLETE, calibration=calibration_of(1, path.parent))) == 2
 
 
 @pytest.mark.parametrize(

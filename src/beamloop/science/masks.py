@@ -17,7 +17,7 @@ from beamloop.science.geometry.panel import MapSource, MaskSource, Panel
 Mask = npt.NDArray[np.bool_]
 
 CHECK_THE_BITS = "Check the geometry's `mask_good` and `mask_bad`."
-MOST_HIDDEN = 0.8
+_MOST_HIDDEN = 0.8
 _LOWEST_COUNTER_FLAG = -2  # A PILATUS writes -1 in its gaps, and -2 in its bad pixels.
 
 
@@ -44,7 +44,7 @@ def panel_pixels(geometry: Geometry) -> Mask:
 
 def require_enough(bad: Mask, source: str, remedy: str) -> None:
     """No raw frame is kept, so whatever hides nearly everything would cost every crystal for good."""
-    if (share := bad.mean() if bad.size else 1.0) > MOST_HIDDEN:
+    if (share := bad.mean() if bad.size else 1.0) > _MOST_HIDDEN:
         raise InputError(f"{source} hides {share:.0%} of the pixels. {remedy}")
 
 

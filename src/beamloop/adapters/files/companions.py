@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -10,12 +10,24 @@ from beamloop.adapters.files import nexus
 from beamloop.adapters.files.fields import Fields, refusal
 from beamloop.adapters.files.frame_file import flagged
 from beamloop.adapters.files.series import Series, Stack
-from beamloop.science.masks import MOST_HIDDEN
 from beamloop.science.photons import Array
 
-# CXI, Cheetah and European XFEL agree that these bits reject a pixel. Their other bits mean different things.
-_REJECTING_BITS = 0x06FF
 _STAGE_SHIFT = 14
+
+
+class _Convention(NamedTuple):
+    """What a writer's mask means. A pixel that has only bits of neither kind makes the mask unusable."""
+
+    rejecting_bits: int
+    harmless_bits: int = 0
+    marks_good: bool = False  # Then it has no bits, and 0 rejects a pixel.
+
+
+_SWISSFEL = _Convention(0, marks_good=True)
+# The harmless ones say where Cheetah sought and found peaks, and what it has corrected.
+_CHEETAH = _Convention(0x16DF, 0xE920)
+_EUROPEAN_XFEL = _Convention(0xFFBF_FFFF, 1 << 22)  # That bit marks the wide pixels at a chip's edge.
+_OTHER_WRITER = _Convention(0x06FF)
 
 
 def groups_beside(file: Any, frames: str) -> list[Any]:
@@ -35,7 +47,8 @@ class Companions:
         self.stack, self._series, self._frames = stack, series, file[stack.name]
         fields = Fields(groups_beside(file, stack.name), ignored)
         masks = [it for it in dict.fromkeys(fields.all("(pixel_)?mask")) if it.ndim >= 2]
-        self.has_mask, self._masks = bool(masks), [it for it in masks if it not in handled]
+        self.has_mask = bool(masks)
+        self._masks = {it: _convention_of(it) for it in masks if it not in handled}
         self._fixed: dict[Any, Array] = {}
         # Corrected frames may keep their stages too, but only raw ones are unsigned words.
         is_raw = self._frames.dtype.kind == "u" and self._frames.dtype.itemsize > 1
@@ -47,9 +60,9 @@ class Companions:
         self.absent = fields.absent
 
     def require_usable_masks(self, numbers: list[int]) -> None:
-        """Refuses a mask that hides most pixels in each of these frames, since it is probably 1 for good ones."""
-        for mask in self._masks:
-            if all(self._rejected(mask, number).mean() > MOST_HIDDEN for number in numbers):
+        """Refuses an unknown writer's mask that hides most pixels in each of these frames. It may mark good ones."""
+        for mask, convention in self._masks.items():
+            if convention == _OTHER_WRITER and all(self._rejected(mask, it).mean() > 0.5 for it in numbers):
                 raise refusal(mask, "hides most pixels if 0 marks the good ones", _name_it(mask))
 
     def apply(self, frame: Array, number: int) -> Array:
@@ -77,9 +90,10 @@ class Companions:
     def _rejected(self, mask: Any, number: int) -> Array:
         if mask in self._fixed:
             return self._fixed[mask]
-        bits = self._image(mask, number).astype(np.uint32)
-        bad: Array = bits & _REJECTING_BITS != 0
-        if unknown := int(np.bitwise_or.reduce(bits[~bad])):
+        bits, convention = self._image(mask, number).astype(np.uint32), self._masks[mask]
+        bad: Array = bits == 0 if convention.marks_good else bits & convention.rejecting_bits != 0
+        unknown = int(np.bitwise_or.reduce(bits[~bad])) & ~convention.harmless_bits
+        if unknown and not convention.marks_good:
             raise refusal(mask, f"has the bits {unknown:#x}, whose meaning varies", _name_it(mask))
         if not self._is_for_each_frame(mask):
             self._fixed[mask] = bad
@@ -99,6 +113,17 @@ class Companions:
         if image.shape != shape:
             raise refusal(dataset, f"has shape {dataset.shape}, but the frames have {shape}", "Correct it")
         return image
+
+
+def _convention_of(mask: Any) -> _Convention:
+    """Recognises the mask's writer by a field that it always writes."""
+    if "conversion_factor" in mask.parent and mask.name.endswith("/pixel_mask"):
+        return _SWISSFEL
+    if "cheetah" in mask.file:
+        return _CHEETAH
+    if "trainId" in mask.parent or "entry_1/trainId" in mask.file:
+        return _EUROPEAN_XFEL
+    return _OTHER_WRITER
 
 
 def _name_it(mask: Any) -> str:

@@ -310,6 +310,8 @@ def _modules(file: Any, parts: list[_Part], events: Array) -> list[Module]:
 
 def _listed_cells(file: Any, series: Series, events: Array, ignored: Collection[str]) -> frozenset[int]:
     """The storage cells as European XFEL lists them: a row for each frame, with 0 for a module that is absent."""
+    if series.stacks[0].written.dtype.kind != "u":
+        return frozenset()  # Corrected frames have lost their cells' pedestals.
     fields = Fields([*groups_beside(file, series.stacks[0].name), file.get("entry_1")], ignored)
     if (cells := fields.first("memoryCell|cellId")) is None or cells.shape[:1] != (series.count,):
         return frozenset()

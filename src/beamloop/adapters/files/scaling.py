@@ -62,6 +62,9 @@ class Scaling:
         for dataset in self._anywhere("counts_per_joule"):
             if (per_ev := nexus.numbers(dataset).max() * electron_volt) > 0:
                 return f"{dataset.name} means `adu_per_eV = {per_ev:.6g}`"
+        for dataset in self._data.all("conversion_factor"):  # SwissFEL divides keV by it.
+            if np.isnan(nexus.numbers(dataset)).all():
+                return f"{dataset.name} is unset, which means `adu_per_eV = 0.001`"
         for dataset in self._anywhere("gain"):
             if dataset.shape != self._frames.shape and (abs(nexus.numbers(dataset) - 1) > 1e-6).any():
                 return f"{dataset.name} is not 1"
