@@ -121,8 +121,12 @@ def test_hits_of_another_size_than_their_epochs_are_written_apart(folder, expect
     geometry = folder / "detector.geom"
     geometry.write_text(geometry.read_text().replace("max_fs = 127", "max_fs = 159"))
     blanks = [frame for frame in range(10) if str(frame) not in expected["hits"]][:2]
+    stored = (it.records for it in read_folder(folder / "data/edge0", [Kind.FRAMES]))
+    times_s = dict(row for it in stored if it.run == 1 for row in it.rows[["frame", "time_s"]].tolist())
+    misfits = hits(1, blanks, (128, 160))
+    misfits.rows["time_s"] = [times_s[frame] for frame in blanks]  # Otherwise their numbers are disputed.
     with served(folder):
-        save(folder, hits(1, blanks, (128, 160)))
+        save(folder, misfits)
         run(folder, "export")
     assert exported_hits(folder / "export") == expected["hits"]
     assert unplaced_in(folder / "export") == {"epoch_0000_of_20480_pixels": blanks}
