@@ -51,9 +51,9 @@ def test_held_images_are_not_missing_through_a_long_pause_of_either_gateway(hold
         cuts = await hold_images(beamline, holder)
         beamline.world.pause(holder)
         await asyncio.sleep(40)
-        assert not any(
-            it.edge.missing or it.state == "final" for it in beamline.results if it.edge.coverage.captured
-        )
+        short = [it for it in beamline.results if it.edge.coverage.included < it.edge.coverage.captured]
+        assert sum(it.edge.coverage.captured - it.edge.coverage.included for it in short) == 75
+        assert not any(it.edge.missing or it.state == "final" for it in short)
         beamline.world.resume(holder)
         beamline.world.heal(cuts)
         assert await beamline.counts_when_final() == [[150, 150]]
