@@ -79,7 +79,9 @@ def tokens_in(folder):
     return {path.name: path.read_text().strip() for path in folder.glob("credentials/*.token")}
 
 
-def test_the_last_teams_tokens_end_with_its_experiment_on_every_machine(run, tmp_path, tmp_path_factory):
+def test_the_last_teams_tokens_end_with_its_experiment_on_every_machine(
+    run, tmp_path, tmp_path_factory, caplog
+):
     other_machine = shutil.copytree(tmp_path, tmp_path_factory.mktemp("other") / "site")
     seen = [*tokens_in(tmp_path).values()]
     for name in "team-b", "team-c":
@@ -91,6 +93,7 @@ def test_the_last_teams_tokens_end_with_its_experiment_on_every_machine(run, tmp
     copied = read_cluster(Path(shutil.copy(tmp_path / "cluster.toml", other_machine)))
     wanted = tokens_in(tmp_path)
     assert _tokens(copied, loopback=False) == Tokens(wanted["view.token"], wanted["steer.token"])
+    assert "Hand them out again" in caplog.text
     (other_machine / "credentials/steer.token").write_text("changed after a leak")
     assert _tokens(copied, loopback=False) == Tokens(wanted["view.token"], "changed after a leak")
 

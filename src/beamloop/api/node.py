@@ -56,7 +56,11 @@ def _tokens(cluster: Cluster, loopback: bool) -> Tokens | None:
         return None
     if loopback and not (credentials.folder / "steer.token").exists():
         return None
-    renew_tokens(cluster)  # On a machine to which the next experiment's cluster file was only copied.
+    if renew_tokens(cluster):  # On a machine to which the next experiment's cluster file was only copied.
+        log.warning(
+            "The tokens in %s were not this experiment's, and are new. Hand them out again.",
+            credentials.folder,
+        )
     if credentials.view_token == credentials.steer_token:
         raise InputError(
             f"The two tokens in {credentials.folder} are the same. Viewers could steer: change one."
