@@ -24,5 +24,17 @@ disagree. The survey of senders is gone. The 1% band stays only for epochs witho
 | 2 | 0 | 0.07 | 0.13 | 0.17 | 0.47 |
 | 20 | 0 | 0 | 0.13 | 0.10 | 0.20 |
 
-The loss of weak spots at a lower energy was not measured. There, rounding also merges neighbouring counts, and a row's `signal` and `background` stay in photons of the loaded
+Hits among 100 weak patterns, by the same ratio. Each has 60 spots, with a strength chosen so that about half are hits, which is the worst case.
+
+| Photons a pixel | 0.5 | 0.8 | 0.9 | 0.95 | 1 | 1.25 |
+|---|---|---|---|---|---|---|
+| 0.1 | 27 | 45 | 50 | 52 | 55 | 63 |
+| 2 | 26 | 37 | 40 | 41 | 42 | 45 |
+| 20 | 20 | 30 | 33 | 36 | 37 | 38 |
+
+**So a move down loses weak hits for good, as it did in 0.4.0, and a verdict across a move favours the higher energy. That is open.** The epoch is warned.
+The cure is a reducer that follows the knob. A second command after each move would outdate the epoch that a scan or a trial waits for, so the
+load must become part of the move itself. Calibrating at the knob's lower limit would give false peaks where the limits are wide.
+
+At a lower energy, rounding also merges neighbouring counts, and a row's `signal` and `background` stay in photons of the loaded
 energy. A sender that gives each frame's energy avoids all of this. A knob that reads wrong cannot be corrected afterwards, as `photon_ev` under `[detector]` cannot.

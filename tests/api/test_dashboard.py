@@ -88,3 +88,16 @@ def test_going_back_names_the_settings_that_the_form_cannot_move(beamline, page)
     page.goto(beamline.urls[0])
     page.click("#use-best")
     expect(page.locator("#reply")).to_contain_text("It also had min_peaks default")
+
+
+def test_the_choice_of_the_photon_energy_is_sent_once(beamline, page):
+    page.goto(beamline.urls[0])
+    expect(page.locator("#title")).to_have_text("First setting")
+    page.click("#correcting summary")
+    page.select_option("#reindex-energy", "geometry")
+    page.click("#reindex button")
+    expect(page.locator("#reindex-energy")).to_have_value("")
+    expect(page.locator("#where")).to_contain_text("epoch 2")
+    page.click("#reindex button")
+    wait_until(lambda: len(beamline.received) == 2)
+    assert [it.command.reindex.energy_from for it in beamline.received] == ["geometry", None]

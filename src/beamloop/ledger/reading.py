@@ -82,6 +82,12 @@ class Reader:
     def min_peaks_of(self, epoch: Epoch) -> int:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
+    def calibrated_ev(self, epoch: Epoch) -> float | None:
+        """The energy at which its calibration counts a frame that has none. None without a calibration."""
+        if not (epoch.setup and "calibration.npz" in epoch.setup.files):
+            return None
+        return self.geometry_of(msgspec.structs.replace(epoch, indexing=Indexing())).photon_ev
+
     def overruled_ev(self, epoch: Epoch) -> Overruled:
         indexing = epoch.indexing
         if not (indexing.geometry or indexing.replaced_ev or indexing.energy_from == "geometry"):

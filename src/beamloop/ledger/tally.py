@@ -290,7 +290,9 @@ class Tally:
 
     def _note_energies(self, book: Book, photon_ev: Table) -> None:
         book.findings.energies = book.findings.energies.with_frames(
-            photon_ev, lambda: self.reader.geometry_of(book.epoch).photon_ev
+            photon_ev,
+            lambda: self.reader.geometry_of(book.epoch).photon_ev,
+            self.reader.calibrated_ev(book.epoch),
         )
 
     def _is_history(self, book: Book, window: int) -> bool:
