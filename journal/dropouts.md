@@ -51,3 +51,4 @@ tests passed, since they asked only for shares and calls. It was found by readin
 - A clog that begins well into a stay looks like one long spell. It withholds "Better" and lowers the setting's rank, but may never give "Worse".
 - A move after which there is no jet at all gives one drop-out, and no verdict. A trial calls it worse.
 - Evidence in a checkpoint of an earlier release has no drop-outs, so those verdicts stay as they were published.
+- On real processes at 600 Hz the clogging jet is never "Better", but a fall to 0.6 is at the limit of what 20 s show. One run said "Worse", and one "No gain larger than 1%". Both trials ran out of their 90 s, and kept the old setting.

@@ -44,7 +44,7 @@ def test_two_long_dropouts_withhold_the_call_that_they_could_overturn():
     review = Review(GRID)
     finished(review, 0, 0.1, seconds=20)
     assert stay(review, 1, 0.2, sputtering(10))[-1].yield_ == "undecided"
-    assert review.best([0, 1]) != 1
+    assert review.best([0, 1]) == 0
 
 
 def test_a_gain_that_outweighs_the_dropouts_is_better():

@@ -33,7 +33,7 @@ _Outcome = Literal["wins", "undecided", "does not win"]
 class _End(NamedTuple):
     """What a comparison straight across a gap starts from, at one end of an epoch. NaN where nothing is known."""
 
-    log_yield: float
+    log_yield: float  # With recurring drop-outs counted.
     slack: float  # A comparison corrects the yield for missing frames and for drop-outs, by less than this.
     variance_below: float  # Of counting, for the yield.
     variance_above: float
@@ -45,7 +45,7 @@ class _End(NamedTuple):
     def of(cls, levels: Levels) -> "_End":
         yield_, resolution = levels.estimates.get("yield"), levels.estimates.get("resolution")
         return cls(
-            yield_.log_value if yield_ else math.nan,
+            yield_.log_value + levels.dropouts.log_factor if yield_ else math.nan,
             -3 * math.log1p(-levels.delivery.blocked - levels.delivery.scattered)
             - levels.dropouts.log_factor,
             yield_.below.variance if yield_ else math.nan,
