@@ -10,10 +10,12 @@ force at its capture, and a frame of the transition between two gets either. The
    the same edited files, the agent sends itself the command `reload`, for which that majority is enough.
 3. Nodes and lanes follow the highest `generation` that they have heard of, from anybody. An agent that meets one from
    another past, as after a restore from a backup, commits its own settings again, above it.
-4. The agent goes on without a silent node. So a partner names its generation with each second copy, and a node
-   acknowledges no raw block that it has reduced under a lower one. The lane sends that block again. Both records stay,
-   and a hit counts before a blank.
+4. The agent goes on without silent nodes only if they are all in one rack, so their partners know of the change. A
+   partner names its generation with each second copy, and a node acknowledges no raw block that it has reduced under a
+   lower one. The lane sends that block again. Both records stay, and a hit counts before a blank.
 5. Saving waits for neither the store nor an agent. A raw frame whose reducer cannot be built keeps its pixels.
+
+The one exception is a lane or rack that is cut off from all others. It goes on with the settings that it knows.
 
 A row has room for 16 bits of a digest. So the agent keeps the version of each digest that it has met. One that would
 collide gets the next that is free. A node with a digest that the agent has not met chooses in the same way.
@@ -27,7 +29,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from beamloop.config.cluster import Node
+from beamloop.config.cluster import Node, machine_of
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.instrument import RELOAD
 from beamloop.control.instrument import Setting
@@ -38,6 +40,7 @@ from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Message
+from beamloop.storage.placement import racks_of
 
 KEY = "reduction"
 FILES = ("geometry", "mask", "calibration")
@@ -163,11 +166,19 @@ def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConf
     return detector
 
 
+def _failure_domains(nodes: Sequence[Node]) -> dict[str, str]:
+    """By name, what a node does not share with its partner: its rack, or else its machine, or else only its name."""
+    choices = racks_of(nodes), {node.name: machine_of(node) for node in nodes}
+    return next((it for it in choices if len({*it.values()}) > 1), {node.name: node.name for node in nodes})
+
+
 class Reducers:
     """The agent's end. A node that does not answer a load is not waited for, nor asked again."""
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         self._callers = ByNode(host.membership.members, edges, lambda node: Caller(host, node.address))
+        self._members, self._edges = host.membership.members, edges
+        self._answered: set[str] = set()  # At the last `load` or `survey`.
         self.rival_generation: int | None = None  # The highest that any node named at the last `survey`.
         self._silent: set[str] = set()
         self._digests: dict[str, int] = {}  # What each node that answered said last.
@@ -186,6 +197,12 @@ class Reducers:
         counts = Counter(self._digests.values())
         return next((digest for digest, count in counts.items() if 2 * count > len(self._callers)), 0)
 
+    def awaited(self) -> list[str]:
+        """The nodes that missed the last `load` or `survey`, if two of them can be partners. Otherwise none."""
+        domains = _failure_domains(self._members.known.active(self._edges))
+        silent = sorted(domains.keys() - self._answered)
+        return silent if len({domains[name] for name in silent}) > 1 else []
+
     async def load(self, reduction: Reduction, *, by_majority: bool) -> int:
         """The digest on which the live nodes agree, or most nodes `by_majority`. Raises `Refused` with the cause."""
         names = [name for name in self._callers if name not in self._silent]
@@ -194,6 +211,12 @@ class Reducers:
         digests = {name: it for name, it in zip(names, answers, strict=True) if isinstance(it, int)}
         self._digests = digests
         self._silent.update(name for name, it in zip(names, answers, strict=True) if it is None)
+        self._answered = {*names} - self._silent
+        if self._answered and (awaited := self.awaited()):
+            raise Refused(
+                f"{', '.join(awaited)} do not answer, and may be saving frames by themselves, which would get "
+                "the old settings. Bring them back or retire them, and try again."
+            )
         if by_majority and (digest := self.majority()):
             return digest
         if refusal := next((it for it in answers if isinstance(it, Refused)), None):
@@ -222,7 +245,7 @@ class Reducers:
 
         request, answers = LoadReduction(reduction, use=True), dict[str, ReductionLoading]()
         await asyncio.gather(*(ask(name) for name in self._callers if name not in self._silent))
-        self._surveyed |= answers
+        self._surveyed, self._answered = self._surveyed | answers, {*answers}
         self.rival_generation = max(
             (it.rival_generation for it in answers.values() if it.rival_generation is not None), default=None
         )

@@ -126,7 +126,8 @@ class Mover:
         elif reducers.rival_generation is not None:
             sequencer.publish_reduction(known.above(reducers.rival_generation), self._host.now())
         if head.reduction is known:
-            self._reload_if_edited(reducers.majority())
+            if not reducers.awaited():  # The command would fail, and end an epoch for nothing.
+                self._reload_if_edited(reducers.majority())
             self.surveyed.set()
         else:
             await (
@@ -225,6 +226,8 @@ class Mover:
                 await self._end_epoch(patient=True)
                 self._place_reduction()
                 await reducers.survey(head.reduction)
+                if awaited := reducers.awaited():  # The transition goes on, and they are told again.
+                    raise Unreachable(f"{', '.join(awaited)} have not heard of the change.")
 
     async def _load_reduction(self, order: Order, reducers: reduction.Reducers) -> bool:
         """Have the edge nodes load and store a change. True if it is still wanted then."""

@@ -1,0 +1,134 @@
+"""A change of the settings waits until no two racks can save frames without knowing of it."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.control.reduction import LoadReduction
+from beamloop.edge.reduction import LiveReducer
+from tests.control.bench import read_decisions
+from tests.control.test_reduction import Hutch
+from tests.edge.test_edits import CONTROL, connect
+from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
+
+UNKNOWABLE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Whoever is cut off cannot tell that from an outage of all others, through which saving goes on.",
+)
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    """Makes a `Detector` with an edge node for each letter, which names its rack. Its frames are blanks at first."""
+
+    def make(racks):
+        it = Detector(tmp_path, monkeypatch)
+        (folder := tmp_path / "site").mkdir()
+        it.hutch = hutch = Hutch(folder, edges=len(racks))
+        rack_of = {f"edge{number}": rack for number, rack in enumerate(racks)}
+        nodes = [replace(node, rack=rack_of.get(node.name, node.rack)) for node in hutch.cluster.node]
+        hutch.cluster, hutch.edits = replace(hutch.cluster, node=tuple(nodes)), {"min_peaks": 20}
+        return it
+
+    return make
+
+
+def cut_off(world, names):
+    world.partition(names, [name for name in world.hosts if name not in names])
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+@pytest.mark.parametrize("racks", ["abab", "abcd", "aaaa"])
+def test_a_change_fails_while_a_node_and_its_partner_are_cut_off(site, racks, threads):
+    hutch = (it := site(racks)).hutch
+
+    async def story():
+        await connect(it, ["edge2", "edge3"], threads)
+        cut_off(hutch.world, ["edge2", "edge3", "lane"])
+        await asyncio.sleep(3)
+        epoch = await hutch.change(set={"min_peaks": 6})
+        assert await it.reduced() == (True, 0)
+        assert "edge2, edge3 do not answer" in epoch.warnings[0]
+        hutch.world.heal()
+        await asyncio.sleep(3)
+        await hutch.change(set={"min_peaks": 6})
+        assert await it.reduced() == (True, 16)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize(("racks", "dead"), [("aabb", 2), ("aabbb", 3), ("aaa", 1), ("abc", 1)])
+def test_a_dead_rack_or_machine_holds_up_no_change(site, racks, dead):
+    hutch = (it := site(racks)).hutch
+
+    async def story():
+        await it.start()
+        for node in hutch.cluster.nodes("edge")[-dead:]:
+            hutch.world.kill(node.name)
+        await hutch.change(set={"min_peaks": 6})
+        assert await it.reduced() == (True, 16)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+def test_no_epoch_begins_before_nodes_that_have_loaded_its_change_hear_of_the_switch(
+    site, monkeypatch, threads
+):
+    hutch, answer, deaf = (it := site("abc")).hutch, LiveReducer.answer, []
+
+    async def unless_deaf(live, request: LoadReduction, payload):
+        if deaf and request.use:
+            await asyncio.sleep(2)
+            request = replace(request, reduction=live.in_force.reduction)
+        return await answer(live, request, payload)
+
+    async def story():
+        await it.start(threads=threads)
+        deaf.append(True)
+        asyncio.get_running_loop().call_later(5, deaf.clear)
+        await hutch.change(set={"min_peaks": 6})
+        assert await it.reduced() == (True, 16)
+
+    monkeypatch.setattr(LiveReducer, "answer", unless_deaf)
+    hutch.run(story)
+
+
+def test_an_edit_ends_no_epoch_until_enough_nodes_answer(site):
+    hutch = site("abcde").hutch
+
+    async def story():
+        old, hutch.edits = hutch.map.current, {"min_peaks": 6}
+        for name in "edge3", "edge4":
+            hutch.world.pause(name)
+        await asyncio.gather(*map(hutch.restart, EDGES))
+        await asyncio.sleep(20)
+        assert (hutch.map.current.number, await read_decisions(hutch.store)) == (old.number, [])
+        assert "are not used" in await hutch.alarms("edge0")
+        hutch.world.resume("edge3")
+        assert (await hutch.settled(old.number)).setup.min_peaks == 6
+
+    hutch.run(story)
+
+
+@UNKNOWABLE
+@pytest.mark.parametrize(("apart", "threads"), [([], 1), (["edge2", "edge3"], 0)], ids=["lane", "rack"])
+def test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank(site, apart, threads):
+    hutch = (it := site("aabb")).hutch
+
+    async def story():
+        await connect(it, ["edge2", "edge3", "edge0", "edge1"], threads)
+        cut_off(hutch.world, [*apart, "lane"])
+        await asyncio.sleep(3)
+        await hutch.change(set={"min_peaks": 6})
+        it.offer(spotted())
+        await asyncio.sleep(10)
+        hutch.world.heal()
+        await it.lane.flush()
+        if (row := it.rows()[0])["reduction"] == hutch.map.current.reduction and not row["n_peaks"]:
+            pytest.fail("The row does not even say that it has other settings.")
+        assert row["n_peaks"] == 16
+
+    hutch.run(story)
