@@ -34,10 +34,33 @@ then applied it to every frame. And a successor read the files again for a chang
 - A node whose files differ needs the stored mask and calibration, unless its own are the same. If the edge has trimmed them and the
   archive is away, its raw frames keep their pixels until the edit is committed.
 
+## Whom a change waits for
+
+At first the agent went on without any number of silent nodes. A review found two losses, both shown in `tests/edge/test_missed_changes.py`.
+Two silent nodes that were partners stored hits as blanks for as long as they were cut off. And if all nodes loaded a change but none answered the
+switch within 1 s, the new epoch began although nobody used its settings.
+
+| Option | Why, or why not |
+|---|---|
+| A change needs a majority of the nodes | A minority of two still saves by itself, and a dead rack that has half of the nodes blocks the change |
+| A node keeps all pixels while it hears no agent, or no majority | That is the whole raw stream, so the disks fall behind and hits are lost by either threshold (N400) |
+| Nodes name their generation in the poll for holdings | It shortens the loss to 0.25 s, and only if some node that knows can be reached |
+| A change needs all nodes but those of one rack | Chosen, and the only one built. A partner is in another rack whenever one can be reached, so it knows. A lane keeps three nodes ready, so it hears too |
+
+So two dead nodes in different racks now block a change of the settings, until one is back or retired. They already block a new agent, which reads
+the witness from all nodes but one. A closed port counts as silence, since both nodes may start again before anybody who knows.
+The agent issues no `reload` meanwhile, because each failed one would end an epoch. A `stop` ends the wait for the switch, because it must reach the motors.
+
 ## What no rule can give
 
-Saving never waits for an agent, so a node cannot tell an outage of the agents from being cut off. If its partner is cut off too, or a lane
-hears no node that knows of a change, frames get the old settings. Their rows say so, and they stay out of verdicts.
+Take a lane, or a rack with its lanes, that is cut off from all others for longer than its memory holds raw frames.
+The others cannot tell that from its death, which must not block a change, so they make the change.
+It cannot tell that from an outage of the others without a change, so it must treat its frames alike in both cases.
+It has no room for all pixels, so it must drop some, and no threshold that it could choose is below all that may have been set.
+To refuse its records afterwards would lose the hits by the old threshold too. So its rows carry the old version, stay out of verdicts, and give the epoch a warning.
+`test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank` is a strict expected failure.
+
+A lane could keep pixels for `window_s` after reducing them, and reduce them again. That would rescue only the last 5 s of its absence, and was not built.
 
 ## On real processes
 

@@ -263,11 +263,15 @@ def test_a_run_that_begins_during_start_up_has_the_edited_geometry_in_every_stea
         hutch.instrument.restart()
         for name in ("agent0", "agent1", *EDGES):
             hutch.world.start(name)
+            last_ready_at = hutch.world.now() + 2
             await asyncio.sleep(0.2)
         await asyncio.sleep(8)
         names = {
             epoch.setup.geometry for epoch in hutch.map.epochs if (epoch.run, epoch.kind) == (2, "steady")
         }
         assert corners(hutch)[-1] == -69 and names == {hutch.map.current.setup.geometry}
+        earlier = [epoch for epoch in hutch.map.epochs[:-1] if epoch.run == 2]
+        assert not any(geometry_known(epoch, hutch.map, hutch.cluster.instrument) for epoch in earlier)
+        assert hutch.times(hutch.map.current)[0] < last_ready_at + 0.15
 
     hutch.run(story)

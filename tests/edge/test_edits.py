@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from beamloop.control.reduction import NO_NEWS, Reducers, Reduction
 from beamloop.edge import in_force
 from beamloop.edge.lane import Lane
+from beamloop.errors import Unreachable
 from beamloop.net.checked_file import decode_file, encode_line
 from tests.control.bench import read_decisions
 from tests.control.test_reduction import Hutch, slow_down_loading
@@ -156,6 +157,59 @@ def test_a_node_with_an_old_disk_and_old_files_starts_with_the_settings_in_force
             start_with(hutch, "edge0", old)
         await connect(it, ["edge0"], threads)
         assert await it.reduced() == (True, 12)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("silent_s", [0, 20])
+def test_a_node_with_another_mask_keeps_every_frames_pixels_until_it_gets_the_stored_one(
+    it, monkeypatch, silent_s
+):
+    hutch = it.hutch
+    hutch.write_mask(32)
+    hutch.edits = {"mask": "mask.npy"}
+
+    async def trimmed(*_):
+        await asyncio.sleep(silent_s)
+        raise Unreachable("No node gave the batch.")
+
+    async def story():
+        hutch.write_mask(64, ["edge0"])
+        with monkeypatch.context() as outage:
+            outage.setattr("beamloop.edge.recall.fetch_file", trimmed)
+            await hutch.restart("edge0")
+            await connect(it, ["edge0"], 0)
+            assert await it.reduced() == (False, 0)
+            assert it.rows()[0]["pixel_bytes"]
+            await asyncio.sleep(silent_s)
+            assert "keep their pixels" in await hutch.alarms("edge0")
+        await asyncio.sleep(silent_s + 3)
+        assert await it.reduced() == (True, 12)
+
+    hutch.run(story)
+
+
+def test_a_broken_edit_ends_no_epoch_and_applies_once_it_is_mended(tmp_path):
+    hutch = Hutch(tmp_path)
+    hutch.write_mask(0)
+    hutch.edits = {"mask": "mask.npy"}
+
+    async def story():
+        for name in CONTROL:
+            hutch.world.kill(name)
+        hutch.write_mask(32)
+        await asyncio.gather(*map(hutch.restart, EDGES))
+        for name in EDGES:
+            (tmp_path / name / "mask.npy").unlink()
+        await asyncio.sleep(3)
+        for name in CONTROL:
+            hutch.world.start(name)
+        await asyncio.sleep(15)
+        assert await read_decisions(hutch.store) == []
+        assert "There is no file" in await hutch.alarms("edge0")
+        hutch.write_mask(32)
+        await hutch.settled(hutch.map.current.number)
+        assert await hutch.reduced_by(0) == (True, 12)
 
     hutch.run(story)
 

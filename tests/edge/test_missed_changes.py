@@ -9,7 +9,7 @@ from beamloop.control.reduction import LoadReduction
 from beamloop.edge.reduction import LiveReducer
 from tests.control.bench import read_decisions
 from tests.control.test_reduction import Hutch
-from tests.edge.test_edits import CONTROL, connect
+from tests.edge.test_edits import connect
 from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
 
 UNKNOWABLE = pytest.mark.xfail(
