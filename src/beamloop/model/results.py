@@ -294,6 +294,7 @@ class Window(Snapshot, frozen=True):
     lost_frames: int = 0  # Without beam or jet.
     indexing_version: int = 0  # That of `hits_refined` and `indexed`.
     disputed: int = 0  # As in `EdgeResult`.
+    no_jet: int = 0  # Those of `lost_frames` that had beam.
 
 
 class FrameStory(Snapshot, frozen=True):
