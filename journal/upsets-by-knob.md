@@ -1,0 +1,42 @@
+# Upsets are learnt for each knob, from a wary start
+
+## The problem
+
+Release 0.4.0 presumed that no upset lasts over 1.2 s until one had, and watched only 10 s of a stay. A first halving that held for 1.5 to 3 s was called in
+57 of 100 shifts, and one of 12 s at every move. What it learnt was one score for all knobs, handed from epoch to epoch, and lost with the checkpoint.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A wary start and a watch of 30 s, with the old score | Passed the three tests in an earlier trial. Not taken: an upset of 31 s is still called for ever, and a smooth one never lengthens the wait |
+| Believe one step back at any time | Not built. By a rough estimate, a jet that steps once in 120 s undoes one twofold change in twelve by itself, and each would make some 20 verdicts wait for up to two minutes |
+| **A list of each knob's last 22 moves, with when each jump went back** | Taken. The later and smoother a return, the more often it must recur at the same time. Accounts of a move merge, so both indexers, checkpoints, the store and a file feed one list |
+| Also watch the swing from 1.2 to 2.5 s, which a longer stay averages away | Built and removed. A flickering jet had 17 false verdicts in 406 with and without it, and more changes on a drifting jet were never called (16% of 406, against 12% of the first 210) |
+
+Ten calm moves earn trust because p(1 - p)^10 is under 3.6% for any chance p of an upset. A declaration below 1.2 s does not shorten the wait, which also guards against flicker.
+
+## A wrong guess
+
+On the flickering jet the new rule gave 17 false verdicts in 406, against 12 before. I took that for too little wariness. A list of the false verdicts showed two older faults.
+Half a second without hits just before a move passed for a step, and became the level to compare with. And a call had to hold on the settled level's value, but not on its error.
+With both mended, 0 of 602 were false, on a fresh seed.
+
+## Before and after
+
+False verdicts with `upset_s = 1.2` declared, which is wrong for these jets. Seed 771203; 400 moves before, and 200 after, without the two mends above. docs/verdicts.md has the final figures.
+
+| Jet | 0.4.0 | After |
+|---|---|---|
+| Two knobs in turn, one down to 0.4 for 2 s | 2.2% | 2.0% |
+| Halved for 5 to 7 s; for 1 to 3 s | 1.5%; 3.4% | 2.0%; 2.9% |
+| Halved, back over 6 s; sinks by 1.5 s, and back | 1.0%; 3.0% | 0.5%; 0 |
+| Back over 3 s, on 38% over 18 s | 2.0% | 2.0% |
+| Two levels; 30% over 3 s | 1.7%; 2.5% | 2.4%; 2.4% |
+| Halved for 12 to 18 s; back over 15 s | not run | 2.0%; 1.5% |
+
+## Cost
+
+An undeclared knob's first ten verdicts take 4.5 s. On a jet that steps by itself, with a twofold change at every move, 33% of 224 calls came later than 5 s, against 21%,
+because some of its steps pass for upsets. On 38% over 18 s, 21% of 336 twofold changes are never called, against 13% of 1,008 in 0.4.0 on another seed. It was 12% of 210
+before the two mends above, on a third seed, so the cause is not isolated. The likeliest are smooth returns by drift that pass for upsets. A wrong declaration costs one false verdict for each knob, where it cost one for the shift. The benchmark turns one knob, so it does not show that.
