@@ -13,7 +13,6 @@ disagree. The survey of senders is gone. The 1% band stays only for epochs witho
 |---|---|
 | A new energy implies `geometry` | That is N330 again: a right sender is overruled after its next move. So the command is rejected, though that breaks a program which corrects the energy |
 | Store a geometry for each position of the knob | A scan would put thousands of geometries into the epoch map, and each would look like a correction |
-| Load a new reducer at each move, for a calibration in keV | A second transition for each move and each turn by hand |
 | Rescale exported pixels | They would be rounded twice. `adu_per_photon` in the exported geometry is exact |
 
 **What a stale calibration costs live.** False peaks a frame in 30 blanks of 512 x 512, by the ratio of the true energy to the loaded one. A hit needs 12.
@@ -32,9 +31,24 @@ Hits among 100 weak patterns, by the same ratio. Each has 60 spots, with a stren
 | 2 | 26 | 37 | 40 | 41 | 42 | 45 |
 | 20 | 20 | 30 | 33 | 36 | 37 | 38 |
 
-**So a move down loses weak hits for good, as it did in 0.4.0, and a verdict across a move favours the higher energy. That is open.** The epoch is warned.
-The cure is a reducer that follows the knob. A second command after each move would outdate the epoch that a scan or a trial waits for, so the
-load must become part of the move itself. Calibrating at the knob's lower limit would give false peaks where the limits are wide.
+So a move down lost weak hits for good, and a verdict across a move favoured the higher energy. A warning came first, and was no fix.
 
-At a lower energy, rounding also merges neighbouring counts, and a row's `signal` and `background` stay in photons of the loaded
-energy. A sender that gives each frame's energy avoids all of this. A knob that reads wrong cannot be corrected afterwards, as `photon_ev` under `[detector]` cannot.
+## The calibration follows the knob
+
+The kernels already scale each frame by its own energy. So the knob's energy now stands in for a missing one. `Reduction.energies` lists the last 128 with the
+frame from which each applies. The agent adds one when the knob rests, commits it and tells the nodes, and only then begins a steady epoch. It follows the
+epoch's setting, which is free of the readback's noise, and so treats a command and a turn by hand alike. The row holds the energy with a minus sign. The
+ledger keeps a frame that was counted at another out of verdicts, and the export gives it as `counted_at_ev`.
+
+| Option, judged without a trial | Why not |
+|---|---|
+| Load a reducer at each move, as for a threshold | It reads the files again, so an edited or missing one would fail a motor's move. It takes hundreds of megabytes, and forgets the hot pixels |
+| A second command after the move | It outdates the epoch that a scan or a trial waits for |
+| Calibrate at the knob's lower limit | False peaks where the limits are wide, and the bias stays |
+| Store the knob's energy as the frame's own | A cut-off node's stale value would be used for indexing |
+| Mix the energy into the row's version | Frames that have their own energy would leave verdicts for nothing, and the export could not say what was used |
+
+**What it costs.** A transition of the energy takes one more commit and one call to the edge nodes, or up to 2 s more while one of them is silent. Nobody knows a
+frame's energy while the knob moves, so those frames are counted at that of the last rest, and can still lose weak hits. They have no geometry and enter no verdict.
+An energy within 1% of the geometry's is counted at the geometry's, as a frame's own is. `adu_per_photon` stays in exports, for an energy that was corrected afterwards.
+A knob that reads wrong cannot be corrected afterwards, as `photon_ev` under `[detector]` cannot.

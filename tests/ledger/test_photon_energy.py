@@ -35,7 +35,7 @@ from tests.control.test_corrections import Shift
 from tests.control.test_headers import GEOMETRY, checked
 from tests.ledger.corrections import shifted
 from tests.ledger.hutch import frame_records
-from tests.ledger.test_tally import READER, mark, tally_of
+from tests.ledger.test_tally import mark, tally_of
 
 OPENED = Epoch(0, "steady", 1, 0, 9, {"photon_ev": 11000.0}, cell=NO_CELL)
 TEXTS = {INHERITED: GEOMETRY.text(), "corrected": dataclasses.replace(GEOMETRY, photon_ev=12800.0).text()}
@@ -218,15 +218,3 @@ def test_the_warning_of_a_disagreement_is_among_the_epochs_own():
     records.rows["photon_ev"] = 9000
     [book] = tally_of([at_knob(11000.0, end_frame=None)], mark(100), records).books
     assert any("9000 eV where the knob gives 11000" in it for it in warnings_of(book))
-
-
-@pytest.mark.parametrize(
-    ("ratio", "is_sent", "is_calibrated", "is_warned"),
-    [(0.8, False, True, True), (0.8, True, True, False), (0.8, False, False, False), (1, False, True, False)],
-)
-def test_a_calibration_that_counts_too_few_photons_is_warned_of(ratio, is_sent, is_calibrated, is_warned):
-    records, photon_ev = frame_records(np.arange(100)), ratio * READER.geometry_of(OPENED).photon_ev
-    records.rows["photon_ev"] = photon_ev if is_sent else np.nan
-    setup = Setup(INHERITED, 12, 0.05, False, {"calibration.npz": "name"} if is_calibrated else {})
-    [book] = tally_of([at_knob(photon_ev, end_frame=None, setup=setup)], mark(100), records).books
-    assert any("weak hits are stored as blanks" in it for it in warnings_of(book)) == is_warned

@@ -17,6 +17,9 @@ force at its capture, and a frame of the transition between two gets either. The
 
 The one exception is a lane or rack that is cut off from all others. It goes on with the settings that it knows.
 
+A calibration follows the knob `photon_ev` without a command, since that needs no load. Once the knob rests,
+the agent commits its energy under a new generation and tells the nodes. Only then does the next steady epoch begin.
+
 A row has room for 16 bits of a digest. So the agent keeps the version of each digest that it has met. One that would
 collide gets the next that is free. A node with a digest that the agent has not met chooses in the same way.
 """
@@ -40,12 +43,14 @@ from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Message
+from beamloop.science.energies import KnobEnergies
 from beamloop.storage.placement import racks_of
 
 KEY = "reduction"
 FILES = ("geometry", "mask", "calibration")
 LIVE_WITHIN_S = 1.0
 POLL_S = 0.01
+MAX_ENERGIES = 128  # A frame from before them all is counted at the geometry's, and stays out of verdicts.
 MAX_VERSIONS = 1024  # Beyond it, the oldest that are not in use are forgotten.
 
 
@@ -60,6 +65,17 @@ class Reduction(msgspec.Struct, frozen=True):
     since: tuple[int, int] = (0, 0)  # The run and frame from which it applies.
     replaces: int = -1  # The `order` of the settings that apply before that frame. -1: not known.
     revisions: int = 0  # Raised when settings are committed without a command.
+    energies: KnobEnergies = ()  # Of the knob `photon_ev`, for a calibration. They are no part of `digest`.
+
+    @property
+    def knob_ev(self) -> float:
+        """The latest of `energies`, or 0."""
+        return self.energies[-1][1] if self.energies else 0.0
+
+    def with_energy(self, since: tuple[int, int], knob_ev: float) -> "Reduction":
+        """The same settings under a higher generation, with this energy from that run and frame on."""
+        energies = (*(it for it in self.energies if it[0] < since), (since, knob_ev))
+        return msgspec.structs.replace(self.above(self.generation), energies=energies[-MAX_ENERGIES:])
 
     @property
     def generation(self) -> int:

@@ -12,6 +12,7 @@ from beamloop.edge.packing import Pixels
 from beamloop.edge.protocol import CompressedFrame
 from beamloop.model.records import Records, Table
 from beamloop.net.wire import as_bytes, checksum_of
+from beamloop.science.energies import KnobEnergies
 
 HUNG_AFTER_S = 10.0  # A block takes the reducer under half a second.
 
@@ -25,6 +26,12 @@ _thread = threading.local()
 class Reduces(Protocol):
     def reduce(self, run: int, frames: Any, info: Table) -> Records:
         """`frames` is an (n, rows, columns) array, what stands for one, or a list of large frames."""
+
+
+def following(reducer: Any, energies: KnobEnergies) -> Reduces:
+    """The reducer, made to follow the knob `photon_ev` if that has any energies."""
+    followed: Reduces = reducer.following(energies) if energies else reducer
+    return followed
 
 
 def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> list[Records]:

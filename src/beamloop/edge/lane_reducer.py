@@ -13,12 +13,13 @@ from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.block import Block
-from beamloop.edge.blocks import HUNG_AFTER_S
+from beamloop.edge.blocks import HUNG_AFTER_S, following
 from beamloop.edge.protocol import SetupNews
 from beamloop.edge.setup_transfer import Described, fetch_setup
 from beamloop.edge.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.net.host import Host
+from beamloop.science.energies import KnobEnergies
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ class LaneReducer:
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self.generation = 0  # Of the settings that it follows. It never falls.
         self._succession = Succession()
+        self._energies: KnobEnergies = ()
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
         self._unfetched: set[int] = set()  # No node gave these at the last try.
@@ -53,7 +55,8 @@ class LaneReducer:
         """None if it lacks the one for these frames, or if they need two."""
         frames = block.info["frame"].tolist()
         first, last = (self._succession.at((block.run, end(frames))) for end in (min, max))
-        return self._reducers.get(first) if first and first == last else None
+        reducer = self._reducers.get(first) if first and first == last else None
+        return reducer and following(reducer, self._energies)
 
     @property
     def loading(self) -> bool:
@@ -85,6 +88,7 @@ class LaneReducer:
         if heard := [news for _, news in sorted(self._news.items())]:
             if (latest := max(heard, key=lambda news: news.generation)).generation >= self.generation:
                 self.generation, self._using = latest.generation, latest.digest
+                self._energies = latest.energies
                 self._succession.begin(latest.order, latest.replaces, latest.since, latest.digest)
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()

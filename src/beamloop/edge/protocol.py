@@ -9,6 +9,7 @@ import numpy.typing as npt
 from beamloop.config.members import MemberList
 from beamloop.model.setups import Setup
 from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
+from beamloop.science.energies import KnobEnergies
 
 HEARTBEAT_S = 0.25
 BEHIND_TOLD_EVERY_S = 0.1
@@ -88,6 +89,7 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     since: tuple[int, int] = (0, 0)
     digest: int = 0  # In force.
     next: int = 0  # Loaded, and may come into force at any moment.
+    energies: KnobEnergies = ()  # Those of the `Reduction` in force.
 
 
 class LaneState(Message, frozen=True):

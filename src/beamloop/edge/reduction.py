@@ -16,7 +16,7 @@ import numpy.typing as npt
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
-from beamloop.edge.blocks import Reduces
+from beamloop.edge.blocks import Reduces, following
 from beamloop.edge.detector_files import DetectorFiles, Loaded
 from beamloop.edge.in_force import InForce
 from beamloop.edge.lane_following import Followers
@@ -141,12 +141,13 @@ class LiveReducer:
         """Without the right reducer, that of the node's files judges the frames, and all keep their pixels."""
         if self._own is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
-        own = self._own.reducer
+        own, energies = self._own.reducer, self.in_force.reduction.energies
         # The files may describe another detector, whose frames come before its geometry is in force.
         if reducer is None or _shape_of(reducer) != _shape_of(own) == frames[0].shape:
-            reducer, reduce = own, getattr(own, "reduce_keeping_pixels", own.reduce)
+            reducer = following(own, energies)
+            reduce = getattr(reducer, "reduce_keeping_pixels", reducer.reduce)
         else:
-            reduce = reducer.reduce
+            reduce = following(reducer, energies).reduce
         self.give_version(records := reduce(run, frames, info), _digest_of(reducer))
         return records
 
@@ -219,7 +220,16 @@ class LiveReducer:
         digest = _digest_of(self._reducers.get(wanted.digest)) or wanted.digest
         coming = self._coming[1].digest if self._coming else 0
         self.followers.announce(
-            SetupNews(0, wanted.generation, wanted.order, wanted.replaces, wanted.since, digest, coming)
+            SetupNews(
+                0,
+                wanted.generation,
+                wanted.order,
+                wanted.replaces,
+                wanted.since,
+                digest,
+                coming,
+                wanted.energies,
+            )
         )
 
     def _troubles(self) -> list[str]:

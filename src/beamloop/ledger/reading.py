@@ -19,7 +19,14 @@ from beamloop.model.indexing import Indexing
 from beamloop.model.records import Records, RowFlag, Table
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
-from beamloop.science.energies import NONE_OVERRULED, Overruled, knob_energy, overruled_by, own_energies
+from beamloop.science.energies import (
+    NONE_OVERRULED,
+    Overruled,
+    counted_energies,
+    knob_energy,
+    overruled_by,
+    own_energies,
+)
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening import Finding, Screener
 
@@ -82,12 +89,6 @@ class Reader:
     def min_peaks_of(self, epoch: Epoch) -> int:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
-    def calibrated_ev(self, epoch: Epoch) -> float | None:
-        """The energy at which its calibration counts a frame that has none. None without a calibration."""
-        if not (epoch.setup and "calibration.npz" in epoch.setup.files):
-            return None
-        return self.geometry_of(msgspec.structs.replace(epoch, indexing=Indexing())).photon_ev
-
     def overruled_ev(self, epoch: Epoch) -> Overruled:
         indexing = epoch.indexing
         if not (indexing.geometry or indexing.replaced_ev or indexing.energy_from == "geometry"):
@@ -107,6 +108,16 @@ class Reader:
         q = self.geometry_of(epoch).q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev)
         return q.astype(np.float32)
 
+    def _miscounted(self, rows: Table, epoch: Epoch) -> npt.NDArray[np.bool_] | bool:
+        """Which frames have no energy, and were counted at another than the knob's, as by a cut-off node."""
+        knob_ev = knob_energy(epoch)
+        if not (knob_ev and epoch.setup and "calibration.npz" in epoch.setup.files):
+            return False
+        loaded_ev = self.geometry_of(msgspec.structs.replace(epoch, indexing=Indexing())).photon_ev or knob_ev
+        right_ev = counted_energies(np.array(knob_ev, np.float32), loaded_ev)
+        differs: npt.NDArray[np.bool_] = counted_energies(rows["photon_ev"], loaded_ev) != right_ev
+        return differs & ~(rows["photon_ev"] > 0)
+
     def marks(self, records: Records, epoch: Epoch, q: Floats) -> Marks:
         """`q` holds the `vectors` of these records. Indexing an epoch again changes none of its marks."""
         opened = epoch.at_version(0)
@@ -124,7 +135,7 @@ class Reader:
         findings[no_beam] &= Finding.NOT_A_CRYSTAL.value
         stored_hit = (rows["flags"] & RowFlag.HIT.value) != 0
         no_jet = (findings & Finding.NO_JET.value) != 0
-        other = rows["reduction"] != epoch.reduction
+        other = (rows["reduction"] != epoch.reduction) | self._miscounted(rows, opened)
         marks = (findings.astype(np.intp) << FINDINGS_SHIFT | Mark.INCLUDED.value).astype(np.uint16)
         for mark, where in (
             (Mark.STORED_HIT, stored_hit),

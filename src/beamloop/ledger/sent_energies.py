@@ -1,7 +1,4 @@
-"""Notices when an epoch's frames come with another photon energy than its geometry or its knob gives. Pure.
-
-It also notices frames without an energy that a calibration has counted at too high a one.
-"""
+"""Notices when an epoch's frames come with another photon energy than its geometry or its knob gives. Pure."""
 
 from collections.abc import Callable
 
@@ -11,7 +8,7 @@ from msgspec.structs import replace
 
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
-from beamloop.science.energies import SAME_GAIN, knob_energy
+from beamloop.science.energies import knob_energy
 from beamloop.science.geometry.layout import PHOTON_EV
 
 # Shots jitter by up to 0.3%. The mean of a group is then good to 0.04%, a fifth of what counts as a disagreement.
@@ -29,45 +26,22 @@ class SentEnergies(msgspec.Struct, frozen=True, omit_defaults=True):
     extremes_ev: tuple[float, ...] = ()  # The lowest and the highest mean, once a group is complete.
     count: int = 0  # With `sum_ev`: the group that is not complete yet.
     sum_ev: float = 0.0
-    calibrated_ev: float | None = (
-        None  # At which a calibration has counted frames that came without an energy.
-    )
 
-    def with_frames(
-        self, photon_ev: Table, given_ev: Callable[[], float | None], calibrated_ev: float | None = None
-    ) -> "SentEnergies":
-        """With these frames' own energies taken in. `given_ev` is called only if there is one to compare it with.
-
-        `calibrated_ev` is the energy at which the epoch's calibration counts a frame that has none.
-        """
+    def with_frames(self, photon_ev: Table, given_ev: Callable[[], float | None]) -> "SentEnergies":
+        """With these frames' own energies taken in. `given_ev` is called only if any frame has ever had one."""
         own = photon_ev[(PHOTON_EV[0] <= photon_ev) & (photon_ev <= PHOTON_EV[1])]
-        calibrated_ev = self.calibrated_ev or (calibrated_ev if len(own) < len(photon_ev) else None)
-        if not (len(own) or self.extremes_ev or calibrated_ev):
+        if not (len(own) or self.extremes_ev):
             return self
         count, sum_ev = self.count + len(own), self.sum_ev + float(own.sum(dtype=np.float64))
         if count < GROUP_FRAMES:
-            return replace(self, given_ev=given_ev(), count=count, sum_ev=sum_ev, calibrated_ev=calibrated_ev)
+            return replace(self, given_ev=given_ev(), count=count, sum_ev=sum_ev)
         means = *self.extremes_ev, sum_ev / count
-        return SentEnergies(given_ev(), (min(means), max(means)), calibrated_ev=calibrated_ev)
+        return SentEnergies(given_ev(), (min(means), max(means)))
 
     def warnings(self, epoch: Epoch) -> list[str]:
-        """Those of a steady epoch. One that an earlier release stored has none."""
-        if not (self.given_ev and epoch.indexing.energy_from and epoch.kind == "steady"):
-            return []
-        return self._too_few_photons(self.given_ev) or self._disagreement(self.given_ev, epoch)
-
-    def _too_few_photons(self, given_ev: float) -> list[str]:
-        if not self.calibrated_ev or given_ev >= (1 - SAME_GAIN) * self.calibrated_ev:
-            return []
-        return [
-            f"energy: the calibration counts photons of {self.calibrated_ev:.0f} eV where the beam has {given_ev:.0f}, "
-            "so some weak hits are stored as blanks. Send each frame's `photon_ev`, or have the edge nodes load a "
-            "geometry with the lowest energy that you will use."
-        ]
-
-    def _disagreement(self, given_ev: float, epoch: Epoch) -> list[str]:
-        source = epoch.indexing.energy_from
-        if not self.extremes_ev:
+        """One if they disagree. An epoch that an earlier release stored has none."""
+        given_ev, source = self.given_ev, epoch.indexing.energy_from
+        if not (given_ev and self.extremes_ev and source and epoch.kind == "steady"):
             return []
         sent_ev = max(self.extremes_ev, key=lambda mean: abs(mean - given_ev))
         if abs(sent_ev / given_ev - 1) <= AGREEMENT:

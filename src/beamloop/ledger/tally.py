@@ -290,9 +290,7 @@ class Tally:
 
     def _note_energies(self, book: Book, photon_ev: Table) -> None:
         book.findings.energies = book.findings.energies.with_frames(
-            photon_ev,
-            lambda: self.reader.geometry_of(book.epoch).photon_ev,
-            self.reader.calibrated_ev(book.epoch),
+            photon_ev, lambda: self.reader.geometry_of(book.epoch).photon_ev
         )
 
     def _is_history(self, book: Book, window: int) -> bool:

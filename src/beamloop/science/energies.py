@@ -2,9 +2,15 @@
 
 An epoch's `energy_from` chooses between a frame's own energy and the geometry's. A knob `photon_ev` replaces the
 geometry's. Epochs that 0.4.0 or an earlier release stored have no `energy_from`, and are read as they were then.
+
+A calibration in keV counts the photons of a frame that has no energy at the knob's. Its row then has that energy
+with a minus sign, so that it is never taken for the frame's own.
 """
 
 import math
+from bisect import bisect_right
+from collections.abc import Mapping
+from operator import itemgetter
 
 import numpy as np
 import numpy.typing as npt
@@ -15,6 +21,8 @@ from beamloop.science.geometry import Geometry
 from beamloop.science.geometry.layout import PHOTON_EV, possible_energies
 
 Overruled = tuple[float, float]  # From the lowest to the highest, in eV.
+# Each energy of the knob in eV, after the run and frame from which it applies. Oldest first. 0: there is no such knob.
+KnobEnergies = tuple[tuple[tuple[int, int], float], ...]
 NONE_OVERRULED, ALL_OVERRULED = (0.0, 0.0), (0.0, PHOTON_EV[1])
 SAME_GAIN = 0.01  # Relative. Gains are not known better, and a free-electron laser's jitter stays within it.
 _ROUNDING = 0.001
@@ -28,8 +36,19 @@ def same_energy(first_ev: float | None, second_ev: float | None) -> bool:
 
 def knob_energy(epoch: Epoch) -> float | None:
     """The energy in eV by which the epoch's knob replaces the geometry's, or None."""
-    value = epoch.setting.get("photon_ev") if epoch.indexing.energy_from else None
+    return energy_in(epoch.setting) if epoch.indexing.energy_from else None
+
+
+def energy_in(setting: Mapping[str, float | str]) -> float | None:
+    """The value of the knob `photon_ev`, or None if there is none that can be an energy in eV."""
+    value = setting.get("photon_ev")
     return float(value) if isinstance(value, int | float) and PHOTON_EV[0] <= value <= PHOTON_EV[1] else None
+
+
+def knob_energies_at(energies: KnobEnergies, run: int, frames: list[int]) -> npt.NDArray[np.float32]:
+    """The knob's energy in eV at each of these frames, or NaN where there is none."""
+    places = (bisect_right(energies, (run, frame), key=itemgetter(0)) for frame in frames)
+    return np.array([(place and energies[place - 1][1]) or np.nan for place in places], np.float32)
 
 
 def overruled_by(loaded: Geometry, opened: Geometry, present: Geometry, indexing: Indexing) -> Overruled:
@@ -54,13 +73,15 @@ def own_energies(photon_ev: npt.NDArray[np.floating], overruled: Overruled) -> n
     return np.where((overruled[0] <= own) & (own <= overruled[1]), np.float32("nan"), own)
 
 
-def counts_per_photon(
-    sent_ev: npt.NDArray[np.floating], true_ev: npt.NDArray[np.floating], loaded_ev: float
-) -> float:
-    """The stored value of one photon, if a calibration in keV was applied to these frames.
+def counted_energies(rows_ev: npt.NDArray[np.floating], loaded_ev: float) -> npt.NDArray[np.floating]:
+    """The energy in eV at which a calibration counted each frame, from its row's and from the loaded geometry's."""
+    given = possible_energies(abs(rows_ev))
+    return np.where(abs(loaded_ev / given - 1) > SAME_GAIN, given, loaded_ev)
 
-    Reduction knows no epoch, so it divided by a frame's own energy or by that of the geometry which it had loaded.
-    """
-    own = possible_energies(sent_ev)
-    counts = float(np.median(true_ev / np.where(abs(loaded_ev / own - 1) > SAME_GAIN, own, loaded_ev)))
+
+def counts_per_photon(
+    rows_ev: npt.NDArray[np.floating], true_ev: npt.NDArray[np.floating], loaded_ev: float
+) -> float:
+    """The stored value of one photon, if a calibration in keV was applied to these frames."""
+    counts = float(np.median(true_ev / counted_energies(rows_ev, loaded_ev)))
     return round(counts, 3) if abs(counts - 1) > SAME_GAIN else 1.0

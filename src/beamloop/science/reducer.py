@@ -18,6 +18,7 @@ from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.science.calibration import Calibration, read_calibration
+from beamloop.science.energies import KnobEnergies, knob_energies_at
 from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.geometry.panel import MaskSource
@@ -73,6 +74,13 @@ class Reducer:
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
+        self._knob_energies: KnobEnergies = ()
+
+    def following(self, energies: KnobEnergies) -> "Reducer":
+        """A reducer whose calibration counts frames without an energy at these. It shares all else with this one."""
+        reducer = copy(self)
+        reducer._knob_energies = energies if self.calibration else ()
+        return reducer
 
     def warm_up(self) -> None:
         """Compile the kernels, or load them, so that the first frame does not wait."""
@@ -120,7 +128,11 @@ class Reducer:
         if not len(rows):
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         rows.view(_ROW_HEAD)["info"] = info
-        rows["photon_ev"] = possible_energies(rows["photon_ev"])
+        rows["photon_ev"] = stored_ev = possible_energies(rows["photon_ev"])
+        if self._knob_energies:
+            knob_ev = knob_energies_at(self._knob_energies, run, rows["frame"].tolist())
+            stored_ev = np.where(np.isnan(stored_ev) & (knob_ev > 0), -knob_ev, stored_ev)
+            rows["photon_ev"] = abs(stored_ev)
         rows["reduction"] = reduction_version(self.digest)
         dtype = (images[0] if separate else images).dtype
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
@@ -128,6 +140,7 @@ class Reducer:
         details, kept = self._judge(run, found, raw, conversion, rows)
         kept = np.arange(len(rows)) if keep_pixels else kept
         pixels = self._compressor().compress(raw, self._converter.conversion(dtype), rows, drifts, kept)
+        rows["photon_ev"] = stored_ev
         _seal(rows, details)
         return Records(Kind.FRAMES, run, rows, details, pixels)
 

@@ -15,6 +15,8 @@ def frame_fields(rows: Table, epoch: Epoch) -> dict[str, Table]:
     fields = {name: rows[name] for name in ROW.names or () if name not in _LEFT_OUT}
     fields["flags"] = rows["flags"] & (1 << TAG_SHIFT) - 1
     fields["sent_tag"] = (sent_tags(rows) + np.uint8(1)).astype(np.int16) - 1
+    if "photon_ev" in epoch.setting:
+        fields["counted_at_ev"] = np.where(rows["photon_ev"] < 0, -rows["photon_ev"], np.float32("nan"))
     if labels := epoch.tagging.labels:
         fields["tag"] = np.array(labels, f"S{MAX_NAME_CHARS}")[epoch.tagging.of(rows)]
     return fields

@@ -260,7 +260,7 @@ class PartExporter:
         for killed in (it for path in paths for it in folder.glob(f"{path.name}.*{UNFINISHED}")):
             killed.unlink(missing_ok=True)
         # The parts share one geometry file, and no part knows whether the energy varies in another.
-        varies = part.divided or bool(np.isfinite(rows["photon_ev"]).any())
+        varies = part.divided or bool((rows["photon_ev"] > 0).any())
         subject = replace(subject, energy_varies=varies, most_peaks=int(rows["n_peaks"].max()))
 
         subject = replace(subject, counts_per_photon=await self._scales.of(subject, rows))

@@ -52,7 +52,7 @@ class Mover:
         self._sequencer = sequencer
         self._committer = committer
         self._stamped_order = sequencer.head.order
-        self._look = asyncio.Event()
+        self._look, self._survey_now = asyncio.Event(), asyncio.Event()
         self._loading: asyncio.Timeout | None = None
         self._retuned_at = 0.0  # When a change of the reduction was last seen under way.
         self._reload_pause_s = 0.0  # From then until the next try to bring an edit into force.
@@ -62,6 +62,8 @@ class Mover:
 
     def wake(self) -> None:
         self._look.set()
+        if self._sequencer.energy.due_ev is not None:
+            self._survey_now.set()
         if self._loading and not self._loading.expired() and not self._sequencer.head.retuning:
             self._loading.reschedule(0)  # It has been stopped, and the motors must hear of that now.
 
@@ -93,6 +95,7 @@ class Mover:
             while True:
                 # A change under way is not told to any node before it is committed.
                 self._place_reduction()
+                await self._follow_energy(reducers)
                 known, retuning = head.reduction, head.retuning
                 on_file = await reducers.survey(reduction.NO_NEWS if retuning else known)
                 self._sequencer.surveyed = reducers.surveyed(head.reduction.digest)
@@ -101,7 +104,10 @@ class Mover:
                 elif on_file is not None and head.reduction is known:
                     with suppress(Unreachable):
                         await self._follow_survey(reducers, on_file)
-                await asyncio.sleep(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S):
+                        await self._survey_now.wait()
+                self._survey_now.clear()
 
     async def await_predecessor(self) -> None:
         """An agent that says it is standing by has no move left to send. Silence proves nothing."""
@@ -112,6 +118,21 @@ class Mover:
                     while self._sequencer.head.blocked_by and not await _stands_by(caller):
                         await asyncio.sleep(ASK_PREDECESSOR_EVERY_S)
         self._sequencer.on_unblocked(self._host.now())
+
+    async def _follow_energy(self, reducers: reduction.Reducers) -> None:
+        """If the knob `photon_ev` rests at a new energy, commit that and tell the edge nodes."""
+        sequencer, head, timeline = self._sequencer, self._sequencer.head, self._sequencer.timeline
+        if (knob_ev := sequencer.energy.take_due()) is None:
+            return
+        if knob_ev != head.reduction.knob_ev:
+            new = head.reduction.with_energy((timeline.run, timeline.frame), knob_ev)
+            sequencer.publish_reduction(new, self._host.now())
+        await self._committer.flush()
+        await reducers.survey(head.reduction)
+        if reducers.awaited():  # The transition goes on, and they are told again.
+            await asyncio.sleep(RETRY_S)
+        else:
+            sequencer.energy.on_told(self._host.now())
 
     async def _follow_survey(self, reducers: reduction.Reducers, on_file: Counter[int]) -> None:
         """`on_file` counts the edge nodes by the digest of their files."""

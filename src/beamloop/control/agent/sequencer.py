@@ -25,11 +25,12 @@ from beamloop.control.agent.clearance import Clearance
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
+from beamloop.control.agent.knob_energy import KnobEnergy
 from beamloop.control.agent.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn, moves_motors
-from beamloop.control.agent.settling import settle
+from beamloop.control.agent.settling import setting_at, settle
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, revision_writes
@@ -67,6 +68,7 @@ class Sequencer:
         self.changes = Changes()
         self.other_past = corrections.OtherPast(timeline.run_floor)
         self.surveyed = reduction.Surveyed()
+        self.energy = KnobEnergy(head.reduction, steady=self.steady)
         self._cluster = cluster
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now, timeline.unix_time)
@@ -183,7 +185,9 @@ class Sequencer:
         self._clearance.see(reading, span)
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
         if self.steady:
-            if as_before:
+            if as_before and (
+                self.head.move or self.energy.is_in_force(self.head.reduction, self.head.setting)
+            ):
                 self._vouch(span)
                 if (
                     self._series_ended
@@ -193,7 +197,7 @@ class Sequencer:
                     self.timeline.end()
                     self._write(span.received)
                 return
-            if span.sent < self._trusted_from:
+            if span.sent < self._trusted_from and not as_before:
                 return
             self._trusted_from = span.received + self._config.readback_lag_s
             self._rests.wait_for(differing(self._config, reading.values, self.head.readback))
@@ -304,7 +308,7 @@ class Sequencer:
         """Whether the live edge nodes are to use what they have loaded."""
         if not self._log.is_current(order):
             return False
-        self._write(now, self._adopt(loaded, stored))
+        self._write(now, self._adopt(replace(loaded, energies=self.head.reduction.energies), stored))
         return True
 
     def on_first_setup(self, digest: int, stored: StoredSetup | None, now: float) -> None:
@@ -519,8 +523,12 @@ class Sequencer:
     def _cross(self, span: Span) -> None:
         """Carry a transition forward, and end it if the knobs have settled."""
         timeline, rest, move = self.timeline, self._rests.current, self.head.move
-        start = timeline.counts.captured_after(self._rests.effective_at(rest) if rest else span.received)
-        if span.received < self._leaps.calm_at:
+        effective_at = span.received
+        is_counted = rest is not None and self._counts_at_energy_of(rest.reading)
+        if rest and is_counted:
+            effective_at = max(self._rests.effective_at(rest), self.energy.told_at)
+        start = timeline.counts.captured_after(effective_at)
+        if not is_counted or span.received < self._leaps.calm_at:
             start = None
         frame = timeline.counts.captured if rest is None or start is None else start
         if timeline.epoch is None and frame > timeline.frame:
@@ -532,11 +540,17 @@ class Sequencer:
             return
         self._series_waits_until = rest.since + SERIES_WAITS_S
         if self._rests.settled(rest, move.targets if move else {}, span):
-            self._steady_since = self._rests.effective_at(rest)
+            self._steady_since = effective_at
             self._trusted_from = rest.since + self._config.readback_lag_s
             self._settle(rest.reading)
             self._vouch(span)
             self._write(span.received)
+
+    def _counts_at_energy_of(self, reading: KnobReading) -> bool:
+        """Whether the calibration follows the setting that this rest gives, which is free of the readback's noise."""
+        return self.energy.is_in_force(
+            self.head.reduction, setting_at(self._config, self.head, reading.values)
+        )
 
     def _settle(self, reading: KnobReading) -> None:
         head, settlement = self.head, settle(self._config, self.head, reading, self.catalogue.cells)

@@ -45,10 +45,7 @@ def settle(
     warnings = [f"{subject}: {note}" for note in notes] + [
         f"readback: {name} was changed to {show(values[name])} by hand." for name in by_hand
     ]
-    # Within its tolerance a knob keeps the value that was asked for, not the readback's noise.
-    wanted = head.setting | targets
-    moved = differing(config, wanted, values)
-    setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
+    setting = setting_at(config, head, values)
     arrived = "sample" in head.commanded and "sample" not in differing(config, head.commanded, values)
     cell = head.cell_asked if arrived else None
     if cell is None and "sample" in values and head.readback.get("sample") != values["sample"]:
@@ -59,6 +56,13 @@ def settle(
             warnings.append(f"indexer: The cell that the instrument reports is not used. {str(error)[:300]}")
             cell = cell or NO_CELL
     return Settlement(setting, head.cell if cell is None else cell, failure, warnings, by_hand)
+
+
+def setting_at(config: InstrumentConfig, head: Head, values: Setting) -> Setting:
+    """The setting for these readbacks. Within its tolerance a knob keeps the value that was asked for."""
+    wanted = head.setting | (head.move.targets if head.move else {})
+    moved = differing(config, wanted, values)
+    return {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
 
 
 def _misses(config: InstrumentConfig, targets: Setting, values: Setting) -> list[str]:

@@ -155,7 +155,7 @@ class Tenure:
                 self.committer.beat()
             async with self._has_read:
                 self._has_read.notify_all()
-            if self.sequencer.head.move:
+            if self.sequencer.head.move or self.sequencer.energy.due_ev is not None:
                 mover.wake()
             with suppress(TimeoutError):
                 async with asyncio.timeout(

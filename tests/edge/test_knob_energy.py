@@ -1,0 +1,172 @@
+"""A calibration in keV counts frames that have no energy at that of the knob `photon_ev`. In virtual time."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.adapters.export.frame_fields import frame_fields
+from beamloop.config.instrument import KnobConfig
+from beamloop.control.reduction import Reducers
+from beamloop.edge.lane import Lane
+from beamloop.ledger.reading import reader_for
+from beamloop.model.entries import Mark
+from beamloop.model.records import Kind
+from beamloop.science.calibration import Calibration
+from beamloop.science.energies import counts_per_photon
+from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
+from tests.control import bench
+from tests.control.test_reduction import Hutch
+from tests.edge.test_edits import kept_by
+from tests.edge.test_reducing_lanes import spotted
+from tests.science.frames import numbered
+
+EDGES = ("edge0", "edge1", "edge2", "edge3")
+PHOTONS = 200  # In each of a spot's four pixels.
+
+
+class Beamline(Hutch):
+    """Its geometry says 9000 eV, its knob begins at 8000, and its detector gives 1 ADU for each keV."""
+
+    def __init__(self, folder):
+        super().__init__(
+            folder, edges=len(EDGES), more_knobs={"photon_ev": KnobConfig((5e3, 15e3), tolerance=1.0)}
+        )
+        self.edits, flat = {"calibration": "gains.npz"}, np.ones((1, 128, 128))
+        for name in EDGES:
+            Calibration(0 * flat, flat, 9000).save(folder / name / "gains.npz")
+
+    async def connect(self, threads=0):
+        self.lane = Lane(host := self.world.host("lane"), self.cluster.nodes("edge"), threads=threads)
+        host.spawn(self.lane.run())
+        await self.lane.ready()
+
+    async def record(self, frame, true_ev, sent_ev=np.nan):
+        info = numbered(1, frame)
+        info["photon_ev"] = sent_ev
+        self.lane.offer(1, info, spotted(round(PHOTONS * true_ev / 1000)))
+        await self.lane.flush()
+        files = (item for name in EDGES for item in self.world.disks[name].snapshot().items())
+        batches = (
+            it for name, data in files if name.endswith(SEGMENT_SUFFIX) for _, it in intact_batches(data)
+        )
+        stored = (batch.records() for batch in batches if batch.header.kind == Kind.FRAMES)
+        return next(it for it in stored if it.rows["frame"][0] == frame)
+
+    def enters_verdicts(self, records, epoch):
+        reader = reader_for(self.cluster)
+        reader.geometries = self.map.geometries
+        return (
+            not reader.marks(records, epoch, reader.vectors(records, epoch))[0] & Mark.OTHER_REDUCTION.value
+        )
+
+    async def check_first_frame(self, epoch, true_ev, sent_ev=np.nan):
+        records = await self.record(epoch.first_frame, true_ev, sent_ev)
+        assert records.details["intensity"] == pytest.approx([4 * PHOTONS] * 16, rel=0.002)
+        assert counts_per_photon(records.rows["photon_ev"], np.array([true_ev]), 9000) == 1
+        assert self.enters_verdicts(records, epoch)
+
+
+@pytest.fixture
+def it(tmp_path, monkeypatch):
+    monkeypatch.setitem(bench.START, "photon_ev", 8000.0)
+    return Beamline(tmp_path)
+
+
+@pytest.mark.parametrize("threads", [0, 1], ids=["raw lane", "reducing lane"])
+def test_each_epoch_counts_true_photons_from_its_first_frame_however_late_that_comes(it, threads):
+    async def story():
+        await it.connect(threads)
+        first, lower = it.map.current, await it.change(set={"photon_ev": 6000.0})
+        await it.check_first_frame(lower, 6000)
+        assert it.seconds_between(first.number, lower) < it.instrument.move_s + 0.15
+        it.instrument.turn("photon_ev", 12000.0)
+        await it.check_first_frame(await it.settled(lower.number), 12000)
+        await it.check_first_frame(await it.change(set={"min_peaks": 10.0}), 12000)
+        await it.check_first_frame(await it.change(set={"photon_ev": 7000.0}), 5000, sent_ev=5000)
+        await it.check_first_frame(first, 8000)
+
+    it.run(story)
+
+
+def test_no_epoch_begins_before_the_nodes_are_told_even_if_the_agent_dies_after_its_commit(it, monkeypatch):
+    survey, told_at = Reducers.survey, []
+
+    async def slowly(self, reduction):
+        await asyncio.sleep(0.5)
+        told_at.append(it.world.now())
+        return await survey(self, reduction)
+
+    async def story():
+        await it.connect()
+        monkeypatch.setattr(Reducers, "survey", slowly)
+        number = it.map.current.number
+        await it.send(set={"photon_ev": 6000.0})
+        async with asyncio.timeout(5):
+            while b"6000" not in await it.store.get("reduction"):
+                await asyncio.sleep(0.002)
+        it.world.kill(await it.active_agent())
+        told_at.clear()
+        await it.check_first_frame(epoch := await it.settled(number), 6000)
+        assert it.times(epoch)[0] >= told_at[0]
+
+    it.run(story)
+
+
+def test_a_calibration_that_comes_later_and_nodes_that_restart_follow_the_knob(it):
+    it.edits = {}
+
+    async def story():
+        await it.change(set={"photon_ev": 6000.0})
+        epoch = await it.change(set={"calibration": "gains.npz"})
+        await asyncio.gather(*map(it.restart, EDGES))
+        await it.connect()
+        await it.check_first_frame(epoch, 6000)
+
+    it.run(story)
+
+
+def test_the_transition_lasts_while_two_nodes_that_could_save_together_have_not_heard(it):
+    async def story():
+        await it.connect()
+        number = it.map.current.number
+        await it.send(set={"photon_ev": 6000.0})
+        it.world.partition(["agent0", "agent1"], ["edge0", "edge1"])
+        await asyncio.sleep(3)
+        healed_at = it.world.now()
+        it.world.heal()
+        await it.check_first_frame(epoch := await it.settled(number), 6000)
+        assert it.times(epoch)[0] >= healed_at
+
+    it.run(story)
+
+
+def test_a_jittering_readback_changes_nothing(it):
+    read, noise = it.instrument.read, np.random.default_rng(0)
+    it.instrument.read = lambda: replace(
+        reading := read(), values=reading.values | {"photon_ev": 8000 + noise.uniform(-0.4, 0.4)}
+    )
+    it.check = lambda: None  # It expects exact readbacks.
+
+    async def story():
+        await asyncio.sleep(1)
+        kept = kept_by(it, "edge0")
+        await it.change(set={"jet_um": 5.0})
+        await asyncio.sleep(3)
+        assert kept_by(it, "edge0") == kept and kept.knob_ev == pytest.approx(8000, abs=0.4)
+
+    it.run(story)
+
+
+def test_a_frame_counted_at_an_earlier_energy_says_so_and_enters_no_verdict(it):
+    async def story():
+        await it.connect()
+        lower = await it.change(set={"photon_ev": 6000.0})
+        transition = it.map.epochs[lower.number - 1]
+        records = await it.record((transition.first_frame + lower.first_frame) // 2, 7000)
+        [counted_ev] = frame_fields(records.rows, transition)["counted_at_ev"]
+        assert records.details["intensity"][0] * counted_ev == pytest.approx(4 * PHOTONS * 7000, rel=0.002)
+        assert not it.enters_verdicts(records, lower)
+
+    it.run(story)
