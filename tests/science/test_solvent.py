@@ -41,3 +41,28 @@ def test_a_beam_that_fades_slowly_is_no_jet_that_has_gone():
 def test_a_thinner_jet_that_has_given_crystals_is_not_off_when_it_runs_out_of_them():
     overlap = drifting(0, left=0.25)
     assert not flagged(overlap, hit_rate=0.5 * (np.arange(len(overlap)) < 6000))[3000:].any()
+
+
+@pytest.mark.parametrize("frames", [0, 300, 12_000])
+@pytest.mark.parametrize("left", [0.1, 0.2])
+@pytest.mark.parametrize("hit_rate", [0.0, 0.002, 0.01])
+def test_a_lower_ring_that_lasts_is_a_running_jet_however_few_its_crystals(frames, left, hit_rate):
+    off = flagged(np.r_[drifting(frames, left), np.zeros(1000)], hit_rate)
+    until_a_hit = 3 / (hit_rate * left) if hit_rate else 0
+    assert off[:-1000].sum() < 400 + until_a_hit and off[-900:].all()
+
+
+@pytest.mark.parametrize("hit_rate", [0.02, 0.25])
+def test_a_jet_that_stops_stays_off_though_a_window_leaves_a_weak_ring(hit_rate):
+    ring = drifting(0, left=0.2)
+    assert flagged(ring, hit_rate * (ring == 1))[2002:].all()
+
+
+def test_a_dilute_sample_that_hits_as_before_is_not_off_though_no_ring_is_left():
+    flux = np.r_[np.ones(50_000), np.full(200_000, 0.01)]
+    assert not flagged(np.ones(len(flux)), hit_rate=0.001, flux=flux)[70_000:].any()
+
+
+@pytest.mark.parametrize("hit_rate", [0.0, 0.02, 0.25])
+def test_a_slow_detector_needs_few_frames_to_see_that_the_jet_has_drifted_out(hit_rate):
+    assert flagged(drifting(3000), hit_rate)[5000:].all()

@@ -4,8 +4,9 @@ Flagged frames are left out of rates, so the flag must not depend on whether a f
 liquor around its crystal, can give it a ring that the blanks lack. Therefore only earlier frames decide about a frame,
 never its own pixels, and they decide alike for a hit and a blank. A reducer that has just started flags nothing.
 
-A ring is judged against its recent height for as long as crystals keep coming. That height follows a jet that drifts
-out of the beam all the way down. So once the crystals have stopped too, the ring is judged against its greatest height.
+A ring is judged against its usual height, which follows a jet that drifts out of the beam all the way down. So once no
+trace of the ring is left, it is judged against its greatest height. Two things show that the jet runs though its ring
+has fallen: crystals that keep coming, and a lower ring that lasts, unless the crystals stopped when it fell.
 """
 
 import math
@@ -26,6 +27,11 @@ _STATE = np.dtype(
         ("hits_in_a_row", "<i8"),
         ("hits_flagged", "<i8"),
         ("blanks_in_a_row", "<i8"),
+        ("proved_by_hits", "?"),  # Crystals keep coming without a steady ring.
+        ("recent_solvent", "<f8"),  # Unlike the usual height, it takes in the frames without a ring.
+        ("recent_background", "<f8"),
+        ("frames_in_full_jet", "<f8"),  # Lately, while the ring had over half its greatest height.
+        ("hits_in_full_jet", "<f8"),
         ("highest_solvent", "<f8"),  # The greatest usual height since a steady ring was last learned anew.
         ("highest_background", "<f8"),  # At that moment.
     ],
@@ -35,7 +41,12 @@ _MOST_AVERAGED = 64
 _STEADY_AFTER, _OFF_AFTER = 8, 2
 _HITS_THAT_PROVE_SAMPLE = 10
 _HITS_THAT_REPLACE_BLANKS = 64
-_BLANKS_THAT_END_SAMPLE = 1000  # In a row. Hits that are rarer than this prove nothing.
+# The crystals have stopped after this many blanks in a row, and this many times the full jet's gap between two hits.
+_BLANKS_THAT_END_SAMPLE, _GAPS_THAT_END_SAMPLE = 1000, 30
+_HITS_REMEMBERED = 16
+_LOWER_RING_AFTER = 5 * _MOST_AVERAGED  # By then the recent height holds under 1% of the ring before.
+# A trace is over this share of the greatest height, and of a pixel's noise. No ring gives up to a fifth of that noise.
+_TRACE_OF_HIGHEST, _TRACE_OF_NOISE = 0.05, 0.25
 _SHELLS = 16  # The ring's height is measured on about one of so many parts of the detector.
 
 
@@ -57,18 +68,16 @@ def _follow_ring(rows: Table, min_peaks: int, shell_pixels: float, states: Table
         if row["monitor"] <= 0:
             continue
         hit = row["n_found"] >= min_peaks
-        if state["blanks_in_a_row"] >= _BLANKS_THAT_END_SAMPLE and state["highest_solvent"]:
-            state["blanks_in_a_row"] = 0
-            state["solvent"], state["background"] = state["highest_solvent"], state["highest_background"]
-            state["steady"], state["averaged"], state["hits_flagged"] = True, _MOST_AVERAGED, 0
-        state["blanks_in_a_row"] = 0 if hit else state["blanks_in_a_row"] + 1
+        if state["highest_solvent"]:
+            _revise_usual_height(states)
+        _count_gap(hit, states)
         if state["steady"] and state["absent_in_a_row"] >= _OFF_AFTER:
             row["flags"] |= RowFlag.NO_SOLVENT.value
             # Crystals show that the sample is still there, so now it comes without a ring.
             state["hits_flagged"] += hit
             if state["hits_flagged"] >= _HITS_THAT_PROVE_SAMPLE:
-                state["steady"] = False
-                state["averaged"] = state["present_in_a_row"] = state["hits_flagged"] = 0
+                state["proved_by_hits"] = True
+                _learn_anew(states)
         state["hits_in_a_row"] = state["hits_in_a_row"] + 1 if hit else 0
         # Hits are heard only where there are no blanks, and only if their spots cannot have made the ring.
         if not hit or (
@@ -79,8 +88,48 @@ def _follow_ring(rows: Table, min_peaks: int, shell_pixels: float, states: Table
 
 
 @kernel(nogil=False)
+def _revise_usual_height(states: Table) -> None:
+    """Accept a lower ring that has lasted, or go back to the greatest height if ring and crystals have both gone."""
+    state = states[0]
+    usual_gap = state["frames_in_full_jet"] / (state["hits_in_full_jet"] + 1)
+    if state["blanks_in_a_row"] >= max(_BLANKS_THAT_END_SAMPLE, _GAPS_THAT_END_SAMPLE * usual_gap):
+        state["proved_by_hits"], state["hits_flagged"] = False, 0
+    noise = math.sqrt(abs(state["recent_background"]))
+    if state["recent_solvent"] > max(_TRACE_OF_HIGHEST * state["highest_solvent"], _TRACE_OF_NOISE * noise):
+        # If the crystals stopped just when the ring fell, the jet has gone, and the trace may be that of a window.
+        had_no_crystals = state["blanks_in_a_row"] - state["absent_in_a_row"] >= _BLANKS_THAT_END_SAMPLE
+        has_crystals = state["blanks_in_a_row"] < state["absent_in_a_row"]
+        if state["absent_in_a_row"] >= _LOWER_RING_AFTER and (has_crystals or had_no_crystals):
+            _learn_anew(states)
+    elif not state["proved_by_hits"]:
+        state["solvent"], state["background"] = state["highest_solvent"], state["highest_background"]
+        state["steady"], state["averaged"] = True, _MOST_AVERAGED
+
+
+@kernel(nogil=False)
+def _learn_anew(states: Table) -> None:
+    state = states[0]
+    state["steady"] = False
+    state["averaged"] = state["present_in_a_row"] = state["hits_flagged"] = 0
+
+
+@kernel(nogil=False)
+def _count_gap(hit: bool, states: Table) -> None:
+    state = states[0]
+    state["blanks_in_a_row"] = 0 if hit else state["blanks_in_a_row"] + 1
+    if state["recent_solvent"] > state["highest_solvent"] / 2:
+        state["frames_in_full_jet"] += 1
+        state["hits_in_full_jet"] += hit
+        if state["hits_in_full_jet"] >= _HITS_REMEMBERED:
+            state["frames_in_full_jet"] /= 2
+            state["hits_in_full_jet"] /= 2
+
+
+@kernel(nogil=False)
 def _observe(solvent: float, background: float, states: Table) -> None:
     state = states[0]
+    state["recent_solvent"] += (solvent - state["recent_solvent"]) / _MOST_AVERAGED
+    state["recent_background"] += (background - state["recent_background"]) / _MOST_AVERAGED
     # A weak pulse lowers the ring and the background alike.
     dimmer = background / state["background"]
     absent = (
@@ -96,12 +145,13 @@ def _observe(solvent: float, background: float, states: Table) -> None:
     state["averaged"] = min(state["averaged"] + 1, _MOST_AVERAGED)
     state["solvent"] += (solvent - state["solvent"]) / state["averaged"]
     state["background"] += (background - state["background"]) / state["averaged"]
-    # The height of a ring that is not there comes out at up to a fifth of this noise.
-    clear = state["solvent"] > 0.5 * math.sqrt(abs(state["background"]))
+    clear = state["solvent"] > 2 * _TRACE_OF_NOISE * math.sqrt(abs(state["background"]))
     lasting = state["present_in_a_row"] >= _STEADY_AFTER
     state["steady"] = clear and (lasting or state["steady"])
     if lasting:
         state["hits_flagged"] = 0
     is_learned = state["steady"] and state["averaged"] == _MOST_AVERAGED
+    if is_learned and is_new:
+        state["proved_by_hits"] = False
     if is_learned and (is_new or state["solvent"] > state["highest_solvent"]):
         state["highest_solvent"], state["highest_background"] = state["solvent"], state["background"]
