@@ -10,10 +10,12 @@ import numpy as np
 import pytest
 
 from beamloop.api.completeness_wording import worded
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import BeamloopError
 from beamloop.ledger.best_setting import of_same_sample
 from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.data_sets import data_set_of
 from beamloop.ledger.queries import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
 from beamloop.model.epochs import Epoch
@@ -126,6 +128,14 @@ def test_a_knob_that_is_not_mere_alignment_separates_data_sets(monkeypatch):
             assert (answer.epoch, answer.knobs) == (own[-1].epoch, {"dilution": dilution})
 
     Shift(1, story).play()
+
+
+@pytest.mark.parametrize("change", [{"min_peaks": 20.0}, {"mask": "new.h5"}])
+def test_a_change_of_the_reduction_starts_no_new_data_set(change):
+    settings = {"delay_ps": 1.0}, {"delay_ps": 1.0} | change
+    books = [SimpleNamespace(epoch=Epoch(0, "steady", 0, 0, None, setting)) for setting in settings]
+    found = data_set_of(books[1], books, InstrumentConfig("counter:1"))
+    assert (found.books, found.knobs) == (books, {"delay_ps": 1.0})
 
 
 def test_no_beam_time_is_given_from_a_prediction_for_another_distance(monkeypatch):

@@ -1,13 +1,13 @@
 """Which epochs make up one data set, whose crystals may be merged.
 
 A data set is the steady frames of one sample and cell, at one value of each knob that is not mere alignment. A tag
-divides it further, frame by frame.
+divides it further, frame by frame. A setting of the reduction, such as the mask, divides nothing.
 """
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from beamloop.config.instrument import InstrumentConfig, same_position
+from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_position
 from beamloop.ledger.best_setting import of_same_sample, sample_of
 from beamloop.ledger.book import Book
 
@@ -15,9 +15,7 @@ from beamloop.ledger.book import Book
 class DataSet(NamedTuple):
     sample: tuple[object, str]  # Its name, and that of its cell.
     knobs: dict[str, float | str]  # The other knobs that separate data sets, as its first epoch had them.
-    books: list[
-        Book
-    ]  # Its steady epochs, oldest first. Empty if there has only been a transition towards it.
+    books: list[Book]  # Its steady epochs, oldest first. There may be none yet.
 
     @property
     def key(self) -> tuple[object, ...]:
@@ -27,7 +25,7 @@ class DataSet(NamedTuple):
 
 def data_set_of(book: Book, books: Sequence[Book], instrument: InstrumentConfig) -> DataSet:
     """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
-    ignored = instrument.alignment_knobs | {"sample"}
+    ignored = instrument.alignment_knobs | {"sample", *REDUCTION_KNOBS}
     tolerances = {name: knob.tolerance for name, knob in instrument.knobs.items()}
 
     def knobs_of(each: Book) -> dict[str, float | str]:
