@@ -36,13 +36,13 @@ def test_without_a_cell_the_best_position_is_found_by_hit_rate(hutch):
     assert (search(hutch, 20), hutch.instrument.values["jet_um"]) == (3, 3)
 
 
-def undecided(yields, share_with_jet=lambda place: 1.0):
+def undecided(yields, share_with_beam=lambda place: 1.0):
     """Results with these yields at `jet_um` 1, 2 and 3, of which no two can be told apart."""
 
     def shown(result):
         place = round(result.setting["jet_um"])
         value = yields[place - 1]
-        rate, hits = Interval(value, value / 9, 1.0), round(1000 * value * share_with_jet(place))
+        rate, hits = Interval(value, value / 9, 1.0), round(1000 * value * share_with_beam(place))
         edge = replace(result.edge, coverage=Coverage(1000, 1000, None), hits=hits, hit_rate=rate)
         return replace(result, edge=edge, remote=replace(result.remote, yield_=rate))
 
@@ -56,10 +56,10 @@ def test_undecided_positions_are_chosen_by_their_figures_and_the_doubt_is_told(h
     assert "not surely better" in caplog.text
 
 
-def test_an_undecided_position_that_mostly_has_no_jet_is_not_the_best(hutch):
+def test_a_beam_trip_does_not_cost_an_undecided_position_its_lead(hutch):
     hutch.shown = undecided([0.2, 0.1, 0.01], lambda place: 0.3 if place == 1 else 1.0)
     hutch._verdict = lambda _, against: make_verdict(against.number)
-    assert search(hutch, 1) == 2
+    assert search(hutch, 1) == 1
 
 
 def test_a_search_that_indexed_nothing_names_no_best(hutch):

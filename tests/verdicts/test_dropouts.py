@@ -5,7 +5,7 @@ import pytest
 
 from beamloop.model.entries import SLICE, Mark
 from beamloop.refine.review import Review
-from beamloop.verdicts.dropouts import Dropouts, dropouts_at_ends, dropouts_in, surely_differ
+from beamloop.verdicts.dropouts import Dropouts, dropouts_in, dropouts_of_stay, surely_differ
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -40,6 +40,25 @@ def test_twice_the_hits_for_under_a_third_of_the_time_is_worse_and_never_the_bes
     assert back[-1].yield_ == "better" and not any(it.yield_ == "worse" for it in back)
 
 
+@pytest.mark.parametrize("period_s", [0.003, 0.4, 5.0])
+def test_an_epochs_figures_count_its_recurring_dropouts(period_s):
+    stay(review := Review(GRID), 0, 0.2, sputtering(period_s))
+    report, runs = review.report(0), ~sputtering(period_s)(np.arange(20 * GRID.rate_hz) / GRID.rate_hz)
+    hit_rate = 0.2 * runs.mean()
+    for figure, truth in (report.hit_rate, hit_rate), (report.yield_, 0.6 * hit_rate), (report.index_rate, 0.6):
+        assert figure.low < truth < figure.high and figure.value == pytest.approx(truth, rel=0.05)
+
+
+@pytest.mark.parametrize("calm_s", [10, 62])
+def test_a_clog_that_begins_late_withdraws_the_call_and_the_best_setting(calm_s):
+    review = Review(GRID)
+    finished(review, 0, 0.1, seconds=20)
+    clogged = sputtering(0.4, share=0.9)
+    verdicts = stay(review, 1, 0.2, lambda times_s: (times_s > calm_s) & clogged(times_s), 3 * calm_s)
+    assert verdicts[calm_s - 1].yield_ == "better" != verdicts[-1].yield_
+    assert review.best([0, 1]) == 0
+
+
 def test_two_long_dropouts_withhold_the_call_that_they_could_overturn():
     review = Review(GRID)
     finished(review, 0, 0.1, seconds=20)
@@ -59,6 +78,7 @@ def test_a_lone_dropout_changes_nothing_however_long_it_is():
     verdict = stay(review, 1, 0.2, lambda times_s: abs(times_s - 15.01) < 11, seconds=34)[-1]
     assert (verdict.yield_, review.best([0, 1])) == ("better", 1)
     assert verdict.change["yield"].value == pytest.approx(2, rel=0.1) and "drops out" not in verdict.detail
+    assert review.report(1).hit_rate.value == pytest.approx(0.2, rel=0.05)
 
 
 def slices_of(off):
@@ -81,6 +101,19 @@ def test_frames_that_hit_as_often_as_any_are_no_dropout_though_they_show_no_ring
     assert dropouts_in(slices, 0.05).share == pytest.approx(0)
 
 
+def test_flagged_frames_that_hit_half_as_often_are_half_lost():
+    slices = slices_of(np.arange(4000) % 100 < 80)
+    slices["usable_hits"] = slices["usable"] // 10
+    slices["hits"] = slices["usable_hits"] + slices["no_jet"] // 20
+    assert dropouts_in(slices, 0.05).share == pytest.approx(0.4)
+
+
+def test_crystals_that_are_recovered_from_salt_do_not_hide_a_fast_sputter():
+    slices = slices_of(np.arange(4000) % 10 < 5)
+    slices["usable_hits"], slices["recovered"], slices["hits"] = 25, 25, 50
+    assert dropouts_in(slices, 0.05).share == pytest.approx(0.5)
+
+
 def spells(random, steps, gap_s, length_s):
     """One flag for every 5 ms. Both the gaps and the lengths are exponential."""
     lengths = random.exponential(np.resize([gap_s, length_s], 2 * int(steps / 100 / gap_s))) / 0.005
@@ -98,7 +131,9 @@ def test_dropouts_that_come_by_chance_are_seldom_put_down_to_a_move(gap_s, lengt
         off &= spells(random, len(off), 0.12, 0.28)
     before, blamed = Dropouts(), 0
     for slices in slices_of(off).reshape(moves, size):
-        looks = [dropouts_at_ends(slices[:end], 0.05, before) for end in range(10, size + 1, 10)]
+        looks = [
+            dropouts_of_stay(slices[:end], slices[:end], 0.05, before) for end in range(10, size + 1, 10)
+        ]
         blamed += any(surely_differ(start, before) for start, _ in looks)
         before = looks[-1][1]
     assert blamed <= 0.01 * moves

@@ -74,7 +74,8 @@ def _latest_indexed_hz(book: Book, judge: Judge) -> Interval | None:
     """The epoch's mean, times what its hits a second and its indexing rate have done lately."""
     shown, totals = judge.show(book), book.totals
     hutch = shown.hutch if shown.verdict.indexer == "hutch" else None
-    if (yield_ := (hutch or shown.remote).yield_) is None:
+    yield_, hit_rate = (hutch or shown.remote).yield_, shown.hit_rate
+    if not (yield_ and hit_rate and hit_rate.value):
         return None
     # Frames that are lost or go missing now will be in future too.
     frames = max(1, totals["included"] + book.missing)
@@ -89,8 +90,8 @@ def _latest_indexed_hz(book: Book, judge: Judge) -> Interval | None:
     else:
         outcomes, mean = (slices["indexed"], slices["refined"]), totals["indexed"] / max(totals["refined"], 1)
     of_indexing = latest_over_mean(*outcomes, book.slice_s, mean)
-    # The yield is of frames with jet, but hits in other frames are indexed too.
-    frames_hz = book.rate_hz * totals["usable"] / frames * totals["hits"] / max(totals["usable_hits"], 1)
+    # The rates leave some frames out, but the hits among those are indexed too.
+    frames_hz = book.rate_hz * totals["hits"] / frames / hit_rate.value
     return Interval(
         *(frames_hz * yield_[it] * of_hits[it] * of_indexing[it] for it in ("value", "low", "high"))
     )

@@ -38,6 +38,13 @@ class KeptSlices:
     def are_spread(self, indices: Integers) -> Table:
         return _are_chosen(np.asarray(indices // GROUP_SLICES, np.int64), self._stride)
 
+    def spread_of(self, slices: Table) -> Table:
+        """Of all an epoch's slices, the evenly spread ones that its means rest on."""
+        if not self.dropped:
+            return slices
+        indices = self.indices(len(slices))
+        return slices.take(indices[self.are_spread(indices)])
+
     def indices(self, size: int) -> Integers:
         """The slice of each row."""
         return np.concatenate([self._older, np.arange(self.tail_start, size)])

@@ -22,7 +22,7 @@ from beamloop.refine.sample import Book, Sample, compile_kernels
 from beamloop.refine.tag_review import TagReview
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
-from beamloop.verdicts.dropouts import dropouts_at_ends
+from beamloop.verdicts.dropouts import dropouts_of_stay
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.history import History, Span
 from beamloop.verdicts.knob_memory import KnobMemory, Moves
@@ -279,7 +279,10 @@ class Review:
                 )
                 history.learn_from(each, evidence)
                 before = history.evidence(history.reference_of(each)).end.dropouts
-                dropouts = dropouts_at_ends(sample.book.slices, sample.book.slice_s, before)
+                slices = sample.book.slices
+                dropouts = dropouts_of_stay(
+                    slices, sample.kept.spread_of(slices), sample.book.slice_s, before
+                )
                 history.record(each, evidence.with_dropouts(*dropouts))
                 self._tags.outdate(each)
 

@@ -318,8 +318,8 @@ _WARNINGS = {
         "the detector."
     ),
     Finding.NO_JET: (
-        "jet off: {share} of the frames show no solvent ring, and are left out of the rates. The jet may have "
-        "stopped, clogged or left the beam."
+        "jet off: {share} of the frames show no solvent ring. The jet may have stopped, clogged or left the beam. "
+        "A lone drop-out is left out of the rates, and those that recur lower them."
     ),
 }
 _LEAST_SHARE_OF_HITS = 0.03

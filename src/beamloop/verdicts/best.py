@@ -68,8 +68,7 @@ def merit_of(evidence: Evidence) -> Merit | None:
     if not ((yield_ := evidence.interval("yield")) and yield_.low):
         return None
     walk = JET.walk_at(evidence.lessons.jet.belief, 0.5)
-    certain = yield_.low * (1 - evidence.end.dropouts.share)
-    return Merit(certain, _End.of(evidence.start), _End.of(evidence.end), walk)
+    return Merit(yield_.low, _End.of(evidence.start), _End.of(evidence.end), walk)
 
 
 class Shift(Protocol):

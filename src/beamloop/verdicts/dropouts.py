@@ -1,8 +1,8 @@
 """What drop-outs of the jet cost a setting, and when that enters a verdict.
 
-Rates are measured on frames with jet. A lone drop-out is an accident, and stays out. Drop-outs that recur may be the
-setting's doing, as when a thick slurry clogs the nozzle. If their share surely differs between two settings, they count
-as frames without a crystal. Until then a call must hold both with them and without them.
+Rates are estimated on frames with jet. A lone drop-out is an accident, and stays out. Drop-outs that recur may be the
+setting's doing, as when a thick slurry clogs the nozzle. An epoch's figures count them as frames without a crystal. So
+does a verdict, if their share surely differs between its two settings. Until then a call must hold both ways.
 """
 
 import math
@@ -16,11 +16,12 @@ from beamloop.model.records import Table
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.mixture import Floats
 
-HORIZON_S = 60.0  # On either side of a move.
+HORIZON_S = 60.0  # Only so much time before a move shows what the jet would have done without it.
 ODDS = 500.0  # Against two equal shares being taken to differ, however often they are compared.
 LEAST_SPELL_S = 1.0  # Short drop-outs may come in clusters, so less lost time is never one independent event.
 SPELL_HALF_LIFE_S = 300.0  # Of the memory that a jet loses its time in long spells.
 NOTABLE_SHARE = 0.1  # A smaller difference between two shares is not mentioned.
+PER_FRAME = ("hit_rate", "yield")  # The metrics that drop-outs lower.
 
 
 class Dropouts(NamedTuple):
@@ -44,8 +45,9 @@ class Dropouts(NamedTuple):
 def dropouts_in(slices: Table, slice_s: float, known_spell_s: float = 0.0) -> Dropouts:
     """The drop-outs in consecutive SLICEs. `known_spell_s` is what earlier epochs have shown of the jet."""
     frame_s = slice_s / slices["captured"].max(initial=1)
-    on = slices["usable"] * frame_s
-    off = _recurring(slices["no_jet"] * frame_s * _empty_share(slices), on == 0)
+    flagged = _recurring(slices["no_jet"] * frame_s, slices["usable"] == 0)
+    off = flagged * _empty_share(slices)
+    on = slices["usable"] * frame_s + flagged - off
     on_s, off_s = float(on.sum()), float(off.sum())
     if not (on_s and off_s):
         return Dropouts(on_s, spell_s=known_spell_s)
@@ -54,17 +56,22 @@ def dropouts_in(slices: Table, slice_s: float, known_spell_s: float = 0.0) -> Dr
     for blocks in (n for n in (2, 4, 8, 16, 32) if n == 2 or size * slice_s >= n * LEAST_SPELL_S):
         sums = np.bincount(np.arange(size) * blocks // size, excess)
         squares = max(squares, float(np.square(sums).sum()) * blocks / (blocks - 1))
-    variance, lengths_s = squares / on_s**2, np.bincount(_numbers(on == 0), off)
+    variance, lengths_s = squares / on_s**2, np.bincount(_numbers(slices["usable"] == 0), off)
     spells_s = variance * (on_s + off_s) ** 2 / off_s, float(np.square(lengths_s).sum()) / off_s
     return Dropouts(on_s, off_s, variance, max(known_spell_s, *spells_s))
 
 
-def dropouts_at_ends(slices: Table, slice_s: float, before: Dropouts) -> tuple[Dropouts, Dropouts]:
-    """The drop-outs at the start of an epoch and at its end. `before` holds those at the end of the epoch before."""
+def dropouts_of_stay(
+    slices: Table, spread: Table, slice_s: float, before: Dropouts
+) -> tuple[Dropouts, Dropouts]:
+    """The drop-outs of a whole epoch, and those at its end. `before` holds those at the end of the epoch before.
+
+    `spread` holds all its `slices`, or an even sample of them.
+    """
     reach = math.ceil(HORIZON_S / slice_s)
     known_spell_s = before.spell_s * 0.5 ** (len(slices) * slice_s / SPELL_HALF_LIFE_S)
-    start = dropouts_in(slices[:reach], slice_s, known_spell_s)
-    return start, dropouts_in(slices[-reach:], slice_s, known_spell_s) if len(slices) > reach else start
+    end = dropouts_in(slices[-reach:], slice_s, known_spell_s)
+    return dropouts_in(spread, slice_s, known_spell_s) if len(slices) > reach else end, end
 
 
 def surely_differ(new: Dropouts, old: Dropouts) -> bool:
@@ -77,14 +84,18 @@ def surely_differ(new: Dropouts, old: Dropouts) -> bool:
     return bool(log_odds >= math.log(ODDS))
 
 
+def times_factor(estimate: Estimate, log_factor: float, variance: float) -> Estimate:
+    """A rate or a ratio of rates, times the factor of its drop-outs, whose log has this variance."""
+    return replace(estimate, log_value=estimate.log_value + log_factor).widened(variance=variance)
+
+
 def allowing_for(ratio: Estimate, new: Dropouts, old: Dropouts) -> Estimate:
     """A ratio of two rates, with the drop-outs counted or with limits that reach to what they would make it."""
     shift = new.log_factor - old.log_factor
     if not shift:
         return ratio
     if surely_differ(new, old):
-        counted = replace(ratio, log_value=ratio.log_value + shift)
-        return counted.widened(variance=new.variance + old.variance)
+        return times_factor(ratio, shift, new.variance + old.variance)
     return ratio.reaching(max(-shift, 0.0), max(shift, 0.0))
 
 
@@ -130,5 +141,6 @@ def _empty_share(slices: Table) -> float:
     flagged, usable, hits = (int(slices[name].sum()) for name in ("no_jet", "usable", "usable_hits"))
     if not (flagged and hits):
         return 1.0
-    strays = int(np.minimum(slices["hits"] - slices["usable_hits"], slices["no_jet"]).sum())
+    unusable_hits = slices["hits"] - slices["recovered"] - slices["usable_hits"]
+    strays = int(np.clip(unusable_hits, 0, slices["no_jet"]).sum())
     return max(1 - strays / flagged * usable / hits, 0.0)

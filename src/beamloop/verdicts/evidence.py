@@ -16,7 +16,7 @@ import zstandard
 
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
-from beamloop.verdicts.dropouts import Dropouts
+from beamloop.verdicts.dropouts import PER_FRAME, Dropouts, times_factor
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.knob_memory import PROMPT_S
 from beamloop.verdicts.mixture import Floats
@@ -97,12 +97,17 @@ class Evidence:
     def has_settled(self) -> bool:
         return self.seconds >= self.wait_s
 
-    def with_dropouts(self, start: Dropouts, end: Dropouts) -> "Evidence":
-        return replace(self, start=replace(self.start, dropouts=start), end=replace(self.end, dropouts=end))
+    def with_dropouts(self, whole: Dropouts, end: Dropouts) -> "Evidence":
+        """A clog takes time to form, so the move that began the stay answers for the drop-outs of all of it."""
+        mean, start = (replace(levels, dropouts=whole) for levels in (self.mean, self.start))
+        return replace(self, mean=mean, start=start, end=replace(self.end, dropouts=end))
 
     def interval(self, metric: str) -> Interval | None:
+        """The epoch's figure for a metric. Recurring drop-outs count as frames without a crystal."""
         if (estimate := self.mean.estimates.get(metric)) is None:
             return None
+        if metric in PER_FRAME and (lost := self.mean.dropouts).off_s:
+            estimate = times_factor(estimate, lost.log_factor, lost.variance)
         interval = STANDARDS[metric].interval(estimate)
         if metric == "resolution":
             return interval

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from beamloop.verdicts.dropouts import allowing_for
+from beamloop.verdicts.dropouts import PER_FRAME, allowing_for
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.loss import suspect_share
 from beamloop.verdicts.strata import Bias, Profile, bias_between
@@ -49,7 +49,7 @@ def ratios_between(new: Levels, old: Levels, profile: Profile) -> dict[str, Esti
                 ratio = replace(ratio, log_value=ratio.log_value - bias.log_factor).widened(
                     variance=bias.variance
                 )
-            if metric in ("hit_rate", "yield"):
+            if metric in PER_FRAME:
                 ratio = allowing_for(ratio, new.dropouts, old.dropouts)
             ratios[metric] = ratio
     if "resolution" in ratios and (unlike := min(hits.unlike + indexing.unlike, 0.9)):

@@ -88,5 +88,4 @@ def _merit(result: Result, metric: str) -> float:
         return 1 / interval.high
     if metric == "index_rate":
         return interval.low
-    # Rates leave out the frames without jet, and beside the beam most frames are such.
-    return interval.value * edge.hits / (edge.hit_rate.value * max(edge.coverage.included, 1))
+    return interval.value
