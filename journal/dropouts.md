@@ -47,7 +47,7 @@ tests passed, since they asked only for shares and calls. It was found by readin
 
 ## What it leaves
 
-- An epoch's own yield is still that of its frames with jet. So "Worse" can stand beside a higher figure, and the detail says why.
+- An epoch's own yield stayed that of its frames with jet at first. bugs/figures-of-a-clogging-jet.md changed that.
 - A clog that begins well into a stay looks like one long spell. It withholds "Better" and lowers the setting's rank, but may never give "Worse".
 - A move after which there is no jet at all gives one drop-out, and no verdict. A trial calls it worse.
 - Evidence in a checkpoint of an earlier release has no drop-outs, so those verdicts stay as they were published.

@@ -8,6 +8,7 @@ without a ring. And the forecast used the stay's mean.
 books 29 s. A level that never falls was rejected without a trial: it would flag a jet's flank for good, and a move there would get no verdict.
 A gap that scales with the hit rate was rejected as needing more state. The cost is that a position with under 30% of the ring and under about one hit in
 500 counts as without jet, and that each reducer needs its own 1,000 frames, which is long at 10 Hz. The flag is written into new rows only, so no stored count changes.
+The 1,000 frames have since given way to the rule in thin-jet-called-off.md.
 
 **The forecast.** `ledger/latest_rate.py` takes the longest span of 10 to 300 s with which all shorter ones agree, for the hits and for the indexing rate.
 A span that grows until it holds enough hits would reach back into the good times just when the jet has gone. A tag's share now comes from the newest

@@ -45,7 +45,11 @@ def test_an_epochs_figures_count_its_recurring_dropouts(period_s):
     stay(review := Review(GRID), 0, 0.2, sputtering(period_s))
     report, runs = review.report(0), ~sputtering(period_s)(np.arange(20 * GRID.rate_hz) / GRID.rate_hz)
     hit_rate = 0.2 * runs.mean()
-    for figure, truth in (report.hit_rate, hit_rate), (report.yield_, 0.6 * hit_rate), (report.index_rate, 0.6):
+    for figure, truth in (
+        (report.hit_rate, hit_rate),
+        (report.yield_, 0.6 * hit_rate),
+        (report.index_rate, 0.6),
+    ):
         assert figure.low < truth < figure.high and figure.value == pytest.approx(truth, rel=0.05)
 
 

@@ -58,10 +58,10 @@ def _second(window: Window, at_s: float, rate_hz: float) -> Second:
 
 
 def rates(windows: Sequence[Window], rate_hz: float) -> tuple[float | None, float | None]:
-    """The hit rate and the yield of these windows together, where their counts give one."""
-    usable = sum(window.edge.included - window.lost_frames for window in windows)
+    """The hit rate and the yield of these windows' frames with beam, where their counts give one."""
+    with_beam = sum(window.edge.included - window.lost_frames + window.no_jet for window in windows)
     hits, refined, indexed = (sum(it[name] for it in windows) for name in ("hits", "hits_refined", "indexed"))
-    if usable < LEAST_BEAM_S * rate_hz:
+    if with_beam < LEAST_BEAM_S * rate_hz:
         return None, None
-    hit_rate = hits / usable
+    hit_rate = hits / with_beam
     return hit_rate, hit_rate * indexed / refined if refined else None if hits else 0.0

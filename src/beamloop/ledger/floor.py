@@ -132,6 +132,7 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
             indexed=max((it.indexing_version, it.indexed) for it in (a, b))[1],
             indexing_version=max(a.indexing_version, b.indexing_version),
             lost_frames=a.lost_frames if a.edge.included >= b.edge.included else b.lost_frames,
+            no_jet=a.no_jet if a.edge.included >= b.edge.included else b.no_jet,
         )
         for a, b in pairs
     ]

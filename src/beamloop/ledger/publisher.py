@@ -352,7 +352,7 @@ class Publisher:
             return []
         slices, starts = book.slices[first:end], np.arange(0, end - first, grid.window_slices)
         columns = [slices[name] for name in ("covered", "captured", "included", "hits", "refined", "indexed")]
-        columns += slices["no_beam"] + slices["no_jet"], slices["disputed"]
+        columns += slices["no_beam"], slices["no_jet"], slices["disputed"]
         sums = np.add.reduceat(np.stack(columns, axis=1), starts)
         windows = [
             Window(
@@ -364,12 +364,21 @@ class Publisher:
                 hits,
                 refined,
                 indexed,
-                lost,
+                dark + no_jet,
                 disputed=disputed,
+                no_jet=no_jet,
             )
-            for second, (sampled, captured, included, hits, refined, indexed, lost, disputed) in enumerate(
-                sums.tolist(), page * WINDOWS_A_KEY
-            )
+            for second, (
+                sampled,
+                captured,
+                included,
+                hits,
+                refined,
+                indexed,
+                dark,
+                no_jet,
+                disputed,
+            ) in enumerate(sums.tolist(), page * WINDOWS_A_KEY)
         ]
         return reindexing.windows_shown(windows, book, self._floor) if book.epoch.superseded else windows
 
