@@ -54,6 +54,14 @@ The second row was not known. It came from reading the same branch of the source
 - **`LVAL` if disabled, otherwise `RBV`, and then `STOP`.** Chosen. It costs one read before each stop, or 0.5 s if that IOC hangs.
   A paused record is left alone: it has copied the target to `DVAL`, so setting `VAL` back would only hide it.
 
+That read opened three holes, each shown by a test in `tests/control/test_stops.py`:
+
+| Hole | Cure |
+|---|---|
+| An agent that was paused in the read wrote `STOP` when it woke, into its successor's move | It looks at its lease before each write |
+| It wrote its old `VAL` too, which is a move | It first commits that it is about to, so a successor stops the records but moves none until that agent stands down. Only a stop that finds a stored target pays this commit |
+| A record that was away at the stop kept its stored target, since later tries stopped only what moved. The stop reported success | Later tries also look for a stored target |
+
 ## What remains
 
 - A disabled record's position is believed, although it is frozen. Motors are often disabled in order to lock them, and

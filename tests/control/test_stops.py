@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from beamloop.control.agent.state import Head
+from beamloop.control.epics.record import Record
 from tests.control import test_unfenced
 from tests.control.bench import Bench
 
@@ -146,3 +147,72 @@ def test_an_agents_state_with_the_watched_targets_of_release_0_4_0_is_read():
     stored = b'{"order":7,"told_records":[7,false],"unshown_targets":[["x_mm",1.0,1799400000.5,false]]}'
     head = msgspec.json.decode(stored, type=Head)
     assert (head.order, head.told_records) == (7, (7, False))
+
+
+async def pause_the_agent_in_its_stop(bench, monkeypatch, method, *, before):
+    """Returns its name once its successor has ended the stop. It is paused `before` or after a method of `Record`."""
+    first, number, plain = await bench.active_agent(), bench.map.current.number, getattr(Record, method)
+
+    async def pausing(*arguments):
+        monkeypatch.setattr(Record, method, plain)
+        result = None if before else await plain(*arguments)
+        bench.world.pause(first)
+        await asyncio.sleep(0.001)
+        return await plain(*arguments) if before else result
+
+    monkeypatch.setattr(Record, method, pausing)
+    bench.instrument.move_s = 2.0
+    await bench.send(set={"jet_um": 50.0})
+    await asyncio.sleep(0.5)
+    assert (await bench.send(stop=True)).status == "accepted"
+    await bench.settled(number)
+    assert await bench.active_agent() != first
+    return first
+
+
+@pytest.mark.parametrize("stored", [False, True])
+def test_an_agent_that_is_paused_while_it_reads_for_a_stop_writes_nothing_when_it_wakes(
+    bench, monkeypatch, stored
+):
+    async def story():
+        bench.fields |= {"m.VAL": 4.0, "m.DISA": 1} if stored else {}
+        await asyncio.sleep(3)
+        method = "_disabled" if stored else "holds_a_target"
+        first = await pause_the_agent_in_its_stop(bench, monkeypatch, method, before=False)
+        bench.fields["m.DISA"] = 0
+        await bench.change(set={"x_mm": 2.0})
+        bench.written.clear()
+        bench.world.resume(first)
+        await asyncio.sleep(2)
+        assert bench.written == []
+
+    bench.run(story)
+
+
+def test_no_record_is_moved_while_a_paused_agent_may_still_take_a_target_back(bench, monkeypatch):
+    async def story():
+        bench.fields |= {"m.VAL": 4.0, "m.DISA": 1}
+        await asyncio.sleep(3)
+        first = await pause_the_agent_in_its_stop(bench, monkeypatch, "write_target", before=True)
+        assert [it for it in bench.written if it[0] != "n.STOP"] == [("m.VAL", 0), ("m.STOP", 1)]
+        bench.fields["m.DISA"] = 0
+        assert (await bench.send(set={"x_mm": 2.0})).code == "blocked"
+        bench.world.resume(first)
+        await asyncio.sleep(2)
+        assert (await bench.change(set={"x_mm": 2.0})).setting["x_mm"] == 2.0
+
+    bench.run(story)
+
+
+def test_a_record_that_was_away_at_the_stop_has_its_stored_target_taken_back(bench):
+    async def story():
+        bench.fields |= {"m.VAL": 4.0, "m.DISA": 1}
+        await asyncio.sleep(0.2)
+        bench.away.add("m")
+        assert (await bench.send(id="stop", stop=True)).status == "accepted"
+        await asyncio.sleep(1)
+        bench.away.clear()
+        await asyncio.sleep(5)
+        assert ((await bench.decision("stop")).state, bench.fields["m.VAL"]) == ("settled", 0)
+
+    bench.run(story)

@@ -10,7 +10,7 @@ from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.other_pasts import caught_up_with_archive
-from beamloop.control.agent.readings import require_iocs, require_numeric_distance
+from beamloop.control.agent.readings import require_energy_in_ev, require_iocs, require_numeric_distance
 from beamloop.control.agent.restoring import Restorer
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.tenure import Tenure, resume
@@ -50,6 +50,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
 class Agent:
     def __init__(self, host: Host, cluster: Cluster, stack: ExitStack) -> None:
         require_numeric_distance(cluster.instrument)
+        require_energy_in_ev(cluster.instrument)
         require_iocs(cluster.instrument)
         self._host = host
         self._cluster = cluster

@@ -13,6 +13,7 @@ from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
 from beamloop.control.epics.motors import EpicsMotors, NoteStopping, Permit, Stopping
+from beamloop.control.epics.record import StopPermit
 from beamloop.control.instrument import (
     AssignRun,
     CounterReading,
@@ -113,10 +114,15 @@ class Devices:
             await self._epics.move(by_epics, permit)
 
     async def stop_records(
-        self, order: Order, permit: Permit, earlier: Stopping | None, note: NoteStopping
+        self,
+        order: Order,
+        permit: Permit,
+        earlier: Stopping | None,
+        note: NoteStopping,
+        permit_write: StopPermit,
     ) -> None:
         if self._epics:
-            await self._epics.stop(order.step, permit, earlier, note, order.only)
+            await self._epics.stop(order.step, permit, earlier, note, order.only, permit_write)
 
     async def stop_gateway(self, term: int, order: Order) -> None:
         only = tuple(name for name in order.only if name in self._gateway_knobs)

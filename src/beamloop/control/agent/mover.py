@@ -209,9 +209,14 @@ class Mover:
             earlier = (
                 Stopping(head.unstopped, head.stop_refusals) if head.told_records == order.step else None
             )
-            await self._devices.stop_records(
-                order, partial(self._permit, order), earlier, partial(self._note_told, order)
-            )
+            permit, note = partial(self._permit, order), partial(self._note_told, order)
+            try:
+                await self._devices.stop_records(
+                    order, permit, earlier, note, partial(self._permit_stop, order)
+                )
+            finally:
+                if head.blocked_by == head.agent:
+                    self._sequencer.on_unblocked(self._host.now())
 
         stops = stop_records(), self._devices.stop_gateway(self._lease.term, order)
         errors = [it for it in await asyncio.gather(*stops, return_exceptions=True) if it]
@@ -231,6 +236,19 @@ class Mover:
             if self._lease.unexpired():
                 return
         raise Unreachable("The agent's lease was not confirmed in time.")
+
+    async def _permit_stop(self, order: Order, field: str) -> None:
+        """Before each of a stop's writes, since the agent may have been paused while it read the record.
+
+        A late write to `VAL` would be a move. So a successor moves no record until this agent is done or stands down.
+        """
+        head = self._sequencer.head
+        if field == "VAL":
+            head.blocked_by = head.blocked_by or head.agent
+            self._sequencer.on_head_changed(self._host.now())
+            await self._permit(order)
+        elif not self._lease.unexpired():
+            raise Unreachable("The agent's lease has expired.")
 
     def _note_told(self, order: Order, stopping: Stopping) -> None:
         head = self._sequencer.head

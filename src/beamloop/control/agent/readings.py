@@ -41,6 +41,10 @@ def require_iocs(config: InstrumentConfig) -> None:
             f"Each PV needs the address of its IOC. In the cluster file, add {' and '.join(missing)}, with a value "
             'such as "10.0.0.7". Do not give that of a Channel Access gateway, which can deliver a move after a stop.'
         )
+
+
+def require_energy_in_ev(config: InstrumentConfig) -> None:
+    """Raises `InputError` for a knob `photon_ev` whose limits are not energies in eV."""
     knob = config.knobs.get("photon_ev")
     if knob and not (knob.limits and PHOTON_EV[0] <= knob.limits[0] and knob.limits[1] <= PHOTON_EV[1]):
         raise InputError(

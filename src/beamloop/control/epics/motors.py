@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.epics.channels import Channels
-from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record
+from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record, StopPermit
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.errors import Refused, Unreachable
 from beamloop.net.host import Host
@@ -157,11 +157,13 @@ class EpicsMotors:
         earlier: Stopping | None = None,
         note: NoteStopping = lambda _: None,
         only: Collection[str] = (),
+        permit_write: StopPermit | None = None,
     ) -> None:
         """Stops all the records, or those of the knobs in `only`. No record waits for another.
 
-        `earlier` is what the last try at this `stop` has noted, by any agent.
-        Raises `Unreachable` while any is away. One that has come back is stopped only if it is still moving.
+        `earlier` is what the last try at this `stop` has noted, by any agent. `permit` is asked once, and again
+        before each write unless `permit_write` is given for that.
+        Raises `Unreachable` while any is away. One that has come back is stopped only if it moves or holds a target.
         """
         if stop != self._stop:
             all_answer = earlier is None and self._host.now() <= self._read_at + LONGEST_GAP_S
@@ -173,7 +175,8 @@ class EpicsMotors:
         if due := [name for name in names if self._records[name].connected]:
             await permit()
         self._answers_since = {name: it for name, it in self._answers_since.items() if name in due}
-        heard = await asyncio.gather(*(self._stop_one(it, refusals, again=earlier is not None) for it in due))
+        each, again = permit_write or (lambda _: permit()), earlier is not None
+        heard = await asyncio.gather(*(self._stop_one(it, each, refusals, again=again) for it in due))
         left = tuple(name for name in names if name not in compress(due, heard))
         note(Stopping(left, tuple(refusals)))
         if left:
@@ -181,16 +184,16 @@ class EpicsMotors:
         if refusals:
             raise Refused(" ".join(refusals))
 
-    async def _stop_one(self, name: str, refusals: list[str], *, again: bool) -> bool:
+    async def _stop_one(self, name: str, permit: StopPermit, refusals: list[str], *, again: bool) -> bool:
         """Whether the record was reached. One that has just woken may yet begin a target from another connection."""
         record, began = self._records[name], self._host.now()
         try:
             if not again:
                 target = self._motors[name].heading_for
-                await record.stop()
+                await record.stop(permit)
                 self._braking_from[name] = target
-            elif await record.heading_for() not in (None, self._braking_from.get(name)):
-                await record.stop()
+            elif await self._needs_another_stop(name):
+                await record.stop(permit)
                 return True
         except Refused as error:
             refusals.append(str(error))
@@ -199,6 +202,12 @@ class EpicsMotors:
             self._answers_since.pop(name, None)
             return False
         return began >= self._answers_since.setdefault(name, self._host.now()) + WAKE_S
+
+    async def _needs_another_stop(self, name: str) -> bool:
+        record = self._records[name]
+        if (target := await record.heading_for()) is None:
+            return await record.holds_a_target()
+        return target != self._braking_from.get(name)
 
     async def _read_sound_records(self) -> dict[str, list[float]]:
         """The `MOTION_FIELDS` of each."""

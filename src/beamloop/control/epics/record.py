@@ -13,7 +13,7 @@ would also start a stored target, so a record that holds one is never processed.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -32,6 +32,9 @@ _STALL_BIT, _PROBLEM_BIT, _COMM_BIT = 1 << 6, 1 << 9, 1 << 12  # Of MSTA.
 _HELD = (0, 1)  # Stop and Pause, of SPMG.
 _BUSY = 2  # Of STUP, while the driver's status is awaited.
 _HOLDS_A_TARGET = "It holds a target, and will move there once it is enabled. Set its VAL back to its LVAL."
+
+StopPermit = Callable[[str], Awaitable[None]]
+"""Asked with the field's name just before a stop writes to it. It raises unless that write may be made."""
 
 
 class Record:
@@ -79,7 +82,7 @@ class Record:
         done, *alarm = await self._read("DMOV", *ALARM_FIELDS)
         self._require_no_fault(*alarm)
         if done:
-            if await self._holds_a_target():
+            if await self.holds_a_target():
                 raise Unreachable(
                     f"{self.name} has had a fault, and holds a target that it has not begun. "
                     "Take it back with: beamloop steer --stop"
@@ -109,7 +112,7 @@ class Record:
         done, *alarm = await self._read("DMOV", *ALARM_FIELDS)
         try:
             self._require_no_fault(*alarm)
-            if done and not await self._holds_a_target():
+            if done and not await self.holds_a_target():
                 await self._refresh()
         except Unreachable as error:
             raise Refused(str(error)) from None
@@ -133,12 +136,13 @@ class Record:
         except Unreachable as error:
             raise Refused(f"The record did not confirm the move. {error}") from None
 
-    async def stop(self) -> None:
+    async def stop(self, permit: StopPermit) -> None:
         """Halts the motor, and takes back a target that the record has stored but not begun.
 
         `Unreachable` means that the stop may not have arrived, and `Refused` that the motor runs on or will move later.
         """
-        await self._withdraw_target()
+        await self._withdraw_target(permit)
+        await permit("STOP")
         try:
             if self._channels.writable(f"{self.name}.STOP"):
                 await self._write("STOP", 1)
@@ -151,10 +155,10 @@ class Record:
             if locked or await self._disabled():
                 raise Refused(f"{self.name} is disabled, so it ignored the stop. Stop it at its controller.")
 
-    async def _withdraw_target(self) -> None:
-        """Raises only where a write to `STOP` would halt nothing and might start the motor."""
+    async def _withdraw_target(self, permit: StopPermit) -> None:
+        """Raises only without the permit, or where a write to `STOP` would halt nothing and might start the motor."""
         try:
-            if not await self._holds_a_target():
+            if not await self.holds_a_target():
                 return
             disabled = await self._disabled()
             # A disabled record has not noticed the target. Any other is moving, and keeps it for afterwards.
@@ -163,6 +167,7 @@ class Record:
             return
         if disabled:
             self._require_access("VAL", _HOLDS_A_TARGET)
+        await permit("VAL")
         with suppress(BeamloopError):
             await self.write_target(harmless)
 
@@ -182,7 +187,7 @@ class Record:
         value, disabling_value = await self._read("DISA", "DISV")
         return value == disabling_value
 
-    async def _holds_a_target(self) -> bool:
+    async def holds_a_target(self) -> bool:
         """Whether it has a target that it will begin by itself. `LVAL` is the last one that it has acted on."""
         target, last, position, switch = await self._read("VAL", "LVAL", "RBV", "SPMG")
         return target != last and abs(target - position) > self._tolerance and switch not in _HELD
