@@ -10,6 +10,7 @@ from random import Random
 
 import pytest
 
+from beamloop.control.agent.command_log import CommandLog
 from tests.control.bench import Bench, read_decisions
 
 BEAM_S = 15
@@ -66,10 +67,17 @@ async def break_one(bench, random):
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("CONTROL_SEEDS", 20))))
-def test_no_fault_costs_a_right_answer(seed):
+def test_no_fault_costs_a_right_answer(seed, monkeypatch):
     random = Random(seed)
     bench = Bench(seed, readback_lag_s=random.choice([0, 0.15]), counter_lag_s=random.choice([0, 0.08]))
-    replies, turns = [], []
+    replies, turns, outdated_at = [], [], {}
+    on_outdated = CommandLog.on_outdated
+
+    def note_outdated(log, knobs):
+        outdated_at[log._head.move.command.id] = bench.world.now()
+        on_outdated(log, knobs)
+
+    monkeypatch.setattr(CommandLog, "on_outdated", note_outdated)
 
     async def story():
         people = [steer(bench, random, replies), steer(bench, random, replies), meddle(bench, random, turns)]
@@ -98,8 +106,10 @@ def test_no_fault_costs_a_right_answer(seed):
         ]
         for decision in accepted:
             if decision.failure_code == "outdated" and decision.command.id not in made:
+                # Somebody had turned a knob away from the move's epoch before the agent gave the move up.
                 before = bench.map.epochs[decision.command.epoch].setting["dilution"]
-                assert any(abs(turn.source - before) <= 0.001 for turn in turns)
+                earlier = [turn for turn in turns if turn.began < outdated_at[decision.command.id]]
+                assert any(abs(turn.source - before) <= 0.001 for turn in earlier)
         stored = type(bench.map)()
         stored.apply(await bench.store.scan("map/"), None)
         assert stored.epochs == bench.map.epochs

@@ -85,3 +85,28 @@ def test_an_accepted_move_is_not_sent_after_a_turn(held_up_by, monkeypatch):
         assert (decision.state, decision.failure_code) == ("failed", "outdated")
 
     bench.run(story)
+
+
+@pytest.mark.parametrize(("lag_s", "answer_s"), [(0.0, 0.0), (1.0, 0.0), (0.2, 0.45)])
+def test_noise_and_lags_pass_for_no_turn(lag_s, answer_s, monkeypatch):
+    bench = Bench(readback_lag_s=lag_s)
+    read, read_knobs, random = bench.instrument.read, Devices.read_knobs, bench.world.random
+
+    def read_with_noise():
+        reading = read()
+        reading.values["jet_um"] += random.uniform(-0.00049, 0.00049)
+        return reading
+
+    async def answer_slowly(*arguments):
+        answer = await read_knobs(*arguments)
+        await asyncio.sleep(answer_s)
+        return answer
+
+    async def story():
+        for n in range(20):
+            await bench.change(id=f"move{n}", step={random.choice(["jet_um", "dilution"]): 1.0})
+            assert (await bench.decision(f"move{n}")).state == "settled"
+
+    bench.instrument.read = read_with_noise
+    monkeypatch.setattr(Devices, "read_knobs", answer_slowly)
+    bench.run(story)
