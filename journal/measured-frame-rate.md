@@ -23,7 +23,26 @@ Slices and windows keep their size in frames. Cutting them anew would change pag
 
 - Series of 0.3 s were measured 7 to 9% too slow, because the last rise of each covers only part of its interval. That rise is now left out, also before a pause.
 - At twice the declared rate, a change of agent booked a leap, since the counter had risen by more than the declared rate allows. Leaps now use the measured rate.
-- An epoch cannot simply take each new rate, because its earlier clock times would move. So it takes one only if that was measured on nearly all its frames. A later change by a quarter begins an epoch.
+- An epoch cannot simply take each new rate, because its earlier clock times would move. At first it took one only if that was measured on nearly all its frames, and any later change by a quarter began an epoch.
+
+## Which rate the open epoch takes
+
+That first rule trusted single measurements, some of one second. It was replaced after 15 simulated minutes of each counter below, with eight seeds.
+
+| Counter | First rule | Now |
+|---|---|---|
+| Bursts of 0.1 to 3 s, with pauses of 0.1 to 1.9 s | 11 to 21 epochs, durations 18 to 26% short | 1 epoch, within 5% |
+| Random triggers at 5 Hz | 1 to 9 epochs | 1 |
+| A sender that stalls for up to 3 s and catches up | 1 to 6 epochs | 1 |
+| Rows of 3 s, with pauses of 1.9 to 2.1 s | 3 to 10 epochs, clock times off by 10 s | 1 or 2, within 2 s |
+| A slow first 1 to 20 s | The whole epoch up to 16% too long | Within 1% |
+| One run: a successor first measures 350 Hz, after an hour at 400 Hz | 3,660 s were called 4,180 s | Within 3 s |
+
+The epoch now takes the rate in force whenever that fits its whole duration better than its own, and gets the clock times that the new rate needs from samples of
+the counter (`epoch_rate.py`). A new epoch begins only if the old rate misjudges the measured stretch by 4 s plus four times its unevenness.
+
+Giving each epoch its plain mean rate was not built: a step of the counter would pass for a rate, and after a real change, verdicts would wait for the wrong time.
+What is left: where pauses fall on both sides of 2 s, a duration may count or omit the shorter ones. Trains more than 2 s apart get the rate within a train, not their mean.
 
 ## Result and costs
 

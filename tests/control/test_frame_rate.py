@@ -2,14 +2,22 @@
 
 import asyncio
 from random import Random
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.control.agent.dating import MAX_ERROR_S
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.agent.dating import MAX_ERROR_S, RUNNING, Dating
+from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.frame_rate import FrameRate
+from beamloop.control.agent.timeline import Timeline
 from beamloop.model.clock_time import unix_time_of
+from beamloop.model.epochs import Epoch, Watermark
 from tests.control.bench import RATE_HZ, Bench
+
+STEADY = Epoch(0, "steady", 1, 0, None, {}, 0, "", "start")
 
 
 def rates_of(count_at, seconds, declared_hz=400.0, seed=0):
@@ -138,3 +146,68 @@ def test_a_recorded_series_has_the_declared_rate_whatever_was_measured_before():
         assert (bench.map.current.run, bench.map.current.rate_hz) == (3, None)
 
     bench.run(story)
+
+
+def epochs_of(pieces, declared_hz=400.0, inherited=None):
+    """The epochs for stretches of (seconds, Hz), their total duration, and the worst error of a clock time.
+
+    `inherited` is an open epoch that began at time 0, and the time at which it is taken over.
+    """
+    epoch, time = inherited or (None, 0.0)
+    seconds, rates = np.array([(time, declared_hz), *pieces]).T
+    times, counts = seconds.cumsum(), (seconds * rates).cumsum()
+    mark, random, seen = Watermark(1, int(counts[0]), int(counts[0]), 0.0, 0), Random(0), []
+    headers = SimpleNamespace(opened=lambda epoch, _: epoch)
+    timeline = Timeline(InstrumentConfig("a:1"), 1, epoch, mark, Dating(lambda: time, declared_hz), headers)
+    if not epoch:
+        timeline.begin(STEADY)
+    while (time := time + random.uniform(0.03, 0.04)) < times[-1]:
+        before, captured = timeline.counts.captured, int(np.interp(time, times, counts))
+        timeline.counts.add(Span(time, time), captured)
+        if timeline.date(before, RUNNING):
+            timeline.make_room_for_dates()
+        timeline.advance(before)
+        seen += [(before, time)] * (captured > before)
+    timeline.end()
+    epochs = [replace(it, rate_hz=it.rate_hz or declared_hz) for it in timeline.take_unwritten()]
+    error_s = max(
+        abs(unix_time_of(it.frame_times, frame, it.rate_hz) - unix_s)
+        for it in epochs
+        for frame, unix_s in [(mark.frame - 1, times[0]), *seen]
+        if it.first_frame <= frame < it.end_frame
+    )
+    return epochs, sum((it.end_frame - it.first_frame) / it.rate_hz for it in epochs), error_s
+
+
+def stall_and_catch_up(random):
+    stall_s = random.uniform(0.2, 3)
+    return (random.uniform(1, 30), 400), (stall_s, 0), (stall_s, 800)
+
+
+UNEVEN = {
+    "rows with pauses of about 2 s": lambda random: ((3, 400), (random.uniform(1.9, 2.1), 0)),
+    "bursts at random": lambda random: ((random.uniform(0.1, 3), 400), (random.uniform(0.1, 1.9), 0)),
+    "a busy sender": stall_and_catch_up,
+}
+
+
+@pytest.mark.parametrize("pattern", UNEVEN)
+def test_uneven_frames_begin_no_epoch_and_keep_their_clock_times(pattern):
+    for random in map(Random, range(3)):
+        epochs, _, error_s = epochs_of([piece for _ in range(80) for piece in UNEVEN[pattern](random)])
+        assert len(epochs) == 1
+        assert error_s <= MAX_ERROR_S + 0.05
+
+
+@pytest.mark.parametrize("slow_s", [3, 10, 20])
+def test_the_rate_of_a_slow_start_does_not_stay_with_the_epoch(slow_s):
+    epochs, duration_s, error_s = epochs_of([(slow_s, 335), (300 - slow_s, 400)], declared_hz=50.0)
+    assert (len(epochs), duration_s) == (1, pytest.approx(300, rel=0.03))
+    assert error_s <= MAX_ERROR_S + 0.05
+
+
+def test_a_successors_first_measurement_moves_no_clock_time_of_the_hour_before():
+    inherited = replace(STEADY, frame_times=((0, 0.0),)), 3600.0
+    epochs, duration_s, error_s = epochs_of([(20, 350), (40, 400)], inherited=inherited)
+    assert (len(epochs), duration_s) == (1, pytest.approx(3660, abs=3))
+    assert error_s <= MAX_ERROR_S + 0.05

@@ -9,13 +9,13 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
+from beamloop.control.agent.epoch_rate import EpochRate
 from beamloop.control.agent.frame_rate import PAUSE_S, FrameRate
 from beamloop.control.instrument import Series
 from beamloop.model.clock_time import FrameTimes, unix_time_of
 from beamloop.model.epochs import Epoch
 
 MAX_ERROR_S = PAUSE_S
-OTHER_RATE = 1.25  # A rate that changes by this factor within an epoch begins a new one.
 SINCE_LEAP_S = 60.0
 MAX_TIMES = 512  # In one epoch, since every result carries them. Until it is ended, the newest is replaced.
 
@@ -56,6 +56,7 @@ class Dating:
         """`rate_hz` is the cluster file's."""
         self.unix_time = unix_time
         self.rate = FrameRate(rate_hz)
+        self._epoch_rate: EpochRate | None = None  # None while the open epoch is a predecessor's.
         self._stamped: tuple[int, FrameTimes] = 0, ()  # A run, and the times of its latest outage's frames.
 
     def starting_at(self, frame: int, captured: int, ago_s: float = 0.0) -> FrameTimes:
@@ -127,14 +128,22 @@ class Dating:
                 times.append((frame, unix_s))
         self._stamped = undated.run, tuple(times)
 
-    def rate_of(self, epoch: Epoch) -> float | None:
-        """The open epoch's `rate_hz`: the one in force, if that was measured on nearly all of its frames."""
-        earlier_s = (self.rate.since_frame - epoch.first_frame) / self._hz_of(epoch)
-        return self.rate.measured_hz if earlier_s <= MAX_ERROR_S else epoch.rate_hz
+    def begin_epoch(self) -> None:
+        """The rises of the counter from now on are those of a new epoch."""
+        self._epoch_rate = EpochRate(MAX_TIMES)
+
+    def rated(self, epoch: Epoch, captured: int, ended: Ended) -> Epoch:
+        """Take in a rise of the counter. Returns the open epoch, with another rate if that fits it better."""
+        unix_s = self.unix_time() - ended.least_s
+        self.rate.note(epoch.run, captured, unix_s)
+        if self._epoch_rate is None:
+            return epoch
+        self._epoch_rate.note(captured, unix_s)
+        return self._epoch_rate.applied(epoch, self.rate)
 
     def has_other_rate(self, epoch: Epoch) -> bool:
         """Whether the rate in force is so far from the open epoch's that a new one must begin."""
-        return not 1 / OTHER_RATE < self.rate.hz / self._hz_of(epoch) < OTHER_RATE
+        return self.rate.has_changed_from(self._hz_of(epoch))
 
     def overflow(self, epoch: Epoch, frame: int) -> FrameTimes:
         """The times of an epoch that takes over at `frame`, if this one's are full or it has another rate."""

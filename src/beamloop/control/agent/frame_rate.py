@@ -13,6 +13,7 @@ _FIRST_STRETCH_S, _FULL_STRETCH_S = 1.0, 16.0  # A new series is measured each t
 _LEAST_RISES, _MOST_RISES = 4, 8192
 _MOST_UNEVEN = PAUSE_S / _FULL_STRETCH_S  # How far the count may stray, as a share of the stretch.
 _TOLERANCE = 0.02  # Rates that differ by less are the same.
+_CHANGED_S = _FULL_STRETCH_S / 4  # A sender that stalls and catches up gains or loses less.
 
 
 class FrameRate:
@@ -21,24 +22,30 @@ class FrameRate:
     def __init__(self, declared_hz: float, measured_hz: float | None = None) -> None:
         self.declared_hz = declared_hz
         self.measured_hz = measured_hz  # None while the declared rate holds.
-        self.since_frame = 0  # The frame of the current run from which the latest measurement holds.
+        self._measured = (
+            0.0,
+            0.0,
+        )  # The seconds of the latest stretch that gave a rate, and how far it strayed.
         self._last: tuple[int, int, float] | None = None  # The run, count and time of the latest rise.
         self._stretch = [(0, 0.0)]  # The frames and seconds from its start to each rise.
         self._resumed_at = 1  # Its length after the latest pause.
-        self._first_frame, self._due_s = 0, _FIRST_STRETCH_S
+        self._due_s = _FIRST_STRETCH_S
 
     @property
     def hz(self) -> float:
         return self.measured_hz or self.declared_hz
 
+    def has_changed_from(self, old_hz: float) -> bool:
+        """Whether `old_hz` misjudges the latest stretch by far more seconds than uneven frames can explain."""
+        seconds, stray_s = self._measured
+        return seconds * abs(self.hz / old_hz - 1) > _CHANGED_S + 4 * stray_s
+
     def note(self, run: int, captured: int, time_s: float) -> None:
         """The counter of this run rose to `captured` at `time_s`."""
         last, self._last = self._last, (run, captured, time_s)
-        if last is None or last[0] != run:
-            self.since_frame = self._first_frame = 0
-            # Series that are too short to be measured share one stretch.
-            if self._due_s > _FIRST_STRETCH_S:
-                self._begin_stretch(0, _FIRST_STRETCH_S)
+        # Series that are too short to be measured share one stretch.
+        if last and last[0] != run and self._due_s > _FIRST_STRETCH_S:
+            self._begin_stretch(_FIRST_STRETCH_S)
         if last is None or last[0] != run or abs(time_s - last[2]) > PAUSE_S:
             # The detector stopped at some time before the last rise was read, so that rise looks too slow.
             del self._stretch[max(len(self._stretch) - 1, self._resumed_at) :]
@@ -49,14 +56,14 @@ class FrameRate:
         # A detector that is far faster is measured sooner, since every wait that is counted in frames is too short.
         due = seconds >= self._due_s or frames / self.hz >= 2 * self._due_s
         if seconds >= _FULL_STRETCH_S or len(self._stretch) >= _MOST_RISES:
-            self._begin_stretch(captured, _FULL_STRETCH_S if self._measure() else _FIRST_STRETCH_S)
+            self._begin_stretch(_FULL_STRETCH_S if self._measure() else _FIRST_STRETCH_S)
         elif due and len(self._stretch) > _LEAST_RISES:
             self._measure()
             self._due_s *= 2
 
-    def _begin_stretch(self, frame: int, due_s: float) -> None:
+    def _begin_stretch(self, due_s: float) -> None:
         self._stretch, self._resumed_at = [(0, 0.0)], 1
-        self._first_frame, self._due_s = frame, due_s
+        self._due_s = due_s
 
     def _measure(self) -> bool:
         """Adopt the stretch's rate if it rules out the one in force. Returns whether it gave a rate."""
@@ -70,5 +77,5 @@ class FrameRate:
         if abs(self.hz * period_s - 1) > doubt:
             as_declared = abs(self.declared_hz * period_s - 1) <= doubt
             self.measured_hz = None if as_declared else float(f"{1 / period_s:.3g}")
-            self.since_frame = self._first_frame
+        self._measured = float(seconds[-1]), stray_s
         return True

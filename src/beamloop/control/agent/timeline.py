@@ -73,6 +73,7 @@ class Timeline:
         if self.epoch is None and self.frame < self.counts.captured:
             times = self.dating.starting_at(self.frame, self.counts.captured, self._count_ago_s)
         self.end()
+        self.dating.begin_epoch()
         number = self.epoch.number + 1 if self.epoch else 0
         new_run = self.epoch is not None and self.epoch.run != self.run
         placed = msgspec.structs.replace(
@@ -134,8 +135,7 @@ class Timeline:
         self._count_ago_s = ended.least_s
         if (epoch := self.epoch) is None or not self.open or self.counts.captured <= captured_before:
             return False
-        self.dating.rate.note(self.run, self.counts.captured, self.unix_time() - ended.least_s)
-        rated = msgspec.structs.replace(epoch, rate_hz=self.dating.rate_of(epoch))
+        rated = self.dating.rated(epoch, self.counts.captured, ended)
         times = self.dating.corrected(rated, captured_before, self.counts.captured, ended)
         if (times, rated.rate_hz) == (epoch.frame_times, epoch.rate_hz):
             return self.dating.has_other_rate(epoch)
