@@ -22,4 +22,11 @@ list no series, readings beyond `MAX_FRAME`, and a successor's dating of its inh
 **Cost.** A train of over one block is counted when about half of it is saved: within 0.2 s in the test, whose lane saves every 50 ms. After an
 unproven step, no move is accepted while the counter rises and no lane saves.
 
-**What is left.** A glitch within one block is believed. So is one of up to 2 s that falls on a successor's first reading.
+**Found in review**, with trains, rates of 8 and 20 times the declared one, and lanes that save up to 3 s late:
+
+- Time vouches for a train of 1 s after 0.75 s, but the doubt ended after 0.65 s. With slow lanes, all 32 s of a run went to a transition. A step now stays in doubt if time will vouch for it within 2 s.
+- At 80 kHz a block is 13 ms of frames, no more than the error of the rate over a train. Time then never caught up, and nothing was counted for 20 s. The first 2 s now have a margin of a tenth. An unbounded one would believe any lasting glitch in the end.
+- If a series' first count was doubted, the sequencer still held that the series had ended, as the one before had. It closed the new epoch, so the first burst went to a transition.
+
+**What is left.** A glitch that comes together with a burst, and is no larger, is believed. Waiting for the burst's last block would double the wait, and send a burst with a lost end to a transition.
+A glitch within one block is believed. So is one of up to 2 s that falls on a successor's first reading.

@@ -2,12 +2,15 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from beamloop.control.agent.leaps import Leaps
+from beamloop.storage.client import LogClient
 from tests.control.bench import RATE_HZ, Bench
 from tests.control.test_leaps import Leaping, start_lane
+from tests.ledger.hutch import frame_records
 
 
 @pytest.mark.parametrize(
@@ -213,3 +216,55 @@ def test_a_counter_that_has_said_that_it_is_behind_may_catch_up():
         assert bench.map.current.number == 0
 
     bench.run(story)
+
+
+def test_a_burst_at_the_very_start_of_a_series_lies_in_a_steady_epoch():
+    bench = Bench()
+    bench.check = lambda: None  # The truth knows no bursts.
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.instrument.extra = lambda it: replace(it, captured=5 * RATE_HZ) if it.id == "1" else it
+        bench.instrument.restart()
+        await bench.until(lambda: bench.map.current.run == 2)
+        await asyncio.sleep(0.1)
+        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+        await log.save(frame_records(np.array([5 * RATE_HZ - 1]), run=2, hit=False))
+        await asyncio.sleep(1)
+        epochs = [(it.kind, bench.map.final_end(it)) for it in bench.map.epochs if it.run == 2]
+        assert epochs == [("steady", 5 * RATE_HZ)]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("period_s", [1, 2])
+def test_pulse_trains_stay_in_their_epoch_while_no_frame_is_saved(period_s):
+    bench, train = Leaping(), period_s * RATE_HZ
+
+    async def story():
+        steady = bench.map.current
+        bench.instrument.extra = lambda it: replace(it, captured=it.captured + -it.captured % train)
+        await asyncio.sleep(10)
+        assert bench.map.current.number == steady.number
+        assert bench.map.watermark.frame >= 10 * RATE_HZ
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("period_s", [0.1, 0.5, 1])
+def test_time_vouches_for_large_pulse_trains_that_come_a_little_faster_than_the_rate_in_force(period_s):
+    leaps, believed, believed_at = Leaps(0.0), 0, 0.0
+    for now in np.arange(0.031, 60, 0.031):
+        reading = round(102_000 * period_s * (now // period_s + 1))
+        if (step := leaps.judge(believed, reading, now - believed_at, 100_000, now)) != "doubted":
+            assert step == "frames"
+            believed, believed_at = reading, now
+        assert now - believed_at <= period_s + 0.3
+
+
+@pytest.mark.xfail(strict=True, reason="A burst is believed once half of it is saved.")
+def test_a_glitch_that_comes_together_with_a_burst_is_doubted():
+    leaps, burst, glitch = Leaps(0.0), 5 * RATE_HZ, 3 * RATE_HZ
+    leaps.judge(0, burst + glitch, 0.03, RATE_HZ, 0.0)
+    leaps.note_saved(burst - 1, 0.05)
+    assert leaps.judge(0, burst + glitch, 0.1, RATE_HZ, 0.07) == "doubted"

@@ -28,6 +28,7 @@ UNPROVEN = (
 
 # Counters rise in blocks. A reading may be one block ahead: the frames of so long, but within these bounds.
 BLOCK_S, LEAST_BLOCK_FRAMES, MOST_BLOCK_FRAMES = 0.25, 16, 1024
+RATE_MARGIN = 0.1  # For `RISING_S`, frames may come so much faster than the rate in force, which is inexact.
 SLACK_S = 600.0  # Of frames. A smaller step is taken for missing frames, which costs little.
 LEAST_LEAP_FRAMES = 1 << 17  # A replay is far faster than the frame rate that it declares.
 LONGEST_UNREAD_S = 3600.0
@@ -90,7 +91,7 @@ class Leaps:
         """What to make of a reading. The last one that was `believed` was taken `unread_s` before."""
         step, unread_s = reading - believed, min(unread_s, LONGEST_UNREAD_S)
         block = min(max(rate_hz * BLOCK_S, LEAST_BLOCK_FRAMES), MOST_BLOCK_FRAMES)
-        possible = block + rate_hz * (unread_s + self._lag_s)
+        possible = block + rate_hz * (unread_s + RATE_MARGIN * min(unread_s, RISING_S) + self._lag_s)
         if self.unproven_from is not None and now >= self.calm_at:
             possible = (
                 0  # A steady epoch may have begun, and time proves nothing from a count that may be wrong.
@@ -102,7 +103,9 @@ class Leaps:
             self._doubted_since = min(self._doubted_since, now)
             lasted = now >= self._doubted_since + DOUBT_S
             self.refuted = lasted and now < self._saved_at + DOUBT_S
-            if self.refuted or not lasted:
+            # Time soon vouches for a pulse train, even if its frames are slow to be saved.
+            soon = step <= possible + rate_hz * (self._doubted_since + RISING_S - now)
+            if self.refuted or soon or not lasted:
                 return "doubted"
             self.unproven_from = reading
         if step > 0 and self.unproven_from is not None:

@@ -496,6 +496,7 @@ class Sequencer:
         if self.steady and (may_grow or unvouched):
             self._interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
+        self._series_ended = False  # Its first count may be doubted, and must not look like its last.
         if series.recorded:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
