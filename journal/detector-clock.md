@@ -40,9 +40,21 @@ It now waits until images come within 0.1 s of their exposure. A stream with a l
 On real processes with a delay of 1.5 s, no frame counts under the wrong setting, and 352 get the new one. In the simulated backlogs,
 bursts and slow starts of `test_dectris_clock.py`, every image is dated within 20 ms. A series no longer waits 0.8 s to prove its pace.
 
-Simulators and relays without SIMPLON or `series_date` need one line in the cluster file. No real detector was asked for its time: the
-format is assumed to be ISO 8601, and anything else gives the alarm. A gateway that joins an hour-old series cannot tell the drift of
+Simulators and relays without SIMPLON or `series_date` need one line in the cluster file. No real detector was asked for its time.
+A gateway that joins an hour-old series cannot tell the drift of
 timestamps from delay. Allowing the full 200 ppm would make the rest of that series 0.7 s stale, so drift is allowed for only from first sight.
+
+## What public sources say
+
+DECTRIS's Stream V2 specification makes `series_date` an RFC 3339 date, so it has a zone, and counts `start_time` from it. ADEiger can date its frames by the stream too (its pull request 78).
+fastcs-eiger lists status `time` as a string in API 1.8. The only literal value found is in a simulator of API 1.6, whose answers look recorded: `2019-07-30T14:18:57+01:00`.
+Nothing was found on `series_date` under external triggers. If it were the time of arming while `start_time` began at the trigger, images would seem late by the wait.
+
+So whole seconds may be the usual case. The gateway at first slept 0.17 s after each answer. With answers that take 30 or 80 ms, it read the same few phases of each second
+for ever, and took punctual images for 0.21 or 0.28 s late. It now asks every 0.17 s, and the errors are 0.04 and 0.07 s.
+
+On real processes, such a clock drifted by 300 ppm, was set by 0.6 s to an hour either way, and hung for 20 s, also before a trigger that came 14 s after arming.
+No frame counted under a wrong setting, and only the moves made transitions with frames.
 
 ## Two neighbours
 

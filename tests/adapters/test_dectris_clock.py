@@ -7,11 +7,17 @@ from random import Random
 import pytest
 
 from beamloop.adapters.dectris.clock import ClockReading
+from beamloop.adapters.dectris.counter import Counter
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.adapters.dectris.simplon import clock_at
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import Unreachable
+from beamloop.sim.virtual import World
 from tests.adapters.simplon import serving_time
 
 
@@ -176,6 +182,28 @@ def test_a_short_series_does_not_speak_for_those_that_came_after_a_pause(paused_
     assert all(gateway.error_s(0.6 + row / 20, 0.0, woke_at + row / 1000) <= 0 for row in range(6))
 
 
+@pytest.mark.parametrize("answer_s", [0.002, 0.03, 0.08])
+@pytest.mark.parametrize("phase_s", [0.0, 0.07, 0.14])
+def test_a_clock_of_whole_seconds_is_read_closely_however_long_an_answer_takes(answer_s, phase_s):
+    world = World(0)
+    cluster = Cluster(DetectorConfig("g", 100), InstrumentConfig("gateway:1"), IndexingConfig("c"), ())
+
+    async def read_clock():
+        await asyncio.sleep(answer_s)
+        return ClockReading(math.floor(1e9 + phase_s + world.now()), 1.0)
+
+    async def story():
+        counter = Counter(host := world.host("gateway"), cluster, 0, [], None, None)
+        reading = asyncio.create_task(counter.keep_reading_clock(read_clock))
+        await asyncio.sleep(30)
+        reading.cancel()
+        now = host.now()
+        earliest = counter._stream.clock.earliest(1e9 + phase_s + world.now(), likely_after=0, before=now)
+        assert now - answer_s - 0.04 <= earliest <= now
+
+    world.run(story())
+
+
 def read_once(value):
     async def read(address):
         async with clock_at(address) as read_clock:
@@ -189,6 +217,7 @@ def read_once(value):
     ("value", "reading"),
     [
         ("2023-10-03T17:47:49.434+02:00", (1696348069.434, 0.001)),
+        ("2023-10-03T16:47:49+01:00", (1696348069, 1)),
         ("2023-10-03T15:47:49Z", (1696348069, 1)),
         ("2023-10-03T15:47:49.000000000Z", (1696348069, 1e-6)),
     ],

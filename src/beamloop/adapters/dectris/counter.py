@@ -111,7 +111,7 @@ class Counter:
             if alarm and not self._clock_alarm:
                 log.warning("%s", alarm)
             self._clock_alarm = alarm
-            await asyncio.sleep(_READ_CLOCK_EVERY_S)
+            await asyncio.sleep(sent + _READ_CLOCK_EVERY_S - self._host.now())
 
     async def report(self, report: ReportSightings) -> SeriesKnown:
         report = replace(report, place=self._place, lanes=self._lanes)
