@@ -198,14 +198,17 @@ def test_time_that_an_event_spent_in_a_buffer_counts_as_age():
     assert clock.sent_s(server_s=7.05, received_s=130.0) == pytest.approx(100.05, abs=0.001)
 
 
-@pytest.mark.parametrize("drift", [-500e-6, 500e-6])
-def test_clocks_that_drift_for_a_whole_shift_do_not_make_a_stream_look_old(drift):
-    clock = StreamClock(requested_s=0.0)
+@pytest.mark.parametrize(("drift", "most_extra_s"), [(-500e-6, 0.041), (0, 0.003), (500e-6, 0.003)])
+def test_clocks_that_drift_for_a_whole_shift_do_not_make_a_stream_look_old(drift, most_extra_s):
+    """A slow server's clock looks like a growing delay, so only that may add to the age, or reopen the stream."""
+    clock, reopenings = StreamClock(requested_s=0.0), 0
     for second in range(12 * 3600):
         sent_s = clock.sent_s(server_s=second * (1 + drift), received_s=second + 0.002)
-        assert second - 0.041 <= sent_s <= second + 0.003
+        assert second - most_extra_s <= sent_s <= second + 0.003
         if second > clock.reopen_at_s:
             clock.reopen(second + 1)
+            reopenings += 1
+    assert reopenings <= (second / 30 if drift < 0 else 0)
 
 
 @pytest.mark.parametrize("drift", [-500e-6, 0, 500e-6])

@@ -408,3 +408,21 @@ def test_a_process_that_pauses_in_its_turn_to_begin_gives_way(bench, monkeypatch
             assert await bench.ended() == ("limit", "old")
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("factor", [1 / 4, 4])
+def test_turns_last_as_long_at_another_frame_rate(factor):
+    def moves_in_a_minute(factor):
+        bench = TrialBench(agents=1, edges=2)
+        bench.check = lambda: None  # The truth knows only the declared rate.
+        bench.instrument.extra = lambda series: replace(series, captured=int(factor * series.captured))
+
+        async def story():
+            await asyncio.sleep(3)
+            await bench.begin(max_seconds=600, max_moves=500)
+            await asyncio.sleep(60)
+
+        bench.run(story)
+        return len(bench.positions)
+
+    assert moves_in_a_minute(factor) == pytest.approx(moves_in_a_minute(1), rel=0.15)

@@ -192,3 +192,27 @@ def test_a_pv_that_was_reset_before_it_was_read_does_not_make_a_series_empty():
         assert not count.join(0, (first,), Span(now, now))[0].ended
     earlier, _ = count.join(0, (first, Series("b", 0, 0)), Span(0.5, 0.5))
     assert (earlier.ended, earlier.may_grow) == (False, True)
+
+
+def test_a_faster_detectors_next_series_adds_nothing_to_the_one_that_the_gateway_lists(monkeypatch):
+    bench = PvBench(monkeypatch)
+    bench.check = lambda: None  # The truth knows only the declared rate.
+    named, read = bench.instrument.extra, bench.read
+
+    async def read_fourfold(name):
+        return [4 * (await read(name))[0]]
+
+    bench.read = read_fourfold
+    bench.instrument.extra = lambda series: replace(named(series), captured=4 * series.captured)
+
+    async def story():
+        await asyncio.sleep(1.5)
+        listed, bench.counter_answers = bench.instrument.series(), False
+        bench.instrument.series = lambda: listed
+        bench.instrument.restart()
+        await asyncio.sleep(5)
+        bench.counter_answers = True
+        await asyncio.sleep(1)
+        assert bench.map.watermark.captured <= 4 * bench.instrument.armings[0].captured(bench.world.now())
+
+    bench.run(story)

@@ -73,6 +73,10 @@ def test_other_losses_do_not_blame_a_second_client(absent):
     assert warnings(frame_records(FRAMES[~absent]))["coverage"].startswith(f"{absent.sum():,} captured")
 
 
+def test_frames_that_never_arrived_are_not_called_lost():
+    assert "may still hold them" in warnings(frame_records(FRAMES[FRAMES // 16 % 4 > 0]))["coverage"]
+
+
 def test_ice_is_warned_of_and_kept_out_of_the_hits():
     icy = frame_records(FRAMES[:400], hit=True)
     angle = np.random.default_rng(0).uniform(0, 2 * np.pi, len(icy.details))
