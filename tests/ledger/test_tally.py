@@ -12,7 +12,7 @@ from beamloop.ledger.counting_rules import row_rank
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import OUTCOME, BatchId, Status, outcome_rank
+from beamloop.model.records import OUTCOME, BatchId, Kind, Status, outcome_rank
 from tests.ledger.hutch import READER, frame_records, outcome_records
 
 GRID = Grid.at(100)
@@ -131,7 +131,7 @@ def test_the_winner_is_the_lowest_rank_whatever_the_order_repeats_and_pace_of_th
         assert (entry["status"], entry["outcome_checksum"]) == (outcome["status"], outcome["checksum"])
         assert bool(entry["marks"]) == bool(rows)
         if rows:
-            row = min(rows, key=row_rank)[0]
+            row = min(rows, key=lambda it: row_rank(it, Kind.FRAMES))[0]
             assert (bool(entry["marks"] & Mark.HIT), entry["checksum"]) == (row["flags"], row["checksum"])
             hits += int(row["flags"])
             indexed += bool(row["flags"]) and outcome["status"] == Status.INDEXED

@@ -25,6 +25,7 @@ def miscounts(kind, hits, indexed, vetoed=0):
     truth, saved = np.zeros(len(FRAMES), TRUTH), np.zeros(len(FRAMES), SAVED)
     truth["frame"], truth["t"], truth["crystals"] = FRAMES, FRAMES / 100, REAL
     saved["frame"], saved["copies"], saved["hit"] = FRAMES, 2, FRAMES % 5 == 0
+    saved["row_copies"] = 2
     saved["hit"][: 10 * vetoed] = False
     saved["outcome"] = REAL * Status.INDEXED
     edge = {"coverage": {"included": 1000, "captured": 1000}, "missing": 0, "hits": hits}

@@ -20,6 +20,7 @@ def status(event, kept):
     truth, saved = np.zeros(len(FRAMES), TRUTH), np.zeros(len(FRAMES), SAVED)
     truth["frame"], truth["t"], truth["crystals"], truth["sent"] = FRAMES, FRAMES / 100, REAL, True
     saved["frame"], saved["copies"], saved["hit"] = FRAMES, 2, kept
+    saved["row_copies"] = 2
     checks = check_saving(
         parse_scenario(f"event = [{{ {event} }}]"), Record(truth, saved, [], [], [], [], [])
     )

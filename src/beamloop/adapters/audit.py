@@ -45,6 +45,7 @@ class EpochAudit(msgspec.Struct, frozen=True):
     differences: list[str]
     tags: dict[str, dict[str, int]] = {}  # The recount of each.
     disputed: int = 0  # Numbers under which different frames are stored.
+    without_pixels: int = 0  # Hits of which only the row and peaks are stored.
 
 
 class Audit(msgspec.Struct, frozen=True):
@@ -154,6 +155,7 @@ async def audit_records(
                 wrong,
                 {name: _as_shown(counts) for name, counts in zip(epoch.tagging.labels, once, strict=False)},
                 stored.disputed,
+                stored.rows_alone,
             )
         )
     names = [node.name for node in nodes if node.name in unread]
@@ -195,7 +197,7 @@ def _recount_in_process(
 
 
 def _as_shown(counts: Counts) -> dict[str, int]:
-    return {name: count for name, count in counts._asdict().items() if name != "disputed"}
+    return {name: count for name, count in counts._asdict().items() if name not in ("disputed", "rows_alone")}
 
 
 def _sum(parts: list[list[Counts]]) -> list[Counts]:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import Kind, RowFlag
+from beamloop.model.records import FRAME_KINDS, RowFlag
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
@@ -55,7 +55,7 @@ async def _stretches_in(
 
     def take(lot: Lot) -> None:
         run, rows = lot.records.run, lot.records.rows
-        if lot.records.kind != Kind.FRAMES or not gap.first[0] <= run <= gap.end[0]:
+        if lot.records.kind not in FRAME_KINDS or not gap.first[0] <= run <= gap.end[0]:
             return
         rows = rows[(run > gap.first[0]) | (rows["frame"] >= gap.first[1])]
         rows = rows[(run < gap.end[0]) | (rows["frame"] < gap.end[1])]

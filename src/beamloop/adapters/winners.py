@@ -24,6 +24,7 @@ WINNER = np.dtype(
         ("stream", "<i8"),  # With `sequence` and `place`: where the record is stored.
         ("sequence", "<i8"),
         ("place", "<i4"),
+        ("kind", "u1"),  # Of that batch.
         ("first_peak", "<i8"),  # In the file of peaks.
         ("first_crystal", "<i8"),
         ("n_crystals", "u1"),
@@ -52,7 +53,7 @@ class Winners:
             np.zeros(len(rows), WINNER),
             np.repeat(np.arange(len(lot.batches)), lot.n_rows)[chosen],
         )
-        frames["row"] = rows
+        frames["row"], frames["kind"] = rows, records.kind
         frames["place"] = np.flatnonzero(chosen) - (np.cumsum(lot.n_rows) - lot.n_rows)[owners]
         frames["stream"], frames["sequence"] = np.array(lot.batches, np.int64)[owners].T
         frames["first_peak"] = self._n_peaks + np.cumsum(rows["n_peaks"], dtype=np.int64) - rows["n_peaks"]
@@ -63,14 +64,16 @@ class Winners:
             self._n_peaks += len(peaks)
 
     def take_out(self, frames: Table) -> Table:
-        """Remove the records with these frame numbers. Returns a WINNER for each distinct one, by frame."""
+        """Remove the records with these frame numbers. Returns a WINNER for each distinct whole one, by frame."""
         records = np.frombuffer(self._frames, WINNER)
         taken = np.isin(records["row"]["frame"], frames)
         if taken.any():
             self._frames = bytearray(records.compress(~taken).tobytes())
-        records = records.compress(taken)
+        records = records.compress(taken & (records["kind"] == Kind.FRAMES))
         records = records.take(np.lexsort((records["sequence"], records["stream"])))
-        keys = np.column_stack([records["row"]["frame"], row_rank(records["row"]).astype(np.int64)])
+        keys = np.column_stack(
+            [records["row"]["frame"], row_rank(records["row"], Kind.FRAMES).astype(np.int64)]
+        )
         return records.take(np.unique(keys, axis=0, return_index=True)[1])
 
     def tables(self) -> tuple[Table, Table]:
@@ -78,7 +81,7 @@ class Winners:
         frames, outcomes = np.frombuffer(self._frames, WINNER), np.frombuffer(self._outcomes, OUTCOME)
         self._frames = bytearray()
         # Where one record is stored in two batches, every reading must choose the same.
-        ranks = row_rank(frames["row"]), frames["stream"], frames["sequence"]
+        ranks = row_rank(frames["row"], frames["kind"]), frames["stream"], frames["sequence"]
         frames = frames.take(winning_places(frames["row"]["frame"], *ranks))
         first_crystal = np.cumsum(outcomes["n_crystals"], dtype=np.int64) - outcomes["n_crystals"]
         best = winning_places(outcomes["frame"], outcome_rank(outcomes))

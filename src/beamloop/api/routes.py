@@ -91,9 +91,11 @@ def add_result_routes(routes: Routes, services: Services) -> None:
 
     @routes.get("/epochs/{n}/frames/{which}", FrameList)
     async def frames(
-        n: Number, which: Literal["missing", "shed", "failed", "lost"], from_frame: Count = 0
+        n: Number,
+        which: Literal["missing", "shed", "failed", "lost", "without-pixels"],
+        from_frame: Count = 0,
     ) -> Response:
-        """The epoch's missing frames, shed hits, hits that hung or killed their indexer, or lost frames."""
+        """The epoch's missing frames, shed hits, hits that broke an indexer, lost frames, or hits without pixels."""
         await known_epoch(services, n)
         query = queries.FrameListQuery(n, which, from_frame)
         return as_json((await services.ask_ledger(query, queries.FrameListAnswer)).frames)

@@ -58,6 +58,8 @@ def _print(found: "Audit") -> None:
     for each in found.epochs:
         for difference in each.differences:
             print(f"Epoch {each.epoch}: {difference}.")
+        if each.without_pixels:
+            print(f"Epoch {each.epoch}: {each.without_pixels:,} hits are stored without their pixels.")
     if found.unread_nodes:
         print(f"These nodes did not answer, so their copies are left out: {', '.join(found.unread_nodes)}.")
     for stretch in found.unplaced:

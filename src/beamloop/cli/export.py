@@ -29,6 +29,7 @@ def export(
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from rich.console import Console
 
+    from beamloop.adapters.export.part_export import WITHOUT_PIXELS
     from beamloop.adapters.export.render import DISPUTED, TRANSITIONS, UNPLACED
     from beamloop.adapters.export.run import export as export_all
     from beamloop.adapters.parts import NO_EPOCH
@@ -46,6 +47,7 @@ def export(
             tables_kept,
             not_read,
             disputed,
+            without_pixels,
         ) = run_to_end(
             "export",
             lambda: export_all(
@@ -76,6 +78,10 @@ def export(
         )
     if by_others:
         print(f"Of these, {by_others:,} were there already, or came from another export into this folder.")
+    if without_pixels:
+        print(
+            f"Left out {without_pixels:,} hits whose pixels are not saved. {out / WITHOUT_PIXELS} lists them."
+        )
     if unpublished and not tables_kept:
         print(f"{len(unpublished)} epochs from epoch {unpublished[0]} on have no result, and so no figures.")
     if pixels:

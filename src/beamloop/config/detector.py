@@ -3,6 +3,8 @@
 from beamloop.config.section import Positive, Section
 from beamloop.errors import InputError
 
+RECORDS_KEPT_S = 60.0  # A lane keeps unsaved records for so long, or for the resend window if that is longer.
+
 
 class Thresholds(Section, frozen=True):
     min_peaks: int = 12  # A frame with this many peaks is a hit.

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from operator import attrgetter
 
+from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.edge.away import AwayWindow
 from beamloop.edge.backlog import OPENING_S, QUIET_S, RECORDS_OPENING_S, Backlog, period_for
 from beamloop.edge.block import Block
@@ -36,7 +37,6 @@ RAW_LATELY_S = 10.0
 LATE_TICK_S = 0.01  # A tick that is later than this shows that the event loop is short of CPU.
 RAW_ONLY_S = 0.5  # How long the reducer rests after the signs that it is in the way.
 PAUSE_AFTER_REFUSAL_S = 0.2
-RECORDS_KEPT_S = 60.0  # Or for the window, if that is longer.
 ROOMY_SHARE = 0.8  # Of the lane's memory. Beyond it no record can wait.
 _BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
 USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.

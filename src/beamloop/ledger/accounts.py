@@ -6,6 +6,7 @@
 from collections.abc import Callable
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.control.epoch_map import EpochMap
 from beamloop.ledger.advice_shown import AdviceShown
 from beamloop.ledger.book import SavedBook
@@ -50,7 +51,7 @@ class Accounts:
         self.folded_at = host.now()
         self.batches_taken = 0
         self._host = host
-        self._expiry_s = cluster.detector.resend_window_s + SAVING_SLACK_S
+        self._window_s = cluster.detector.resend_window_s
 
     def restore(self, progress: Progress, books: dict[int, tuple[SavedBook, bytes]]) -> None:
         self.reports.accepted = progress.counted
@@ -58,6 +59,7 @@ class Accounts:
         for saved, judged in books.values():
             self.judge.restore(self.tally.restore(saved), judged)
         self.tally.expire(progress.expired)
+        self.tally.expire_pixels(progress.pixels_expired)
 
     def chart(self, epochs: list[Epoch]) -> None:
         """For `EpochMap.follow`."""
@@ -84,9 +86,16 @@ class Accounts:
 
         A frame may be saved at any time after its capture, so an unread batch may hold frames of any epoch.
         """
+        return self._given_up_after(self._window_s)
+
+    def past_sending_pixels(self) -> Place | None:
+        """Like `past_resending`, for the pixels of hits. A lane keeps those for longer than raw frames."""
+        return self._given_up_after(max(self._window_s, RECORDS_KEPT_S))
+
+    def _given_up_after(self, kept_s: float) -> Place | None:
         if not self.following.caught_up() or self.following.deferred_news:
             return None
-        place = self.clock.captured_before(self._host.now() - self._expiry_s)
+        place = self.clock.captured_before(self._host.now() - (kept_s + SAVING_SLACK_S))
         mark = self._watermark_within(HELD_FOR_S)
         return min(place, Place(*mark.unsaved_from)) if place and mark and mark.unsaved_from else place
 

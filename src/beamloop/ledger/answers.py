@@ -6,14 +6,14 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.book import Book
-from beamloop.ledger.counting_rules import counts_as_hit
+from beamloop.ledger.counting_rules import counts_as_hit, lacks_pixels
 from beamloop.model.entries import FINDINGS_SHIFT, REASON_LOST, Fact, Mark
 from beamloop.model.records import Reason, Status, Table
 from beamloop.model.results import FrameStory
 from beamloop.refine.protocol import MISHAPS
 from beamloop.science.screening import Finding
 
-Which = Literal["missing", "shed", "failed", "lost"]
+Which = Literal["missing", "shed", "failed", "lost", "without-pixels"]
 
 _PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE | Mark.LOST | Mark.NO_JET
 
@@ -23,7 +23,7 @@ def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str
     if not marks:
         return FrameStory(epoch.run, frame, "missing" if book.has_expired(frame) else "awaited", epoch.number)
     findings = Finding(int(entry["marks"]) >> FINDINGS_SHIFT)
-    disputed = Fact(int(entry["facts"])) & Fact.DISPUTED
+    facts = Fact(int(entry["facts"])) & (Fact.DISPUTED | Fact.ROW_ALONE)
     hit, status = bool(counts_as_hit(entry)), Status(int(entry["status"]))
     outcomes: dict[Status, Literal["pending", "shed", "indexed", "failed"]] = {
         Status.NONE: "pending" if pending else "shed",
@@ -40,7 +40,7 @@ def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str
         nodes=nodes,
         hit=hit,
         n_peaks=int(entry["n_peaks"]),
-        marks=tuple(str(mark.name).lower() for mark in (*(marks & ~_PLAIN), *findings, *disputed)),
+        marks=tuple(str(mark.name).lower() for mark in (*(marks & ~_PLAIN), *findings, *facts)),
         outcome=outcomes[status] if hit else None,
         reason=_name_of(int(entry["reason"])) if failed else None,
         n_crystals=int(entry["n_crystals"]) if indexed else None,
@@ -58,6 +58,10 @@ def pages_with(book: Book, which: Which, from_frame: int) -> list[int]:
         pages = np.arange(len(book.windows) if book.missing else 0)
     elif which == "lost":
         pages = np.flatnonzero(book.marked(Mark.LOST))
+    elif which == "without-pixels":
+        lost = book.slices["without_pixels"].copy()
+        lost[book.pixels_expired_slices :] -= book.slices["rows_alone"][book.pixels_expired_slices :]
+        pages = np.unique(np.flatnonzero(lost) // book.grid.window_slices)
     elif which == "failed":
         pages = np.flatnonzero(book.notes["reasons"][:, MISHAPS].sum(axis=1) + book.marked(Mark.LOST))
     else:
@@ -96,6 +100,12 @@ def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray
         chosen = hit & (page["status"] == Status.NONE)
     elif which == "lost":
         chosen = (page["marks"] & Mark.LOST.value) != 0
+    elif which == "without-pixels":
+        indices = (
+            book.slice_of(book.epoch.first_frame + first) + np.arange(len(page)) // book.grid.slice_frames
+        )
+        given_up = (indices < book.pixels_expired_slices) | (page["marks"] & Mark.LOST.value != 0)
+        chosen = hit & lacks_pixels(page) & given_up
     else:
         chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], [*MISHAPS, REASON_LOST])
     return np.flatnonzero(chosen) + (book.epoch.first_frame + first)

@@ -13,7 +13,7 @@ import numpy as np
 
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.parcel import Parcel
-from beamloop.model.records import Kind, Table
+from beamloop.model.records import FRAME_KINDS, Kind, Table
 from beamloop.storage.batchset import BatchSet
 
 MAX_AHEAD_BYTES = 64 << 20
@@ -73,7 +73,7 @@ class Strays(msgspec.Struct):
                 _add(lanes, group.lanes)
                 firsts.append(group.first)
         for parcel in parcels:
-            if parcel.first >= plausible and parcel.kind == Kind.FRAMES:
+            if parcel.first >= plausible and parcel.kind in FRAME_KINDS:
                 _add(lanes, _lanes_of(parcel.kind, parcel.rows[parcel.waiting]))
                 firsts.append(parcel.first)
         if not firsts:
@@ -108,7 +108,7 @@ class Strays(msgspec.Struct):
 
 
 def _lanes_of(kind: Kind, rows: Table) -> dict[int, int]:
-    return Counter(rows["lane"].tolist()) if kind == Kind.FRAMES else {}
+    return Counter(rows["lane"].tolist()) if kind in FRAME_KINDS else {}
 
 
 def _add(lanes: dict[int, int], more: Mapping[int, int]) -> None:

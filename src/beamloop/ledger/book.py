@@ -23,6 +23,7 @@ from beamloop.ledger.window_order import WindowOrder
 from beamloop.model.entries import SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
+from beamloop.model.results import PixelCopies
 
 _FIELDS = SLICE.names or ()
 _OF_OUTCOMES = (
@@ -33,6 +34,7 @@ _OF_OUTCOMES = (
     "usable_indexed",
     "rechecked",
     "recovered_refined",
+    "indexed_without_pixels",
 )
 _PAGE_POLL_S = 0.001
 CHUNK_SLICES = 2000
@@ -68,6 +70,7 @@ class Book:
         self.grid = grid
         self.captured = 0  # Frames that belong to the epoch for good.
         self.expired = 0  # Its first frames, whose resend window has passed.
+        self._pixels_expired = 0  # Its first frames, whose pixels no sender holds any more.
         # Slices that are not finished, though they have frames and no hit without an outcome.
         self.answered: set[int] = set()
         self.findings = Findings()
@@ -222,9 +225,29 @@ class Book:
         return totals["captured"] - totals["included"] - int((young["captured"] - young["included"]).sum())
 
     @property
-    def final(self) -> bool:
-        """Closed, with every frame covered or missing, and nothing left to index if there is a cell."""
+    def pixels(self) -> PixelCopies:
+        """Its hits, by what has become of their pixels."""
         totals = self.totals
+        pending = totals["rows_alone"] and int(self.slices["rows_alone"][self.pixels_expired_slices :].sum())
+        without = totals["without_pixels"]
+        return PixelCopies(totals["hits"] - without, pending=pending, lost=without - pending)
+
+    @property
+    def pixels_expired_slices(self) -> int:
+        """How many of its first slices await no more pixels."""
+        return self.slices_within(self._pixels_expired)
+
+    def expire_pixels(self, frames: int) -> bool:
+        """Await no more pixels of its first `frames`. Returns whether that may change its result."""
+        before, self._pixels_expired = self._pixels_expired, frames
+        return before < min(frames, self.captured + self.grid.slice_frames) and self.totals["rows_alone"] > 0
+
+    @property
+    def final(self) -> bool:
+        """Closed, with every frame covered or missing, no pixels pending, and nothing left to index given a cell."""
+        totals = self.totals
+        if totals["rows_alone"] and self.pixels.pending:
+            return False
         if not self.epoch.has_cell:
             return self.epoch.end_frame is not None and totals["included"] + self.missing == self.captured
         return (

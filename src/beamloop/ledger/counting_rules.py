@@ -11,29 +11,34 @@ import numpy.typing as npt
 
 from beamloop.model.entries import FINDINGS_SHIFT, Fact, Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import RowFlag, Table, sent_tags
+from beamloop.model.records import Kind, RowFlag, Table, sent_tags
 from beamloop.science.jit import step
 from beamloop.science.screening import Finding
 
 TRAITS = np.dtype([("frame", "<i8"), ("stamp", "<u2"), ("peaks_code", "u1")])
 
 _HIT, _RECOVERED = Mark.HIT.value, (Fact.TO_RECHECK | Fact.ONCE_INDEXED).value
+_LOST, _ROW_ALONE = Mark.LOST.value, Fact.ROW_ALONE.value
 _TRAIT_BITS = 24
 
 
 @step()
-def record_rank(stored_hit: Any, checksum: Any, tag: Any) -> Any:
-    """Of two records of one frame, the lower rank counts: hit over blank, then lowest checksum, then lowest tag.
+def record_rank(stored_hit: Any, row_alone: Any, checksum: Any, tag: Any) -> Any:
+    """Of two records of one frame, the lower rank counts.
 
-    All three arguments are 64-bit integers. The rank has at most 47 bits.
+    A hit beats a blank, then a whole record beats a row that went ahead alone, then the lower checksum wins, and then
+    the lower tag. All arguments are 64-bit integers. The rank has at most 47 bits.
     """
-    return (1 - stored_hit) << 40 | checksum << 8 | tag
+    return (1 - stored_hit) << 41 | row_alone << 40 | checksum << 8 | tag
 
 
-def row_rank(rows: Table, tags: npt.NDArray[np.uint8] | None = None) -> npt.NDArray[np.uint64]:
-    """The `record_rank` of each row, with these tags or else the sender's."""
+def row_rank(
+    rows: Table, kinds: npt.ArrayLike, tags: npt.NDArray[np.uint8] | None = None
+) -> npt.NDArray[np.uint64]:
+    """The `record_rank` of each row, with these tags or else the sender's. `kinds` is one `Kind`, or one a row."""
     columns = (
         rows["flags"] & RowFlag.HIT.value != 0,
+        np.asarray(kinds) == Kind.ROWS.value,
         rows["checksum"],
         sent_tags(rows) if tags is None else tags,
     )
@@ -41,7 +46,11 @@ def row_rank(rows: Table, tags: npt.NDArray[np.uint8] | None = None) -> npt.NDAr
 
 
 def are_stored_hits(ranks: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:
-    return np.asarray(ranks < record_rank(0, 0, 0))
+    return np.asarray(ranks < record_rank(0, 0, 0, 0))
+
+
+def are_rows_alone(ranks: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:
+    return np.asarray(ranks & record_rank(1, 1, 0, 0) != 0)
 
 
 def winning_places(frames: Table, *ranks: Table) -> npt.NDArray[np.intp]:
@@ -102,3 +111,9 @@ def findings_in(marks: Table) -> Table:
 def counts_as_hit(entries: Any) -> Any:
     """Whether an ENTRY is a hit, by screening or by a lattice. Only those with `Mark.HIT` are ever in a sample."""
     return (entries["marks"] & _HIT != 0) | (entries["facts"] & _RECOVERED == _RECOVERED)
+
+
+@step()
+def lacks_pixels(entries: Any) -> Any:
+    """Whether an ENTRY's pixels are on no node, because only its row was saved or because its record is lost."""
+    return (entries["facts"] & _ROW_ALONE != 0) | (entries["marks"] & _LOST != 0)

@@ -10,7 +10,7 @@ from beamloop.errors import InputError, Refused
 from beamloop.ledger import answers, plots
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
-from beamloop.ledger.counting_rules import counts_as_hit
+from beamloop.ledger.counting_rules import counts_as_hit, lacks_pixels
 from beamloop.ledger.guard import guarded
 from beamloop.ledger.pages import PLOTS_PAGE
 from beamloop.ledger.queries import (
@@ -150,17 +150,19 @@ class Desk:
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
         book = self._book(query.epoch, or_open=True)
         epoch, grid = book.epoch, book.grid
-        if not len(with_hits := np.flatnonzero(book.slices["hits"])):
+        if not len(with_hits := np.flatnonzero(book.slices["hits"] > book.slices["without_pixels"])):
             return LatestHitAnswer(None)
         index = int(with_hits[-1])
         frame, crystals = book.findings.newest_indexed, np.frombuffer(book.findings.newest_crystals, CRYSTAL)
-        if frame < max(epoch.first_frame, book.first_frame_of(index) - LATELY_S * grid.rate_hz):
+        is_old = frame < max(epoch.first_frame, book.first_frame_of(index) - LATELY_S * grid.rate_hz)
+        number, place = divmod(frame - epoch.first_frame, grid.window_frames)
+        if is_old or lacks_pixels((await _page(book, number))[place]):
             page = await _page(book, number := index // grid.window_slices)
-            place = int(np.flatnonzero(counts_as_hit(page)).max(initial=0))
+            place = int(np.flatnonzero(counts_as_hit(page) & ~lacks_pixels(page)).max(initial=0))
             frame, crystals = epoch.first_frame + number * grid.window_frames + place, crystals[:0]
         number, place = divmod(frame - epoch.first_frame, grid.window_frames)
         entry = (await _page(book, number))[place]
-        if not counts_as_hit(entry):
+        if not counts_as_hit(entry) or lacks_pixels(entry):
             return LatestHitAnswer(None)
         hit = LatestHit(
             epoch.number,

@@ -19,7 +19,7 @@ from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.pledge import Pledge
 from beamloop.ledger.survey import of_kind
 from beamloop.ledger.tally import Tally
-from beamloop.model.records import Kind
+from beamloop.model.records import FRAME_KINDS
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 
@@ -34,6 +34,7 @@ async def keep_expiring(accounts: Accounts, edge_log: LogClient, active: Callabl
         await asyncio.sleep(LOOK_EVERY_S)
         if (place := accounts.past_resending()) is None:
             continue
+        accounts.tally.expire_pixels(accounts.past_sending_pixels() or accounts.tally.pixels_expired)
         if not leaves_frames_missing(accounts.tally, place):
             accounts.tally.expire(place)
         if active() and pledge_due(accounts.tally, place):
@@ -59,7 +60,7 @@ async def _has_all_saved(accounts: Accounts, edge_log: LogClient) -> bool:
     holdings = (await edge_log.holdings(HOLDINGS_TIMEOUT_S)).values()
     if sum(held is None for held in holdings) > 1:
         return False
-    unread = of_kind(BatchSet.union(held.batches for held in holdings if held), Kind.FRAMES)
+    unread = of_kind(BatchSet.union(held.batches for held in holdings if held), *FRAME_KINDS)
     with suppress(TimeoutError):
         async with asyncio.timeout(ASK_AGAIN_S):
             while unread := unread - accounts.reports.accepted - accounts.following.deferred:

@@ -187,7 +187,7 @@ def _is_later(result: Result, other: Result | None) -> bool:
 def _rank(result: Result) -> _Rank:
     """Of two results of one epoch, the later never has the lower."""
     counts = result.edge.coverage.included, result.edge.disputed, result.edge.hits, result.remote.hits_refined
-    return result.indexing.version, *counts, result.state == "final"
+    return result.indexing.version, *counts, result.state == "final", result.edge.pixels.two
 
 
 def _calls(result: Result) -> list[object]:

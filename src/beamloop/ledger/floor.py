@@ -24,10 +24,11 @@ from beamloop.ledger.published import (
 )
 from beamloop.ledger.tag_results import tags_above
 from beamloop.ledger.warnings import lost_warning
-from beamloop.model.results import Coverage, Result, Window
+from beamloop.model.results import Coverage, PixelCopies, Result, Window
 from beamloop.storage.batchset import BatchSet
 
 PROGRESS_KEY = "ledger/progress"
+_BEFORE_ALL = Place(-1, 0)
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -40,6 +41,7 @@ class Progress(msgspec.Struct, frozen=True):
     shown: bool = True  # The stored results and windows hold all of `counted` that lay below the watermark.
     # For so long ledgers have published since the last copy: see `saved_results`. Tenures may be shorter than that.
     uncopied_s: float = math.inf
+    pixels_expired: Place = _BEFORE_ALL
 
 
 def progress_in(entries: Mapping[str, bytes]) -> Progress | None:
@@ -68,11 +70,18 @@ def after_disputes(result: Result, disputed: int) -> Result:
     hits, refined, indexed = (max(it - more, 0) for it in (edge.hits, remote.hits_refined, remote.indexed))
     return replace(
         result,
-        edge=replace(edge, hits=hits, disputed=disputed),
+        edge=replace(edge, hits=hits, disputed=disputed, pixels=_pixels_of(hits, edge.pixels)),
         remote=replace(
             remote, hits_refined=refined, hits_pending=0, hits_shed=hits - refined, indexed=indexed
         ),
     )
+
+
+def _pixels_of(hits: int, counted: PixelCopies) -> PixelCopies:
+    """These counts, made to add up to `hits`. Hits beyond them have vanished with their records, so they are lost."""
+    two = min(counted.two, hits)
+    pending = min(counted.pending, hits - two)
+    return PixelCopies(two, pending=pending, lost=hits - two - pending)
 
 
 def _window_after_disputes(window: Window, disputed: int) -> Window:
@@ -111,6 +120,8 @@ def _counts_above(new: Result, old: Result) -> Result:
     # An epoch that a release before 0.3 opened gets an indexer's name without a new version.
     done &= replace(new.indexing, indexer=old.indexing.indexer, options=old.indexing.options) == old.indexing
     state = "final" if done and edge.missing == old.edge.missing else new.state
+    pixels = replace(edge.pixels, pending=0) if state == "final" else edge.pixels
+    edge = replace(edge, pixels=_pixels_of(edge.hits, pixels))
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 
 
@@ -143,7 +154,7 @@ class Floor:
     def __init__(self) -> None:
         self.values: dict[str, bytes] = {}  # Results and windows, by key.
         self.unwritten: dict[str, None] = {}  # Keys for which the store may hold less.
-        self.progress = Progress(BatchSet(), Place(-1, 0))
+        self.progress = Progress(BatchSet(), _BEFORE_ALL)
         self.version = 0
         self.newest_epoch = -1
 

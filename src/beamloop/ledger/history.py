@@ -30,7 +30,7 @@ from beamloop.ledger.pages import SAVE_AT_BYTES
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.ledger.superseded import Superseded, count_version
 from beamloop.ledger.survey import of_kind
-from beamloop.model.records import Kind
+from beamloop.model.records import FRAME_KINDS, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
@@ -113,7 +113,7 @@ class History:
             return
         log.warning("reading %d stored batches behind the new ones", len(deferred))
         self._following.deferred, self._batches_at_first = deferred, len(deferred)
-        self._following.deferred_news = of_kind(deferred - published, Kind.FRAMES)
+        self._following.deferred_news = of_kind(deferred - published, *FRAME_KINDS)
         self._tally.unread = set(range(len(self._tally.books)))
         self._accounts.judge.withhold()
         self._position = _Positions(self._tally.books)

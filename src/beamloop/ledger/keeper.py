@@ -131,7 +131,12 @@ class Keeper:
         accounts.fold()
         changed, accounts.unsaved, began = accounts.unsaved, set(), self._host.now()
         counted = accounts.reports.accepted - accounts.tally.unfolded()
-        progress = Progress(counted, accounts.tally.expired, strays=accounts.tally.aside.copy())
+        progress = Progress(
+            counted,
+            accounts.tally.expired,
+            strays=accounts.tally.aside.copy(),
+            pixels_expired=accounts.tally.pixels_expired,
+        )
         books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
         frames = sum(book.included for book in accounts.tally.books)
         self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)

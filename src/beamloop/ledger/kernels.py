@@ -3,10 +3,17 @@
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.ledger.counting_rules import are_rechecked, counts_as_hit, findings_in, record_rank, traits_of
+from beamloop.ledger.counting_rules import (
+    are_rechecked,
+    counts_as_hit,
+    findings_in,
+    lacks_pixels,
+    record_rank,
+    traits_of,
+)
 from beamloop.model.entries import REASON_LOST, Fact, Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Status, Table
+from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Kind, Records, Status, Table
 from beamloop.refine.hash_order import NO_KEY, sample_key
 from beamloop.science.jit import kernel
 
@@ -17,6 +24,7 @@ _NO_BEAM, _NO_JET, _OTHER = Mark.NO_BEAM.value, Mark.NO_JET.value, Mark.OTHER_RE
 _INDEXED, _LOST = Status.INDEXED.value, Mark.LOST.value
 _BLANK_SEEN, _DISPUTED, _TO_RECHECK = Fact.BLANK_SEEN.value, Fact.DISPUTED.value, Fact.TO_RECHECK.value
 _ONCE_ANSWERED, _ONCE_INDEXED = Fact.ONCE_ANSWERED.value, Fact.ONCE_INDEXED.value
+_ROW_ALONE = Fact.ROW_ALONE.value
 _FIRST_RARE_BIT = Mark.LOST.bit_length() - 1
 
 # Rare things, counted for each page and not for each slice.
@@ -30,9 +38,11 @@ NOTES = np.dtype(
 
 
 @kernel()
-def _row_order(marks: np.int64, checksum: np.int64, tag: np.int64) -> np.int64:
+def _row_order(marks: np.int64, row_alone: bool, checksum: np.int64, tag: np.int64) -> np.int64:
     """`record_rank`, with the marks to settle ties."""
-    return np.int64(record_rank(np.int64(marks & _STORED_HIT != 0), checksum, tag) << 16 | marks)
+    return np.int64(
+        record_rank(np.int64(marks & _STORED_HIT != 0), np.int64(row_alone), checksum, tag) << 16 | marks
+    )
 
 
 @kernel(inline="always")
@@ -42,14 +52,15 @@ def _unless_disputed(entry: Table, marks: int) -> int:
 
 
 def fold_rows(
-    page: Table, places: Places, rows: Table, origins: Table, marks: Table, epoch: Epoch, news: Places
+    page: Table, places: Places, records: Records, origins: Table, marks: Table, epoch: Epoch, news: Places
 ) -> int:
     """Fold rows, which have these `marks` under `epoch`, into the entries at `places`.
 
     Sets `news` to 1 for the first record of each frame. Returns how many were another frame than the one held.
     """
+    rows = records.rows
     read = marks, epoch.tagging.of(rows), traits_of(rows, epoch), are_rechecked(findings_in(marks), epoch)
-    return _fold_rows(page, places, rows, origins, *read, news)
+    return _fold_rows(page, places, rows, records.kind == Kind.ROWS, origins, *read, news)
 
 
 @kernel()
@@ -57,6 +68,7 @@ def _fold_rows(
     page: Table,
     places: Places,
     rows: Table,
+    rows_alone: bool,
     origins: Table,
     marks: npt.NDArray[np.uint16],
     tags: npt.NDArray[np.uint8],
@@ -84,9 +96,17 @@ def _fold_rows(
                 conflicts += 1
                 entry.facts = (entry.facts | _DISPUTED) & ~_TO_RECHECK
                 entry.marks = _unless_disputed(entry, entry.marks)
-            held = _row_order(np.int64(entry.marks), np.int64(entry.checksum), np.int64(entry.tag))
+            held = _row_order(
+                np.int64(entry.marks),
+                entry.facts & _ROW_ALONE != 0,
+                np.int64(entry.checksum),
+                np.int64(entry.tag),
+            )
             if held <= _row_order(
-                np.int64(_unless_disputed(entry, marks[i])), np.int64(row.checksum), np.int64(tags[i])
+                np.int64(_unless_disputed(entry, marks[i])),
+                rows_alone,
+                np.int64(row.checksum),
+                np.int64(tags[i]),
             ):
                 continue
         entry.marks, entry.checksum, entry.n_peaks = (
@@ -94,7 +114,9 @@ def _fold_rows(
             row.checksum,
             row.n_peaks,
         )
-        entry.facts &= ~_TO_RECHECK
+        entry.facts &= ~(_TO_RECHECK | _ROW_ALONE)
+        if rows_alone:
+            entry.facts |= _ROW_ALONE
         if rechecked[i] and not entry.facts & _DISPUTED:
             entry.facts |= _TO_RECHECK
         entry.slot, entry.lane, entry.tag = row.slot, row.lane & 0xFF, tags[i]
@@ -135,6 +157,7 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
         counts.disputed = counts.to_recheck = counts.rechecked = counts.recovered = (
             counts.recovered_refined
         ) = 0
+        counts.rows_alone = counts.without_pixels = counts.indexed_without_pixels = 0
         for entry in page[index * slice_frames : (index + 1) * slice_frames]:
             usable = (entry.marks & _USABLE) != 0
             counts.included += entry.marks != 0
@@ -154,6 +177,10 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
                 counts.refined += refined
                 counts.indexed += indexed
                 counts.multiple += indexed and entry.n_crystals > 1
+                if lacks_pixels(entry):
+                    counts.rows_alone += (entry.marks & _LOST) == 0
+                    counts.without_pixels += 1
+                    counts.indexed_without_pixels += indexed
             if entry.marks & _HIT:
                 counts.usable_hits += usable
                 counts.usable_refined += usable and refined

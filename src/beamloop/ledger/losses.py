@@ -17,7 +17,7 @@ from beamloop.errors import BeamloopError
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.survey import Survey, of_kind, stored_in
 from beamloop.model.entries import REASON_LOST, Fact, Mark
-from beamloop.model.records import Kind, Status, Table
+from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 
@@ -52,7 +52,7 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
         unsurveyed = reports.lost - surveyed - reports.accepted
         back = away & on_edge
         with suppress(BeamloopError):
-            if of_kind(unsurveyed, Kind.FRAMES):
+            if of_kind(unsurveyed, *FRAME_KINDS):
                 await survey.find_duplicates(BatchSet())
             elif back:
                 await survey.find_duplicates(on_edge - back)

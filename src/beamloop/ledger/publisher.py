@@ -144,7 +144,13 @@ class Publisher:
         new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
         others = [key for key in reversed(floor.unwritten) if key != current_key]
         counted = self._accounts.reports.counted()
-        progress = Progress(counted, self._tally.expired, self._term, uncopied_s=uncopied_s)
+        progress = Progress(
+            counted,
+            self._tally.expired,
+            self._term,
+            uncopied_s=uncopied_s,
+            pixels_expired=self._tally.pixels_expired,
+        )
         taken_bytes = 2 * len(floor.values[current_key]) + len(msgspec.msgpack.encode(progress))
         keys = self._fitting(sorted(others, key=lambda key: key not in new), taken_bytes)
         for key in [*sorted(keys), current_key]:
@@ -315,6 +321,7 @@ class Publisher:
                 totals["hits"],
                 hit_rate,
                 totals["disputed"],
+                book.pixels,
             ),
             remote=replace(remote, age_s=remote_age_s, stale=centre_stale),
             hutch=hutch,

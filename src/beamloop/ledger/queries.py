@@ -31,10 +31,12 @@ class CompareAnswer(Message, frozen=True):
 
 
 class FrameListQuery(Message, frozen=True):
-    """`failed`: hits that hung or killed their indexer. `lost`: counted frames that no edge node holds."""
+    """`failed`: hits that hung or killed their indexer. `lost`: counted frames that no edge node holds.
+    `without-pixels`: hits whose pixels are lost.
+    """
 
     epoch: int
-    which: Literal["missing", "shed", "failed", "lost"]
+    which: Literal["missing", "shed", "failed", "lost", "without-pixels"]
     from_frame: int = 0
 
 

@@ -16,6 +16,7 @@ import numpy as np
 from beamloop.ledger.counting_rules import (
     are_disputed,
     are_rechecked,
+    are_rows_alone,
     findings_in,
     row_rank,
     trait_bits,
@@ -26,6 +27,7 @@ from beamloop.ledger.reading import Reader
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import (
+    FRAME_KINDS,
     BatchId,
     Kind,
     Records,
@@ -50,6 +52,7 @@ class Counts(NamedTuple):
     refined: int
     indexed: int
     disputed: int = 0
+    rows_alone: int = 0  # Hits of which no whole record is stored.
 
 
 def total(counts: Sequence[Counts]) -> Counts:
@@ -90,9 +93,10 @@ class Recount:
                 answered = hit & (outcomes != 0)
                 indexed = answered & (~outcomes >> np.uint64(32) == Status.INDEXED.value)
                 tags = (~rows >> np.uint64(16)).astype(np.uint8)
+                alone = hit & are_rows_alone(~rows >> np.uint64(16))
                 sums += [
                     np.bincount(tags[it], minlength=sums.shape[1])
-                    for it in (rows != 0, hit, answered, indexed, disputed)
+                    for it in (rows != 0, hit, answered, indexed, disputed, alone)
                 ]
             found.append([Counts(*counts) for counts in sums.T.tolist()])
         return found
@@ -112,9 +116,12 @@ class Recount:
                 if epoch.run != parcel.run or first == end:
                     continue
                 records = parcel.records(parcel.waiting[first:end])
-                if parcel.kind == Kind.FRAMES:
+                if parcel.kind in FRAME_KINDS:
                     marks = self._reader.marks(records, epoch, self._reader.vectors(records, epoch))
-                    ranks = row_rank(records.rows, epoch.tagging.of(records.rows)) << np.uint64(16) | marks
+                    ranks = (
+                        row_rank(records.rows, records.kind, epoch.tagging.of(records.rows)) << np.uint64(16)
+                        | marks
+                    )
                     ranked, joined, bits = _ROW, _TRAIT_BITS, trait_bits(traits_of(records.rows, epoch))
                 else:
                     versions, version = outcome_version(records.rows), epoch.indexing.version
@@ -153,6 +160,14 @@ def differences(
     if not (edge.disputed or epoch.rechecks):
         safe = safe._replace(disputed=0)  # Release 0.4 and earlier published no disputes.
     yield from _outside(result, published, _with_hits(safe, fewer), _with_hits(stored, more))
+    if stored.rows_alone and edge.pixels.two > (whole := stored.hits - stored.rows_alone) + more:
+        yield f"pixels: {edge.pixels.two:,} hits were published as having them, and only {whole:,} have"
+    if (
+        edge.pixels.lost
+        and result.state == "final"
+        and edge.pixels.two < (whole := safe.hits - safe.rows_alone) + fewer
+    ):
+        yield f"pixels: {edge.pixels.two:,} hits were published as having them, and {whole:,} have them twice"
     tags = {tag.name: Counts(tag.included, tag.hits, tag.hits_refined, tag.indexed) for tag in result.tags}
     for name, least, most in zip(epoch.tagging.labels, twice, once, strict=False):
         limits = _with_hits(least, fewer)._replace(disputed=0), _with_hits(most, more)
@@ -169,6 +184,8 @@ def _with_hits(counts: Counts, more: int) -> Counts:
 
 def _outside(result: Result, published: Counts, twice: Counts, once: Counts) -> Iterator[str]:
     for name, said, least, most in zip(Counts._fields, published, twice, once, strict=True):
+        if name == "rows_alone":
+            continue  # It falls as pixels arrive, so `differences` compares the hits that have theirs.
         if said > most:
             yield f"{name}: {said:,} were published, and only {most:,} are stored"
         elif said < least and result.state == "final":

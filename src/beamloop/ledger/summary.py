@@ -43,22 +43,26 @@ def summary_of(
 
 
 def indexed_and_expected(books: Sequence[Book], judge: Judge) -> tuple[int, float]:
-    """The indexed frames now, and once the shed hits have been indexed too."""
+    """The indexed frames with saved pixels now, and once the shed hits have been indexed too."""
     # An epoch that is being indexed again counts as before, until the new version has caught up.
     counts = [
         max((it.totals["refined"], it.totals["indexed"]), it.findings.earlier, key=lambda pair: pair[0])
         for it in books
     ]
     all_refined, indexed = (sum(each[place] for each in counts) for place in (0, 1))
-    expected = 0.0
+    with_pixels, expected = 0, 0.0
     for book, (refined, its) in zip(books, counts, strict=True):
-        if shed := book.totals["hits"] - refined:
+        totals = book.totals
+        saved_share = 1 - totals["without_pixels"] / max(totals["hits"], 1)
+        is_current = refined == totals["refined"]
+        with_pixels += its - totals["indexed_without_pixels"] if is_current else round(its * saved_share)
+        if shed := (totals["hits"] - refined) * saved_share:
             # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
             found = judge.hutch.findings(book.epoch.number) if judge.hutch and refined < ENOUGH_HITS else None
             sampled = (found.result.hits_sampled, found.result.indexed) if found else (0, 0)
             tried, good = max((refined, its), sampled)
             expected += shed * (good / tried if tried else indexed / max(all_refined, 1))
-    return indexed, indexed + expected
+    return with_pixels, with_pixels + expected
 
 
 def beam_time_needed_s(book: Book, judge: Judge, more_indexed: float) -> Interval | None:
@@ -92,6 +96,9 @@ def _latest_indexed_hz(book: Book, judge: Judge) -> Interval | None:
     of_indexing = latest_over_mean(*outcomes, book.slice_s, mean)
     # The rates leave some frames out, but the hits among those are indexed too.
     frames_hz = book.rate_hz * totals["hits"] / frames / hit_rate.value
+    # Hits add to the data set only with their pixels, which may follow within the resend window.
+    older = slices[has_expired]
+    frames_hz *= 1 - int(older["without_pixels"].sum()) / max(int(older["hits"].sum()), 1)
     return Interval(
         *(frames_hz * yield_[it] * of_hits[it] * of_indexing[it] for it in ("value", "low", "high"))
     )

@@ -14,7 +14,7 @@ import numpy as np
 from beamloop.config.cluster import Node
 from beamloop.ledger.accounts import Accounts
 from beamloop.model.entries import Mark
-from beamloop.model.records import BatchId, Kind, Records, Status, Table, outcome_version
+from beamloop.model.records import FRAME_KINDS, BatchId, Kind, Records, Status, Table, outcome_version
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
@@ -40,7 +40,7 @@ class Survey:
                 places = np.flatnonzero((await book.loaded_page(number))["marks"] & Mark.LOST.value)
                 lost[book.epoch.run].update((places + book.first_frame_of_window(number)).tolist())
         if lost:
-            async for batch, records in self._read(Kind.FRAMES, skipped):
+            async for batch, records in self._read(FRAME_KINDS, skipped):
                 if not lost[records.run].isdisjoint(records.rows["frame"].tolist()):
                     duplicates.add(batch)
             accounts.following.await_again(duplicates := duplicates & accounts.reports.accepted)
@@ -59,7 +59,7 @@ class Survey:
             for book in tally.books
             for number in book.windows
         }
-        async for batch, records in self._read(Kind.OUTCOMES, BatchSet()):
+        async for batch, records in self._read([Kind.OUTCOMES], BatchSet()):
             read.add(batch)
             versions = outcome_version(records.rows).tolist()
             for (frame, status), version in zip(
@@ -77,10 +77,10 @@ class Survey:
         # Outcomes that have arrived since the logs were read were forgotten too.
         accounts.following.await_again(of_kind(accounts.reports.accepted, Kind.OUTCOMES) - read)
 
-    async def _read(self, kind: Kind, skipped: BatchSet) -> AsyncIterator[tuple[BatchId, Records]]:
+    async def _read(self, kinds: Sequence[Kind], skipped: BatchSet) -> AsyncIterator[tuple[BatchId, Records]]:
         read = skipped.copy()
         for node in self._host.membership.members.known.read(self._nodes):
-            async with aclosing(follow(self._host, node, read, [kind])) as deliveries:
+            async with aclosing(follow(self._host, node, read, kinds)) as deliveries:
                 async for batches, caught_up in deliveries:
                     for batch, records in batches:
                         read.add(batch)
@@ -90,8 +90,8 @@ class Survey:
                     await asyncio.sleep(0)
 
 
-def of_kind(batches: BatchSet, kind: Kind) -> BatchSet:
-    return of_streams(batches, lambda stream: stream_kind(stream) == kind)
+def of_kind(batches: BatchSet, *kinds: Kind) -> BatchSet:
+    return of_streams(batches, lambda stream: stream_kind(stream) in kinds)
 
 
 def stored_in(page: Table, batches: BatchSet) -> np.ndarray:

@@ -5,6 +5,7 @@ the epoch that holds its frame number. Nothing else about a row, least of all wh
 Rows that the map does not hold never keep out those that it does: see `aside`.
 """
 
+import sys
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 
@@ -22,7 +23,7 @@ from beamloop.ledger.reading import Reader
 from beamloop.ledger.vectors import RecentVectors
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import Author, BatchId, Kind, Records, Table, outcome_version
+from beamloop.model.records import FRAME_KINDS, Author, BatchId, Kind, Records, Table, outcome_version
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 
@@ -43,6 +44,7 @@ class Tally:
         self.vectors = RecentVectors()
         self.books: list[Book] = []  # `books[n].epoch.number == n`.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
+        self.pixels_expired = Place(-1, 0)  # No sender holds the pixels of a frame before this any more.
         self.aside = Strays()
         self.unread: set[int] | None = (
             None  # While `history` reads, the epochs whose books are not to be trusted.
@@ -57,6 +59,7 @@ class Tally:
         self._revised = False  # It has brought one since they were last taken.
         self._touched: set[int] = set()
         self._first_young = 0  # The books before this one have expired as a whole.
+        self._first_awaiting_pixels = 0  # The same, for pixels.
 
     @property
     def full(self) -> bool:
@@ -142,6 +145,17 @@ class Tally:
             over = book.epoch.end_frame is not None and book.expired == book.captured
             if over and book.epoch.number == self._first_young:
                 self._first_young += 1
+
+    def expire_pixels(self, place: Place) -> None:
+        """Pixels of hits before this place that have not been saved count as lost from now on."""
+        self.pixels_expired = place = max(self.pixels_expired, place)
+        last = self._index_at(*place)
+        for book in self.books[self._first_awaiting_pixels : last + 1]:
+            epoch = book.epoch
+            within = epoch.number == last and epoch.run == place.run
+            if book.expire_pixels(place.frame - epoch.first_frame if within else sys.maxsize):
+                self._touched.add(epoch.number)
+        self._first_awaiting_pixels = max(last, 0)
 
     def young_books(self, place: Place) -> Iterator[tuple[Book, int]]:
         """The books that have not expired as a whole, each with the number of its frames before this place.
@@ -277,10 +291,10 @@ class Tally:
     ) -> kernels.Places:
         """Returns those of `chosen` that are their frame's first record, or its first lattice."""
         records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
-        if parcel.kind == Kind.FRAMES:
+        if parcel.kind in FRAME_KINDS:
             q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
             read = self.reader.marks(records, book.epoch, q), book.epoch
-            book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, *read, news)
+            book.findings.conflicts += kernels.fold_rows(page, places, records, origins, *read, news)
             self._note_energies(book, records.rows["photon_ev"])
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
                 self.vectors.keep(key, page, places, origins, records.rows, q)
@@ -299,12 +313,12 @@ class Tally:
         return self.is_unread(book.epoch.number) and not is_newest
 
     def _draw(self, book: Book, drawn: Table, parcel: Parcel, firsts: kernels.Places) -> None:
-        if parcel.kind == Kind.FRAMES:
+        if parcel.kind in FRAME_KINDS:
             firsts = firsts[parcel.rows["n_peaks"][firsts] > 0]
         if not len(firsts):
             return
         self.pages.wrote((book.epoch.number, PLOTS_PAGE))
-        if parcel.kind == Kind.FRAMES:
+        if parcel.kind in FRAME_KINDS:
             some = firsts[:: -(-len(firsts) // MAX_HITS_DRAWN)]
             plots.draw_peaks(drawn, parcel.records(some), self.reader, book.epoch.at_version(0))
             return

@@ -131,6 +131,7 @@ class Tenure:
             log.error("%d published batches are on no edge node that answers", len(owed))
         self._history.in_doubt = False
         accounts.tally.expire(progress.expired)
+        accounts.tally.expire_pixels(progress.pixels_expired)
         return restored
 
     async def _renew_results(self, recalled: set[int]) -> None:

@@ -28,6 +28,7 @@ _NEED_THE_DISTANCE = Finding.ICE | Finding.SALT | Finding.NO_JET
 
 def warnings_of(book: Book) -> tuple[str, ...]:
     return (
+        *_on_pixels(book),
         *book.epoch.warnings,
         *_on_screening(book),
         *book.findings.energies.warnings(book.epoch),
@@ -50,6 +51,20 @@ def lost_warning(frames: int) -> str:
         f"lost: {frames:,} counted frames are on no edge node that answers: both their copies are gone. "
         "The epoch's lists of lost and missing frames name them."
     )
+
+
+def _on_pixels(book: Book) -> Iterator[str]:
+    """Pixels that are a moment behind their rows are normal. Those that have outlasted the resend window are not."""
+    if not (rows_alone := book.totals["rows_alone"]):
+        return
+    cause = "Check the edge nodes' disks and network with `beamloop status`."
+    if lost := rows_alone - book.pixels.pending:
+        yield (
+            f"lost pixels: {lost:,} hits are counted, but their pixels were never saved, so they cannot be exported "
+            f"or merged. The epoch's list of frames without pixels names them. {cause}"
+        )
+    if (late := int(book.slices["rows_alone"][: book.expired_slices].sum()) - lost) > 0:
+        yield f"pixels: {late:,} hits are counted, but their pixels are not saved yet, and may be lost. {cause}"
 
 
 def _on_screening(book: Book) -> Iterator[str]:

@@ -41,6 +41,7 @@ SAVED = np.dtype(
         ("copies", "u1"),
         ("outcome", "u1"),
         ("archive_copies", "u1"),  # Among `copies`.
+        ("row_copies", "u1"),  # Of its row and peaks, with or without pixels.
     ]
 )
 

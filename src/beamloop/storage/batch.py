@@ -29,7 +29,7 @@ _LAYOUTS = {
     kind.value: (kind, ROW_TYPE[kind].itemsize, DETAIL_TYPE[kind].itemsize, kind == Kind.WITNESS)
     for kind in ROW_TYPE
 }
-_DETAIL_COUNT = {Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
+_DETAIL_COUNT = {Kind.ROWS: "n_peaks", Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
 
 
 class Header(NamedTuple):

@@ -3,7 +3,7 @@
 import numpy as np
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import REASON_BITS, Kind, Reason, Status
+from beamloop.model.records import FRAME_KINDS, REASON_BITS, Kind, Reason, Status
 from beamloop.storage.batch import Batch
 from beamloop.storage.streams import stream_kind
 
@@ -18,7 +18,7 @@ def is_sound(batch: Batch) -> bool:
         return False
     if records.kind == Kind.WITNESS:
         return True
-    if records.kind == Kind.FRAMES:
+    if records.kind in FRAME_KINDS:
         counts, known = rows["n_peaks"], np.isfinite(details["fs"]) & np.isfinite(details["ss"])
     else:
         counts = rows["n_crystals"]

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import PEAK, ROW, BatchId, Kind, Table
+from beamloop.model.records import FRAME_KINDS, PEAK, ROW, BatchId, Table
 from beamloop.net.ranks import Rank
 from beamloop.net.wire import Buffer, Message
 from beamloop.storage.batch import Batch
@@ -44,7 +44,7 @@ class Tables(NamedTuple):
 
 def pack_tables(batches: Sequence[Batch]) -> tuple[JoinedTables, list[Buffer]]:
     frames = [
-        (batch.header, memoryview(batch.table)) for batch in batches if batch.header.kind == Kind.FRAMES
+        (batch.header, memoryview(batch.table)) for batch in batches if batch.header.kind in FRAME_KINDS
     ]
     rows = b"".join(table[: header.row_bytes] for header, table in frames)
     peaks = b"".join(table[header.row_bytes :] for header, table in frames)

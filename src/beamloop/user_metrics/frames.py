@@ -14,7 +14,7 @@ from beamloop.ledger.counting_rules import disputed_frames, row_rank, traits_of,
 from beamloop.ledger.reading import Marks, reader_for
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records, Table
+from beamloop.model.records import FRAME_KINDS, PEAK, ROW, BatchId, Kind, Records, Table
 from beamloop.model.user_metrics import Population
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
@@ -28,7 +28,9 @@ SAVED_WITHIN_S = 0.5  # As a rule.
 BUSY_WAIT_S = 2.0
 REST_AFTER_PIXELS = 4  # Times as long as the edge node took to give them.
 
-_PLACE = np.dtype([("stream", "<i8"), ("sequence", "<i8"), ("row", "<i8"), ("first_peak", "<i8")])
+_PLACE = np.dtype(
+    [("stream", "<i8"), ("sequence", "<i8"), ("row", "<i8"), ("first_peak", "<i8"), ("kind", "u1")]
+)
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,9 @@ class Second:
             chosen &= self.marks & Mark.HIT.value != 0
         elif population == "blanks":
             chosen &= self.marks & Mark.STORED_HIT.value == 0
-        return np.flatnonzero(chosen & (self.records.rows["pixel_bytes"] > 0) if with_pixels else chosen)
+        if with_pixels:
+            chosen &= (self.records.rows["pixel_bytes"] > 0) & (self.places["kind"] == Kind.FRAMES)
+        return np.flatnonzero(chosen)
 
     def frame(self, index: int) -> Records:
         rows, first = self.records.rows[index : index + 1], int(self.places["first_peak"][index])
@@ -103,7 +107,7 @@ class Frames:
 
     async def with_pixels(self, second: Second, index: int) -> Records:
         """Raises `Unreachable` if no edge node has them."""
-        stream, sequence, row, _ = second.places[index].item()
+        stream, sequence, row, *_ = second.places[index].item()
         began = self._host.now()
         frame = await self._log.fetch(BatchId(stream, sequence), [row], pixels=True)
         await asyncio.sleep(REST_AFTER_PIXELS * (self._host.now() - began))
@@ -135,7 +139,7 @@ class Frames:
         return replace(second, read_s=self._host.now() - began)
 
     def _joined(self, lots: list[Lot], epoch: Epoch, frames: range) -> Second:
-        lots = [lot for lot in lots if (lot.records.kind, lot.records.run) == (Kind.FRAMES, epoch.run)]
+        lots = [lot for lot in lots if lot.records.kind in FRAME_KINDS and lot.records.run == epoch.run]
         rows = np.concatenate([np.empty(0, ROW), *(lot.records.rows for lot in lots)])
         peaks = np.concatenate([np.empty(0, PEAK), *(lot.records.details for lot in lots)])
         sizes = np.array([size for lot in lots for size in lot.n_rows], np.int64)
@@ -143,10 +147,13 @@ class Frames:
         places = np.empty(len(rows), _PLACE)
         places["stream"], places["sequence"] = batches.repeat(sizes, axis=0).T
         places["row"] = np.arange(len(rows)) - (sizes.cumsum() - sizes).repeat(sizes)
+        places["kind"] = np.repeat(
+            [lot.records.kind for lot in lots], [len(lot.records.rows) for lot in lots]
+        )
 
         inside = np.flatnonzero((rows["frame"] >= frames.start) & (rows["frame"] < frames.stop))
         counts = np.zeros(len(rows), bool)
-        counts[inside[winning_places(rows["frame"][inside], row_rank(rows[inside]))]] = True
+        counts[inside[winning_places(rows["frame"][inside], row_rank(rows, places["kind"])[inside])]] = True
         records = Records(Kind.FRAMES, epoch.run, rows[counts], peaks[counts.repeat(rows["n_peaks"])])
         places, n_peaks = places[counts], records.rows["n_peaks"].astype(np.int64)
         places["first_peak"] = n_peaks.cumsum() - n_peaks

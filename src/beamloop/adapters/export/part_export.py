@@ -12,7 +12,7 @@ import xxhash
 from msgspec.structs import replace
 
 from beamloop.adapters.export.epoch_files import write_files
-from beamloop.adapters.export.folder import UNFINISHED
+from beamloop.adapters.export.folder import UNFINISHED, put
 from beamloop.adapters.export.helpers import Helpers
 from beamloop.adapters.export.holding import frames_held
 from beamloop.adapters.export.pixel_scale import PixelScales
@@ -27,6 +27,7 @@ from beamloop.errors import BeamloopError, InputError
 from beamloop.science.photons import Array
 from beamloop.storage.batchset import BatchSet
 
+WITHOUT_PIXELS = "without_pixels"  # The subfolder that lists the hits whose pixels are not saved.
 _RELEASE = version("beamloop")
 
 
@@ -101,8 +102,23 @@ class PartExporter:
                 return older
             else:
                 receipt = await self._write(part, subject, found, receipt)
-            self._receipts.keep(part, receipt)
+            self._receipts.keep(part, receipt := self._list_without_pixels(subject, found, receipt))
             return receipt
+
+    def _list_without_pixels(self, subject: Subject, found: Found, receipt: Receipt) -> Receipt:
+        """Write the list of the part's hits that have no saved pixels. Returns the receipt with their counts."""
+        hits, path = found.without_pixels, self._folder / WITHOUT_PIXELS / f"{subject.stem}.csv"
+        if len(hits):
+            path.parent.mkdir(exist_ok=True)
+            pairs = zip(hits["row"]["frame"].tolist(), hits["n_crystals"].tolist(), strict=True)
+            lines = "".join(f"{subject.epoch.run},{frame},{lattices}\n" for frame, lattices in pairs)
+            put(path, f"run,frame,lattices\n{lines}".encode())
+        else:
+            path.unlink(missing_ok=True)
+        if subject.stem != subject.epoch_stem:  # The epoch has outgrown one part.
+            path.with_stem(subject.epoch_stem).unlink(missing_ok=True)
+        indexed = int(np.count_nonzero(hits["n_crystals"]))
+        return replace(receipt, without_pixels=len(hits), indexed_without_pixels=indexed)
 
     def subject_of(self, part: Part) -> Subject:
         source, epoch = self._source, part.epoch

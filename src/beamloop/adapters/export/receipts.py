@@ -54,6 +54,8 @@ class Receipt(msgspec.Struct, frozen=True):
     )
     disputed_unwritten: int = 0  # Those of them whose pixels no node gave.
     disputed_numbers: int = 0  # Also those with only blanks.
+    without_pixels: int = 0  # Hits of which only the row is stored. They are not among `found`.
+    indexed_without_pixels: int = 0
 
     @property
     def is_whole(self) -> bool:

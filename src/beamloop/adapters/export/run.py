@@ -54,6 +54,7 @@ class Exported(NamedTuple):
     tables_kept: bool  # The folder's tables are further than the results are now.
     not_read: list[str]  # The silent edge nodes that the user does without.
     disputed: int  # Those that share their numbers with other frames. They are written only with pixels.
+    without_pixels: int  # Hits that are only listed, because their pixels are not saved.
 
 
 async def export(
@@ -123,6 +124,7 @@ async def export(
         tables_kept,
         sorted(source.silent_edges),
         sum(receipt.disputed for its in done.values() for receipt in its),
+        sum(receipt.without_pixels for its in done.values() for receipt in its),
     )
 
 
@@ -196,12 +198,19 @@ def _name(number: int) -> str:
 
 
 def _lacks(number: int, its: list[Receipt], result: Result | None) -> Iterator[str]:
-    written, indexed = sum(it.written for it in its), sum(it.indexed for it in its)
+    written, indexed = (
+        sum(it.written for it in its),
+        sum(it.indexed + it.indexed_without_pixels for it in its),
+    )
     if unwritten := sum(it.disputed_unwritten for it in its):
         yield f"{unwritten:,} disputed hits of {_name(number)}"
-    if result:  # It may not know of the latest disputes.
-        result = after_disputes(result, sum(it.disputed_numbers for it in its))
-    if written < (expected := max(sum(it.found for it in its), result.edge.hits if result else 0)):
+    expected = sum(it.found for it in its)
+    if result:
+        # A row without pixels excuses a hit only if the result does not say that its pixels were saved.
+        excused = min(sum(it.without_pixels for it in its), result.edge.hits - result.edge.pixels.two)
+        result = after_disputes(result, sum(it.disputed_numbers for it in its))  # It may not know the latest.
+        expected = max(expected, result.edge.hits - excused)
+    if written < expected:
         yield f"{_name(number)} has {written:,} of {expected:,}"
     # Published hits leave out those that were screened, so they alone could not show every lack.
     elif result and (frames := sum(it.frames for it in its)) < result.edge.coverage.included:

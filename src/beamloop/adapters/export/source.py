@@ -22,7 +22,7 @@ from beamloop.deploy.machine import is_here
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting_rules import TRAITS, disputed_frames, traits_of
 from beamloop.ledger.reading import reader_for
-from beamloop.model.records import PEAK, BatchId, Kind, RowFlag, Table, outcome_version
+from beamloop.model.records import FRAME_KINDS, PEAK, BatchId, Kind, RowFlag, Table, outcome_version
 from beamloop.science.photons import Array
 from beamloop.science.pixels import pixels_in
 from beamloop.storage.batch import Lot
@@ -64,6 +64,9 @@ class Found(NamedTuple):
         0, WINNER
     )  # Every hit that shares its number with another frame. None is a winner.
     disputed_numbers: int = 0  # Also those with only blanks.
+    without_pixels: Table = np.empty(
+        0, WINNER
+    )  # Hits of which only the row is stored. They are not in `winners`.
 
     @property
     def frames(self) -> Array:
@@ -164,7 +167,7 @@ class Source:
                 if lot.records.run == part.epoch.run:
                     rows = lot.records.rows
                     chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
-                    if lot.records.kind == Kind.FRAMES:
+                    if lot.records.kind in FRAME_KINDS:
                         traits.extend(traits_of(rows, part.epoch).compress(chosen).tobytes())
                         chosen &= rows["flags"] & RowFlag.HIT.value != 0
                     elif lot.records.kind == Kind.OUTCOMES:
@@ -183,8 +186,17 @@ class Source:
         disputed = _by_batch(winners.take_out(numbers := disputed_frames(seen)))
         frames, crystals = winners.tables()
         n_frames = len(np.unique(seen["frame"]))
+        alone = frames["kind"] == Kind.ROWS
         return Found(
-            _by_batch(frames), mapped, crystals, n_frames, came, winners.n_refined, disputed, len(numbers)
+            _by_batch(frames.compress(~alone)),
+            mapped,
+            crystals,
+            n_frames,
+            came,
+            winners.n_refined,
+            disputed,
+            len(numbers),
+            frames.compress(alone),
         )
 
     async def hits(

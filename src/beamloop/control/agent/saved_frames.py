@@ -10,7 +10,7 @@ from beamloop.control.agent.leaps import MAX_FRAME
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epics.counter import ImageCount
 from beamloop.errors import BeamloopError
-from beamloop.model.records import BatchId, Kind
+from beamloop.model.records import FRAME_KINDS, BatchId
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
@@ -52,7 +52,7 @@ async def _newest_frame(caller: Caller, run: int, first_frame: int) -> int:
     last = [
         BatchId(stream, bounds[-1] - 1)
         for stream, bounds in found.batches.bounds.items()
-        if stream_kind(stream) == Kind.FRAMES
+        if stream_kind(stream) in FRAME_KINDS
     ]
     packet = await caller.exchange(FetchBatches(last[-MAX_BATCHES_A_FETCH:]), timeout_s=TIMEOUT_S)
     expect(packet, Fetched)

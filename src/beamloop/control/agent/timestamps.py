@@ -13,7 +13,7 @@ from beamloop.control.agent.leaps import MAX_FRAME
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.instrument import Series
 from beamloop.errors import BeamloopError
-from beamloop.model.records import BatchId, Kind
+from beamloop.model.records import FRAME_KINDS, BatchId
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
 from beamloop.storage.batch import parse_lots
@@ -86,7 +86,7 @@ async def _sample(caller: Caller, run: int, frames: range) -> dict[int, float]:
         BatchId(stream, bounds[0] + (bounds[-1] - 1 - bounds[0]) * part // (_BATCHES_A_WRITER - 1)): None
         for part in reversed(range(_BATCHES_A_WRITER))
         for stream, bounds in held.batches.bounds.items()
-        if stream_kind(stream) == Kind.FRAMES
+        if stream_kind(stream) in FRAME_KINDS
     }
     packet = await caller.exchange(FetchBatches([*spread][:MAX_BATCHES_A_FETCH]), timeout_s=READ_WITHIN_S)
     expect(packet, Fetched)

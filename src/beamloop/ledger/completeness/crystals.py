@@ -14,7 +14,7 @@ import numpy as np
 
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.book import Book
-from beamloop.ledger.counting_rules import counts_as_hit
+from beamloop.ledger.counting_rules import counts_as_hit, lacks_pixels
 from beamloop.ledger.reading import Reader
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import BatchId, Kind, Status, Table, outcome_version
@@ -92,12 +92,13 @@ class CrystalSample:
         if self._read_at.get(book.epoch.number) == progress(book):  # Its slices may be compressed.
             return True
         size = _windows_a_stretch(book) * book.grid.window_slices
-        return bool(book.slices["indexed"][number * size : (number + 1) * size].sum() == known.indexed)
+        slices = book.slices[number * size : (number + 1) * size]
+        return bool((slices["indexed"] - slices["indexed_without_pixels"]).sum() == known.indexed)
 
     def _choose(self, books: Sequence[Book]) -> tuple[list[tuple[Book, int]], float, bool]:
         """The stretches, the share of the frames in each, and whether those are all stretches."""
         sizes = [-(-len(book.windows) // _windows_a_stretch(book)) for book in books]
-        frames = sum(book.totals["indexed"] for book in books) * self.tag_share()
+        frames = sum(progress(book)[1] for book in books) * self.tag_share()
         share = _power_of_two(MAX_FRAMES / max(frames, 1))
         of_stretches = max(share, _power_of_two(2 * ENOUGH_STRETCHES / max(sum(sizes), 1)))
         of_stretches = min(of_stretches, _power_of_two(MAX_STRETCHES / max(sum(sizes), 1)))
@@ -124,7 +125,9 @@ class StretchReader:
         first_frame, places, entries = book.first_frame_of_window(number * size), [], []
         for window in book.windows[number * size : (number + 1) * size]:
             page = await book.loaded_page(window)
-            own = np.flatnonzero(counts_as_hit(page) & (page["status"] == Status.INDEXED))
+            own = np.flatnonzero(
+                counts_as_hit(page) & ~lacks_pixels(page) & (page["status"] == Status.INDEXED)
+            )
             places.append(own + book.first_frame_of_window(window))
             entries.append(page[own])
         frames, indexed = np.concatenate(places), np.concatenate(entries, dtype=ENTRY)
@@ -183,7 +186,9 @@ class StretchReader:
 
 
 def progress(book: Book) -> tuple[int, int]:
-    return book.epoch.indexing.version, book.totals["indexed"]
+    """The epoch's indexing version, and its indexed frames that have pixels. Only those can be merged."""
+    totals = book.totals
+    return book.epoch.indexing.version, totals["indexed"] - totals["indexed_without_pixels"]
 
 
 def _windows_a_stretch(book: Book) -> int:

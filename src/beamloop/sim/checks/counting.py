@@ -27,6 +27,11 @@ def check_counting(scenario: Scenario, record: Record) -> Iterator[Check]:
         (breach for result in record.final for breach in _miscounts(scenario, record, result)),
         epochs,
     )
+    yield breaches(
+        "Final results say which hits have their pixels",
+        (breach for result in record.final for breach in _miscounted_pixels(scenario, record, result)),
+        epochs,
+    )
     if scenario.tags.names:
         yield breaches(
             "Promise 2: each tag's counts equal a recount, and add up to the epoch's",
@@ -70,7 +75,7 @@ def _mixed(scenario: Scenario, record: Record) -> Iterator[str]:
 def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str]:
     span, edge, remote = record.span(result), result["edge"], result["remote"]
     truth, stored = record.truth[span], record.stored[span]
-    twice, once = stored[stored["copies"] >= 2], stored[stored["copies"] >= 1]
+    twice, once = stored[stored["row_copies"] >= 2], stored[stored["row_copies"] >= 1]
     beyond = any(fault.beyond_promise for fault in scenario.fault)
 
     def between(column: str, value: int) -> tuple[float, float]:
@@ -84,7 +89,7 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
     # Frames that only ice, salt, a streak or hot pixels lit up may be kept as hits. The count must be of crystals.
     kept, lit = stored["hit"] == 1, during("ice", "salt", "streak", "hot_pixels")
     counts = kept & ~(lit & (truth["crystals"] == 0))
-    fewest, all_kept = (int((counts & (stored["copies"] >= copies)).sum()) for copies in (2, 1))
+    fewest, all_kept = (int((counts & (stored["row_copies"] >= copies)).sum()) for copies in (2, 1))
     # Spots of ice and salt can lie where a crystal's might, so only those two are screened with a margin.
     doubtful = during("ice", "salt")
     margin = 2 + _CRYSTAL_MARGIN * int((counts & doubtful).sum()) if doubtful.any() else 0
@@ -101,7 +106,7 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
         ),
     }
     if lit.any():
-        crystals = int((truth["crystals"][stored["copies"] >= 1] > 0).sum())
+        crystals = int((truth["crystals"][stored["row_copies"] >= 1] > 0).sum())
         slack = 2 + _CRYSTAL_MARGIN * crystals
         wanted["hits, by the true crystals,"] = edge["hits"], (crystals - slack, crystals + slack)
     for name, (said, (least, most)) in wanted.items():
@@ -111,6 +116,20 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
             )
 
 
+def _miscounted_pixels(scenario: Scenario, record: Record, result: Json) -> Iterator[str]:
+    """Screening takes some stored hits for none, so the store gives upper limits. The counts must also add up."""
+    stored, edge, said = record.stored[record.span(result)], result["edge"], f"epoch {result['epoch']} says"
+    copies, pixels = stored["copies"][stored["hit"] > 0], edge["pixels"]
+    if sum(pixels.values()) != edge["hits"] or (result["state"] == "final" and pixels["pending"]):
+        yield f"{said} that it is {result['state']}, with {edge['hits']} hits and the pixels {pixels}"
+    if any(fault.beyond_promise for fault in scenario.fault):
+        return
+    if pixels["two"] > (twice := int((copies >= 2).sum())):
+        yield f"{said} that {pixels['two']} hits have two copies of their pixels, but {twice} have"
+    if pixels["lost"] > len(copies) - twice:
+        yield f"{said} that {pixels['lost']} hits have lost their pixels, but {len(copies) - twice} have"
+
+
 def _miscounted_tags(scenario: Scenario, record: Record, result: Json) -> Iterator[str]:
     """The epoch's own counts are checked apart. If they hold, no tag can have too few unless another has too many."""
     span, tags = record.span(result), {tag["name"]: tag for tag in result["tags"]}
@@ -118,7 +137,7 @@ def _miscounted_tags(scenario: Scenario, record: Record, result: Json) -> Iterat
         yield f"epoch {result['epoch']} has the tags {list(tags)}"
         return
     stored, beyond = record.stored[span], any(fault.beyond_promise for fault in scenario.fault)
-    held = stored["copies"] >= 1
+    held = stored["row_copies"] >= 1
     for name, whole, counts in (
         ("included", result["edge"]["coverage"]["included"], held),
         ("hits", result["edge"]["hits"], held & (stored["hit"] > 0)),

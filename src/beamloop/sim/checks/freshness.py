@@ -58,7 +58,7 @@ def capture_to_viewer_s(record: Record, viewer: str) -> npt.NDArray[np.float64]:
     first_seen_t = {epoch: seen[0][0] for epoch, seen in by_epoch.items()}
     for final in record.final:
         span = record.span(final)
-        captured_t = record.times[span][record.stored["copies"][span] >= 2]
+        captured_t = record.times[span][record.stored["row_copies"][span] >= 2]
         times, counts = zip((0.0, 0), *by_epoch[final["epoch"]], strict=True)
         included = np.maximum.accumulate(counts)
         later_t = min((t for epoch, t in first_seen_t.items() if epoch > final["epoch"]), default=np.inf)
@@ -70,7 +70,7 @@ def capture_to_viewer_s(record: Record, viewer: str) -> npt.NDArray[np.float64]:
 def _false_freshness(record: Record, viewer: str) -> Iterator[str]:
     lines = record.current(viewer)
     sent = np.flatnonzero(
-        (record.truth["sent"] > 0) & ((record.stored["copies"] > 0) | ~np.isnan(record.truth["acked_t"]))
+        (record.truth["sent"] > 0) & ((record.stored["row_copies"] > 0) | ~np.isnan(record.truth["acked_t"]))
     )
     for line, until_t in zip(lines, [line["t"] for line in lines[1:]] + [record.end_t], strict=True):
         result: Json = line["result"]

@@ -51,7 +51,11 @@ def _check_hits(scenario: Scenario, record: Record) -> Check:
 
     The frames without any event must agree by themselves, so that those with one cannot make up for them.
     """
-    name, times, saved = "Saved hits are the frames with a crystal", record.times, record.stored["copies"] > 0
+    name, times, saved = (
+        "Saved hits are the frames with a crystal",
+        record.times,
+        record.stored["row_copies"] > 0,
+    )
 
     def during(*kinds: str) -> npt.NDArray[np.bool_]:
         inside = np.zeros(len(times), bool)

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 
-from beamloop.ledger.counting_rules import are_stored_hits, row_rank
+from beamloop.ledger.counting_rules import are_rows_alone, are_stored_hits, row_rank
 from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, outcome_version
 from beamloop.science.pixels import decompress
 from beamloop.sim.physics.camera import Camera
@@ -67,8 +67,9 @@ class Holding:
                 found["rank"] = _newest_first(rows)
                 self.outcomes.append(found)
             else:
-                found["rank"] = row_rank(rows)
+                found["rank"] = row_rank(rows, kind)
                 found["whole"] = np.repeat([it.whole for it in some], sizes) | (rows["pixel_bytes"] == 0)
+                found["whole"] &= kind == Kind.FRAMES
                 self.frames.append(found)
             for place in np.flatnonzero(np.isin(found["key"], sampled)).tolist():
                 number, key = int(np.searchsorted(ends, place, "right")), int(found["key"][place])
@@ -91,7 +92,7 @@ def holding_in_segment(folder: Path, name: str, sampled: Image) -> Holding:
 
 
 def saved_table(holdings: Sequence[Holding]) -> Table:
-    """A `SAVED` row for each frame that some node can give back whole."""
+    """A `SAVED` row for each frame that some node can give back whole, or whose row was saved alone."""
     with ThreadPoolExecutor() as threads:
         own = list(threads.map(_distinct, ([table["key"] for table in it.frames] for it in holdings)))
         keys = _distinct(own)
@@ -108,7 +109,9 @@ def saved_table(holdings: Sequence[Holding]) -> Table:
     for holding, held in zip(holdings, helds, strict=True):
         saved["copies"] += held
         saved["archive_copies"] += held & holding.is_archive
-    return saved.compress(saved["copies"] > 0)
+    for its_keys in own:
+        saved["row_copies"][np.searchsorted(keys, its_keys)] += 1
+    return saved.compress((saved["copies"] > 0) | are_rows_alone(ranks))
 
 
 def _distinct(parts: Sequence[Image]) -> Image:

@@ -13,7 +13,7 @@ import numpy as np
 from beamloop.adapters.processes import process_pool
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import Unreachable
-from beamloop.model.records import Kind, Table
+from beamloop.model.records import FRAME_KINDS, Kind, Table
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.host import Host
 from beamloop.sim.beamline.instrument import SimulatedInstrument
@@ -31,7 +31,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import Delivery, LogClient, follow
 from beamloop.storage.offline import Stored, segment_names
 
-_KINDS = (Kind.FRAMES, Kind.OUTCOMES)
+_KINDS = (*FRAME_KINDS, Kind.OUTCOMES)
 _NODES_AT_ONCE = 4
 _SEGMENTS_A_PROCESS = 16  # Fewer do not repay its start.
 _MOST_PROCESSES = 32

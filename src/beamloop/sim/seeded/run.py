@@ -20,7 +20,7 @@ from beamloop.control.store import Writes
 from beamloop.deploy.roles import program_of
 from beamloop.errors import Unreachable
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
-from beamloop.model.records import Kind, RowFlag, Table
+from beamloop.model.records import FRAME_KINDS, Kind, RowFlag, Table
 from beamloop.net.host import Disk, Host
 from beamloop.sim import scenario
 from beamloop.sim.checks import Record, Report, judge
@@ -46,7 +46,9 @@ RATE_HZ = 200.0
 TROUBLE_S = 8.0  # Faults begin, and people steer, during this time.
 RECOVERY_S = 20.0  # After the last fault, results must be fresh again within this time.
 DRAIN_S = 120.0  # After the last frame, every epoch must be final and every record have two copies.
-_SAVED = np.dtype([("run", "i8"), ("frame", "i8"), ("hit", "?"), ("copies", "u1"), ("outcome", "u1")])
+_SAVED = np.dtype(
+    [("run", "i8"), ("frame", "i8"), ("hit", "?"), ("copies", "u1"), ("outcome", "u1"), ("row_copies", "u1")]
+)
 
 
 def run_seed(seed: int, focus: Focus | None = None) -> tuple[Report, Record]:
@@ -76,6 +78,10 @@ def _draw_cluster(random: Random) -> Cluster:
     )
     detector = DetectorConfig(FIRST_FILE, RATE_HZ, resend_window_s=random.choice((1.0, 3.0)))
     return Cluster(detector, instrument, IndexingConfig(""), nodes, folder=FOLDER)
+
+
+def _copies(holders_by_tier: dict[Role, set[str]]) -> int:
+    return max(map(len, holders_by_tier.values()), default=0)
 
 
 class _WatchedFile(VirtualFile):
@@ -260,13 +266,17 @@ class _Run:
             return False
         saved = self._saved()
         return bool(
-            (saved["copies"] >= 2).all()
+            (saved["row_copies"] >= 2).all()
+            and (saved["copies"] != 1).all()
             and len(self._sources.real(saved)) == sum(it["edge"]["coverage"]["included"] for it in results)
         )
 
     def _saved(self) -> Table:
         """Read from the disks. A frame's copies are those of the tier that has most, so two tiers do not add up."""
         holders: defaultdict[tuple[int, int], dict[Role, set[str]]] = defaultdict(lambda: defaultdict(set))
+        row_holders: defaultdict[tuple[int, int], dict[Role, set[str]]] = defaultdict(
+            lambda: defaultdict(set)
+        )
         hits: set[tuple[int, int]] = set()
         outcomes: dict[tuple[int, int], int] = {}
         for node in self._changes.keepers():
@@ -280,15 +290,17 @@ class _Run:
                 if records.kind == Kind.OUTCOMES:
                     for frame, status in records.rows[["frame", "status"]].tolist():
                         outcomes[records.run, frame] = min(status, outcomes.get((records.run, frame), status))
-                elif records.kind == Kind.FRAMES and batch.header.whole:
+                elif records.kind in FRAME_KINDS and batch.header.whole:
                     for frame, flags in records.rows[["frame", "flags"]].tolist():
-                        holders[records.run, frame][node.role].add(node.name)
+                        row_holders[records.run, frame][node.role].add(node.name)
+                        if records.kind == Kind.FRAMES:
+                            holders[records.run, frame][node.role].add(node.name)
                         if flags & RowFlag.HIT.value:
                             hits.add((records.run, frame))
         return np.array(
             [
-                (*key, key in hits, max(map(len, tiers.values())), outcomes.get(key, 0))
-                for key, tiers in holders.items()
+                (*key, key in hits, _copies(holders[key]), outcomes.get(key, 0), _copies(tiers))
+                for key, tiers in row_holders.items()
             ],
             _SAVED,
         )
