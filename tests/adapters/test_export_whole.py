@@ -514,3 +514,17 @@ def test_a_watermark_that_was_kept_but_never_committed_is_not_held_against_the_r
     for edge in "edge0", "edge1":
         (folder / "data" / edge / "watermark").write_bytes(line + b"\n")
     assert "agree with the stored records" in run(folder, "audit")
+
+
+def test_hits_without_pixels_are_listed_until_their_pixels_have_come(folder, expected):
+    whole = hits(1, [5000, 5001])
+    with served(folder):
+        save(folder, Records(Kind.ROWS, 1, whole.rows, whole.details), hits(1, [5001]))
+        for _ in range(2):
+            assert "Left out 1 hits whose pixels are not saved" in run(folder, "export")
+        (listing,) = (folder / "export/without_pixels").iterdir()
+        assert listing.read_text() == "run,frame,lattices\n1,5000,0\n"
+        assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5001]}
+        save(folder, whole)
+        assert "Left out" not in run(folder, "export")
+    assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000, 5001]} and not listing.exists()

@@ -103,7 +103,7 @@ def test_the_ledger_the_recount_and_exports_find_the_same_disputes_in_any_order(
         len(hits),
         len(disputed),
     )
-    assert recount.counts() == [(len(by_frame), len(hits), 0, 0, len(disputed))]
+    assert recount.counts() == [(len(by_frame), len(hits), 0, 0, len(disputed), 0)]
     assert set(disputed_frames(traits_of(np.concatenate([it.rows for it in batches]), whole))) == disputed
 
 

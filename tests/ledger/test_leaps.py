@@ -35,7 +35,7 @@ def test_a_recount_has_room_only_for_the_frames_that_came(size):
     hits = frames[is_hit(frames)]
     recount.add(BatchId(1, 0), frame_records(frames))
     recount.add(BatchId(1, 1), outcome_records(hits))
-    assert recount.counts() == [(len(frames), len(hits), len(hits), is_indexable(hits).sum(), 0)]
+    assert recount.counts() == [(len(frames), len(hits), len(hits), is_indexable(hits).sum(), 0, 0)]
 
 
 @pytest.mark.parametrize("fault", ["none", "restart", "wipe"])

@@ -13,7 +13,7 @@ from beamloop.ledger.book import Book
 from beamloop.ledger.floor import Floor, coverage
 from beamloop.ledger.published import WINDOWS_A_KEY, decode_windows, windows_key
 from beamloop.ledger.tally import Changes, Tally
-from beamloop.model.results import Interval, RemoteResult, Result, Verdict
+from beamloop.model.results import Interval, PixelCopies, RemoteResult, Result, Verdict
 
 WARNING = (
     "history: the ledger is reading this epoch's records again. Until it is done, the counts may be too low, and the "
@@ -92,6 +92,14 @@ def as_published(book: Book, totals: dict[str, int], old: Result | None) -> Show
     if old is None:
         return Shown(None, remote, None, Verdict(), ())
     return Shown(_hit_rate(totals, old), remote, old.hutch, old.verdict, old.jet_steps)
+
+
+def pixels_while_unread(book: Book, hits: int, old: Result | None) -> PixelCopies:
+    """The published counts. Further hits are pending, unless every hit that has been read has its pixels."""
+    pixels, more = (old.edge.pixels, max(hits - old.edge.hits, 0)) if old else (PixelCopies(), hits)
+    if book.totals["without_pixels"]:
+        return replace(pixels, pending=pixels.pending + more)
+    return replace(pixels, two=pixels.two + more)
 
 
 def warnings_while_unread(book: Book, old: Result | None) -> tuple[str, ...]:

@@ -187,9 +187,10 @@ def _is_later(result: Result, other: Result | None) -> bool:
 def _rank(result: Result) -> _Rank:
     """Of two results of one epoch, the later never has the lower."""
     counts = result.edge.coverage.included, result.edge.disputed, result.edge.hits, result.remote.hits_refined
-    return result.indexing.version, *counts, result.state == "final", result.edge.pixels.two
+    return result.indexing.version, *counts, result.state == "final"
 
 
 def _calls(result: Result) -> list[object]:
     verdicts = result.verdict, *(tag.verdict for tag in result.tags)
-    return [(it.against, it.indexing_versions, *(it[metric] for metric in STANDARDS)) for it in verdicts]
+    calls = [(it.against, it.indexing_versions, *(it[metric] for metric in STANDARDS)) for it in verdicts]
+    return [*calls, result.edge.pixels]  # Pixels too may arrive, or be lost, after a result is final.

@@ -20,7 +20,7 @@ from beamloop.ledger import reindexing, tag_results
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.assessment import Shown
 from beamloop.ledger.book import Book
-from beamloop.ledger.carried import Carried, as_published, warnings_while_unread
+from beamloop.ledger.carried import Carried, as_published, pixels_while_unread, warnings_while_unread
 from beamloop.ledger.final_results import FinalResults
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, coverage, result_above
 from beamloop.ledger.indexing_watch import RemoteAge
@@ -265,6 +265,7 @@ class Publisher:
             new = self._composed(book, totals, missing, as_published(book, totals, old))
             best = old.best_epoch if old else None
             tags = tag_results.counted(book, old.tags if old else ())
+            new = replace(new, edge=replace(new.edge, pixels=pixels_while_unread(book, totals["hits"], old)))
             return replace(new, warnings=warnings_while_unread(book, old), best_epoch=best, tags=tags)
         if number not in self._upheld:
             self._uphold(number)

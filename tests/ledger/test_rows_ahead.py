@@ -1,0 +1,111 @@
+"""Frames whose rows are saved ahead of their whole records, which come later or never."""
+
+import asyncio
+from dataclasses import replace
+from itertools import permutations
+
+import numpy as np
+import pytest
+
+from beamloop.adapters.winners import Winners
+from beamloop.ledger import queries
+from beamloop.ledger.recount import Counts, Recount
+from beamloop.ledger.tally import Tally
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import BatchId, Kind
+from beamloop.model.results import PixelCopies
+from tests.ledger.hutch import RATE_HZ, READER, Hutch, frame_records, is_hit, is_indexable
+from tests.ledger.test_failover import listed
+
+AHEAD = np.arange(200, 600)
+AHEAD_HITS = AHEAD[is_hit(AHEAD)]
+
+
+def record(kind, hit, checksum):
+    records = replace(frame_records([5], hit=hit), kind=kind)
+    records.rows["checksum"] = checksum
+    return records
+
+
+@pytest.mark.parametrize(
+    ("records", "winner"),
+    [
+        ([record(Kind.ROWS, True, 1), record(Kind.ROWS, True, 2), record(Kind.FRAMES, True, 2)], 2),
+        ([record(Kind.FRAMES, False, 1), record(Kind.ROWS, True, 2), record(Kind.ROWS, True, 3)], 1),
+    ],
+)
+def test_every_reader_prefers_a_hit_and_then_a_whole_record_and_sees_no_dispute(records, winner):
+    epoch, alone = Epoch(0, "steady", 1, 0, 10, {}), int(records[winner].kind == Kind.ROWS)
+    for order in permutations(enumerate(records)):
+        tally, recount, winners = Tally(Grid.at(RATE_HZ), READER), Recount(READER, [epoch]), Winners()
+        tally.chart([epoch], None)
+        for number, its in order:
+            tally.take(BatchId(7, number), its)
+            tally.fold()
+            recount.add(BatchId(7, number), its)
+            winners.add(BatchId(7, number), its, np.ones(1, bool))
+        (book,) = tally.books
+        assert book.page(0)["sequence"][5] == winners.tables()[0]["sequence"].item() == winner
+        assert book.pixels == PixelCopies(two=1 - alone, pending=alone) and not book.totals["disputed"]
+        assert recount.counts() == [Counts(1, 1, 0, 0, disputed=0, rows_alone=alone)]
+
+
+async def close_an_epoch_with_rows_ahead(hutch):
+    """Returns its hits that have their pixels, once all hits are indexed."""
+    hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+    await hutch.until(lambda: hutch.captured > AHEAD[-1])
+    hutch.change()
+    await hutch.log.save(replace(frame_records(AHEAD), kind=Kind.ROWS))
+    await asyncio.sleep(1)
+    hutch.beam_on = False
+    await asyncio.sleep(10)
+    result, frames = hutch.seen.results[0], np.arange(hutch.epochs[0].end_frame)
+    whole = np.setdiff1d(frames[is_hit(frames)], AHEAD)
+    assert (result.state, result.edge.coverage.included) == ("closed", len(frames))
+    assert result.remote.indexed == is_indexable(frames[is_hit(frames)]).sum()
+    assert result.edge.pixels == PixelCopies(two=len(whole), pending=len(AHEAD_HITS))
+    assert result.warnings[0].startswith(f"pixels: {len(AHEAD_HITS)} hits")
+    assert not await listed(hutch, 0, "without-pixels")
+    return whole
+
+
+def test_an_epoch_is_final_as_soon_as_its_pixels_have_followed():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        whole = await close_an_epoch_with_rows_ahead(hutch)
+        await hutch.save(AHEAD)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final", 2)
+        assert hutch.seen.results[0].edge.pixels == PixelCopies(two=len(whole) + len(AHEAD_HITS))
+        assert not any("pixels:" in warning for warning in hutch.seen.results[0].warnings)
+
+    hutch.run(story)
+
+
+def test_pixels_that_never_come_are_listed_as_lost_also_by_a_new_ledger_until_they_come_after_all():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        whole = await close_an_epoch_with_rows_ahead(hutch)
+        await asyncio.sleep(45)
+        assert hutch.seen.results[0].edge.pixels.lost == 0
+        await hutch.until(lambda: hutch.seen.results[0].state == "final", 10)
+        for _ in range(2):
+            result = hutch.seen.results[0]
+            assert (result.state, result.edge.pixels) == (
+                "final",
+                PixelCopies(len(whole), lost=len(AHEAD_HITS)),
+            )
+            assert result.warnings[0].startswith(f"lost pixels: {len(AHEAD_HITS)} hits")
+            assert await listed(hutch, 0, "without-pixels") == set(AHEAD_HITS)
+            summary = (await hutch.ask(queries.SummaryQuery(0), queries.SummaryAnswer)).summary
+            assert summary.indexed_so_far == summary.indexed_expected == is_indexable(whole).sum()
+            assert (await hutch.ask(queries.LatestHitQuery(0), queries.LatestHitAnswer)).hit.frame in whole
+            hutch.world.wipe("ledger0")
+            hutch.world.start("ledger0")
+            await asyncio.sleep(10)
+        await hutch.save(AHEAD)
+        await hutch.until(lambda: not hutch.seen.results[0].edge.pixels.lost, 2)
+
+    hutch.run(story)
