@@ -1,5 +1,6 @@
-"""The manual's pages point to each other correctly."""
+"""The manual's pages point to each other, and to the tests, correctly."""
 
+import ast
 import re
 from pathlib import Path
 
@@ -20,3 +21,20 @@ def test_every_link_between_pages_leads_somewhere():
             if not target.exists() or (anchor and anchor not in anchors):
                 broken.append(f"{source.name}: {path}#{anchor}")
     assert not broken
+
+
+def test_the_manual_names_every_expected_failure_and_only_tests_that_exist():
+    manual = "".join(page.read_text() for page in DOCS.glob("*.md"))
+    named = set(re.findall(r"`(\w+/\w+::\w+)`", manual))
+    tests, expected_failures = set(), set()
+    for path in Path(__file__).parent.glob("*/test_*.py"):
+        for test in ast.parse(path.read_text()).body:
+            if isinstance(test, ast.FunctionDef):
+                name = (
+                    f"{path.parent.name}/{path.stem.removeprefix('test_')}::{test.name.removeprefix('test_')}"
+                )
+                tests.add(name)
+                if any("xfail" in ast.unparse(mark) for mark in test.decorator_list):
+                    expected_failures.add(name)
+    assert named - tests == set()
+    assert expected_failures - named == set()
