@@ -13,8 +13,8 @@ import xxhash
 
 from beamloop.errors import Corrupt
 
-VERSION = 4  # Raise both whenever a release changes what a message holds or means.
-SELF_CHECKED = 5  # The same, but the checksum leaves out the payload. See `SelfChecking`.
+VERSION = 6  # Raise both whenever a release changes what a message holds or means.
+SELF_CHECKED = 7  # The same, but the checksum leaves out the payload. See `SelfChecking`.
 MAX_BODY_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
