@@ -34,7 +34,7 @@ def test_all_frames_of_a_replay_lie_in_its_first_epoch_though_none_is_seen_saved
     sequencer = Sequencer(cluster, Head(), timeline, catalogue, "agent0", now)
 
     def read():
-        sequencer.on_counter((replace(series, captured=sent),), Span(now, now))
+        sequencer.counting.on_counter((replace(series, captured=sent),), Span(now, now))
         sequencer.on_knobs(KnobReading({}, moving=False, stamp=""), now, Span(now, now))
 
     read()

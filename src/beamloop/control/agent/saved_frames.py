@@ -33,16 +33,16 @@ async def keep_asking(host: Host, cluster: Cluster, sequencer: Sequencer, images
 async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount, node: Node) -> NoReturn:
     with closing(Caller(host, node.address)) as caller:
         while True:
-            if doubted := sequencer.doubted_from:
+            if doubted := sequencer.counting.doubted_from:
                 with suppress(BeamloopError):
                     frame = await _newest_frame(caller, *doubted)
-                    if doubted == sequencer.doubted_from:
-                        sequencer.on_frame_saved(frame, host.now())
+                    if doubted == sequencer.counting.doubted_from:
+                        sequencer.counting.on_frame_saved(frame, host.now())
             if (run := images.unproven_run) is not None:
                 with suppress(BeamloopError):
                     if await _newest_frame(caller, run, 0) >= 0:
                         images.on_frame_saved(run, host.now())
-            can_wait = sequencer.counter_trouble or (run is not None and not images.counts_alone)
+            can_wait = sequencer.counting.counter_trouble or (run is not None and not images.counts_alone)
             await asyncio.sleep(ASK_SLOWLY_EVERY_S if can_wait else ASK_EVERY_S)
 
 

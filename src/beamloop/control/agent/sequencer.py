@@ -1,13 +1,11 @@
 """Turns readings and commands into epochs. Pure: events and times go in, changes for the store come out.
 
 - A steady epoch grows only by frames that were captured before a readback which shows that nothing has moved.
-- Anything else ends it at the watermark: a command, a changed readback, silent knobs, a new series.
-- A leap of the counter gets a transition of its own, for which the ledger keeps nothing but the frames that arrive.
+- Anything else ends it at the watermark: a command, a changed readback, silent knobs, or what `Counting` finds.
 - An outdated epoch grows until something is about to move: a reduction is loaded and committed first.
 - Between two series the knobs can still be moved. The epochs that this makes hold no frames.
 - A transition ends at the first counter reading taken after the knobs came to rest and their lags have passed. Where
   rest needs confirming, the watermark waits at that reading meanwhile, so that no settled frame is given away.
-  A new series waits with it, since the old run's frames could not be given an epoch afterwards.
 """
 
 import math
@@ -20,13 +18,13 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD
 from beamloop.control import reduction
 from beamloop.control.agent import corrections
-from beamloop.control.agent.catalogue import Catalogue, energy_source
+from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.clearance import Clearance
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.dating import MAX_ERROR_S, Ended, when_ended
-from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
+from beamloop.control.agent.counting import Counting
+from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.knob_energy import KnobEnergy
-from beamloop.control.agent.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
+from beamloop.control.agent.leaps import FALLEN
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn, moves_motors
@@ -34,7 +32,7 @@ from beamloop.control.agent.settling import setting_at, settle
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, revision_writes
-from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, KnobReading, Series, Setting, twin_of
+from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import GEOMETRY_KNOBS
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
@@ -46,8 +44,6 @@ SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being conf
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
 CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
-VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
-LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
 EDITED = "reduction: The geometry, mask, calibration and thresholds of the edge nodes' files came into force."
 EDITED_INDEXER = (
     "indexer: The cluster file names another indexer, or other options, than the epoch before had."
@@ -72,30 +68,23 @@ class Sequencer:
         self._cluster = cluster
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now, timeline.unix_time)
-        self._counted_at = self._read_at = self._steady_since = now
+        self._read_at = now
+        self.counting = Counting(self, config, now)
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + config.readback_lag_s
-        self._series_ended = self._counted = False
-        self._inherited_count_at = now - timeline.count_age_s()
-        self._uncounted_s = 0.0  # For so long the counter has answered, but without the run's true count.
-        self._times = CaptureTimes(config.counter_lag_s, now)
-        self._unsaved_from: tuple[int, int] | None = None
-        self._series_waits_until = now
+        self.counting.series_waits_until = now
         self._vouched_at = -math.inf
         self._asked_at = -math.inf  # When the latest reading of the knobs was asked for.
         self._clearance, self._cleared_order = Clearance(config), 0
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
         self._separate_stops = False  # As the gateway last said.
-        self._leaps = Leaps(config.counter_lag_s)
-        if timeline.epoch and timeline.epoch.leap:
-            self._leaps.await_proof(timeline.counts.captured, now)
         self._rests = Rests(config, head.stamp)
         self._settled_order = 0  # Its transition may stay open, but what moves from then on is not its doing.
         growing = self.steady and (head.loading or not head.move)
         if not growing:
             self._rests.expect(config.knobs)  # A successor cannot know what was touched before it came.
-        self._write(now)  # The witness must know of this term before any of its watermarks is seen.
+        self.write(now)  # The witness must know of this term before any of its watermarks is seen.
         # The change that must be committed before the knobs are told.
         self._accepted_in = self.changes.newest
         if not growing:
@@ -106,69 +95,17 @@ class Sequencer:
         return self.timeline.epoch is not None and self.timeline.epoch.kind == "steady"
 
     @property
-    def current_series(self) -> tuple[str, ...]:
-        """Its ids, of which each counter may have given it one."""
-        return tuple(series for series, run in self.head.runs.items() if run == self.timeline.run)
-
-    @property
-    def doubted_from(self) -> tuple[int, int] | None:
-        """The run, and the number from which a saved frame is sought to judge the counter by. Else None."""
-        if (count := self._leaps.unproven_from) is not None:
-            return self.timeline.run, count
-        return (self.timeline.run, self.timeline.counts.captured) if self._leaps.doubting else None
-
-    @property
-    def counter_trouble(self) -> str | None:
-        return self._leaps.trouble
-
-    def on_frame_saved(self, frame: int, now: float) -> None:
-        self._leaps.note_saved(frame, now)
+    def resting(self) -> bool:
+        """Whether the knobs have come to rest in this transition."""
+        return self._rests.current is not None
 
     def watermark(self, now: float) -> Watermark | None:
         readback = {} if self.steady else self._readback
-        mark = self.timeline.next_watermark(now - self._times.uncounted_after, readback)
+        mark = self.timeline.next_watermark(now - self.counting.times.uncounted_after, readback)
         targets = self.head.move.targets if self.head.move and not self.steady else {}
-        return mark and replace(self._times.added_to(mark), unsaved_from=self._unsaved_from, targets=targets)
-
-    def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
-        timeline = self.timeline
-        before = timeline.counts.captured
-        still_listed = may_grow = False
-        for series in listed:
-            if series.id not in self.head.runs and (twin := twin_of(series, self.head.runs)):
-                self._name_run(series, self.head.runs[twin])
-                self._write(span.received)
-            run = self.head.runs.get(series.id) or series.run or timeline.next_run
-            if series.id not in self.head.runs and run > timeline.run:
-                over = series.remembered or (series is not listed[-1] and not series.may_grow)
-                if series.captured == series.first_frame and over:
-                    continue
-                if still_listed and self._series_waits(self._series_ended or may_grow, span.received):
-                    return
-                self._on_series(series, run, span, still_listed, may_grow)
-            if self.head.runs.get(series.id) == timeline.run:
-                # The frames of a series that follows are known only to be newer than the last reading.
-                sent = span.sent if series is listed[-1] else self._counted_at
-                if not self._count_unless_doubted(series, listed, Span(sent, span.received)):
-                    return
-                still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
-        self._uncounted_s += span.sent - self._counted_at
-        if still_listed:  # A count that stands still may be as far behind as it says.
-            self._uncounted_s = min(
-                self._uncounted_s, self._times.behind_s * (timeline.counts.captured == before)
-            )
-        self._counted_at, self._counted = span.sent, True
-        self._unsaved_from = _oldest_unsaved(listed, self.head.runs)
-        if still_listed:
-            self._times.renew(span.sent)
-        else:
-            timeline.counts.add(span, timeline.counts.captured)
-        if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
-            self._interrupt("restart")
-            self._write(span.received)
-        if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self.head.counter_rests:
-            self.head.counter_rests = rests
-            self._write(span.received)
+        return mark and replace(
+            self.counting.times.added_to(mark), unsaved_from=self.counting.unsaved_from, targets=targets
+        )
 
     def on_knobs(self, reading: KnobReading, lags_end: float, span: Span) -> None:
         """By `lags_end` the beam has seen every motion that the instrument has shown."""
@@ -190,19 +127,19 @@ class Sequencer:
             ):
                 self._vouch(span)
                 if (
-                    self._series_ended
+                    self.counting.series_ended
                     and self.timeline.open
                     and self.timeline.frame == self.timeline.counts.captured
                 ):
                     self.timeline.end()
-                    self._write(span.received)
+                    self.write(span.received)
                 return
             if span.sent < self._trusted_from and not as_before:
                 return
             self._trusted_from = span.received + self._config.readback_lag_s
             self._rests.wait_for(differing(self._config, reading.values, self.head.readback))
-            self._interrupt("hand")
-            self._write(span.received)
+            self.interrupt("hand")
+            self.write(span.received)
         self._check_distance(reading.values, span.received)
         move = self.head.move
         outdated = span.sent < self._trusted_from and (move or as_before)
@@ -212,7 +149,7 @@ class Sequencer:
         if move and rest and self._rests.settled(rest, move.targets, span):
             self._log.on_settled(rest.since, reading.values, span.received)
             if self._log.changed:
-                self._write(span.received)
+                self.write(span.received)
             if not differing(self._config, move.targets, reading.values):
                 self._settled_order = self.head.order
         self._cross(span)
@@ -221,8 +158,8 @@ class Sequencer:
         self._rests.current, self._readback = None, {}
         self._clearance.see(None, Span(now, now))
         if self.steady and now - self._read_at > BLIND_S:
-            self._interrupt("hand", "readback: The knobs do not answer.")
-            self._write(now)
+            self.interrupt("hand", "readback: The knobs do not answer.")
+            self.write(now)
         if not self.steady:
             self._check_distance({}, now)
             self._cross(Span(now, now))
@@ -245,7 +182,7 @@ class Sequencer:
             self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
-        halted = FALLEN.partition(": ")[2] * self._leaps.has_fallen(now)
+        halted = FALLEN.partition(": ")[2] * self.counting.leaps.has_fallen(now)
         turn = Turn(
             self.timeline.epoch, self.head.move, after_decided, still, changes, halted, self._separate_stops
         )
@@ -268,7 +205,7 @@ class Sequencer:
             if not self.steady or command.confirm:
                 self._begin_move(move)
         if self._log.changed:
-            self._write(now)
+            self.write(now)
         return reply
 
     def on_decision_committed(self, now: float) -> None:
@@ -282,7 +219,7 @@ class Sequencer:
     def end_outdated_epoch(self, now: float) -> None:
         if self.steady and (move := self.head.move):
             self._begin_move(move)
-            self._write(now)
+            self.write(now)
 
     def order_due(self, now: float) -> Order | None:
         """End the epoch before anything moves. That boundary need not be committed: the watermark stays below it."""
@@ -300,7 +237,7 @@ class Sequencer:
             lag_s = 0.0 if self.head.retuning else self._config.readback_lag_s
             self._log.on_ordered(order, refusal)
             self._rests.current, self._trusted_from = None, max(self._trusted_from, now + lag_s)
-            self._write(now)
+            self.write(now)
 
     def on_loaded(
         self, order: Order, loaded: reduction.Reduction, stored: StoredSetup | None, now: float
@@ -308,7 +245,7 @@ class Sequencer:
         """Whether the live edge nodes are to use what they have loaded."""
         if not self._log.is_current(order):
             return False
-        self._write(now, self._adopt(replace(loaded, energies=self.head.reduction.energies), stored))
+        self.write(now, self._adopt(replace(loaded, energies=self.head.reduction.energies), stored))
         return True
 
     def on_first_setup(self, digest: int, stored: StoredSetup | None, now: float) -> None:
@@ -318,7 +255,7 @@ class Sequencer:
             new = replace(head.reduction.knowing([digest]), digest=digest)
             writes = self._adopt(new.above(new.generation), stored)
             if self.steady:
-                self._begin("steady", "hand", head.setting)
+                self.begin("steady", "hand", head.setting)
             self.publish_reduction(head.reduction, now, writes)
 
     def publish_reduction(
@@ -326,7 +263,7 @@ class Sequencer:
     ) -> None:
         """Write the settings in force where a starting edge node reads them. They must have their `since`."""
         self.head.reduction = new
-        self._write(now, (more or {}) | {reduction.KEY: msgspec.json.encode(new)})
+        self.write(now, (more or {}) | {reduction.KEY: msgspec.json.encode(new)})
 
     def on_cell_file(self, cell: str, now: float) -> None:
         """At the start of a tenure. A cell that came with a sample takes precedence."""
@@ -336,9 +273,9 @@ class Sequencer:
                 self.end_outdated_epoch(now)
                 head.cell = cell
                 if self.steady:
-                    self._begin("steady", "hand", head.setting, "indexer: The cell file has been edited.")
+                    self.begin("steady", "hand", head.setting, "indexer: The cell file has been edited.")
             head.cell_on_file = cell
-            self._write(now)
+            self.write(now)
 
     def on_indexer(self, indexer: Indexer, now: float) -> None:
         """At the start of a tenure. Earlier epochs keep the one that they have, and those with none get the first."""
@@ -347,9 +284,9 @@ class Sequencer:
                 self.end_outdated_epoch(now)
             self.head.indexer = indexer
             if old.name and self.steady:
-                self._begin("steady", "hand", self.head.setting, EDITED_INDEXER)
+                self.begin("steady", "hand", self.head.setting, EDITED_INDEXER)
             inherited = inherited_indexer_writes(indexer) if self.timeline.epoch and not old.name else {}
-            self._write(now, self.catalogue.with_geometries(inherited))
+            self.write(now, self.catalogue.with_geometries(inherited))
 
     def on_tagging(self, tagging: Tagging, now: float) -> None:
         """At the start of a tenure. Earlier epochs keep the one that they have."""
@@ -358,17 +295,17 @@ class Sequencer:
                 self.end_outdated_epoch(now)
             self.head.tagging = tagging
             if self.steady and self.timeline.open:
-                self._begin("steady", "hand", self.head.setting, EDITED_TAGS)
-            self._write(now)
+                self.begin("steady", "hand", self.head.setting, EDITED_TAGS)
+            self.write(now)
 
     def on_head_changed(self, now: float, more: dict[str, bytes] | None = None) -> None:
         """The mover has noted something there, which a successor must know."""
-        self._write(now, more)
+        self.write(now, more)
 
     def on_unblocked(self, now: float) -> None:
         if self.head.blocked_by:
             self.head.blocked_by = ""
-            self._write(now)
+            self.write(now)
 
     def _is_cleared(self, order: Order, now: float) -> bool:
         """Whether this move may be tried now. One that a turn by hand has outdated fails here."""
@@ -380,7 +317,7 @@ class Sequencer:
             self.end_outdated_epoch(now)
             self._log.on_outdated(displaced)
             self._rests.wait_for(displaced)
-            self._write(now)
+            self.write(now)
         elif displaced == [] and not self.steady:
             self._clearance.require_reading_from(now)  # For the next try.
         return displaced == []
@@ -395,8 +332,8 @@ class Sequencer:
         writes = catalogue.with_geometries(writes | revision_writes(self.head.order, correction.revisions))
         catalogue.note_all()
         self.head.cell = catalogue.epochs[-1].cell
-        self._begin("steady", cause, self.head.setting)
-        self._write(now, writes)
+        self.begin("steady", cause, self.head.setting)
+        self.write(now, writes)
 
     def _adopt(self, new: reduction.Reduction, stored: StoredSetup | None) -> dict[str, bytes]:
         """Returns what must be written with it."""
@@ -408,118 +345,7 @@ class Sequencer:
         if GEOMETRY_KNOBS.intersection(self._config.knobs) and (epoch := self.timeline.epoch):
             moved = GEOMETRY_KNOBS.intersection(differing(self._config, epoch.setting, readback))
             if (moved or epoch.cause == "late") and self.timeline.doubt_distance():
-                self._write(now)
-
-    def _count_unless_doubted(self, series: Series, listed: tuple[Series, ...], span: Span) -> bool:
-        timeline = self.timeline
-        unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
-        rate_hz = timeline.dating.rate.hz
-        ended = when_ended(series, listed, unread_s, rate_hz)
-        if self.head.counter_rests and not self._counted:
-            ended = Ended(ended.least_s, ended.least_s)
-        is_last = series is listed[-1]
-        if is_wild := series.captured > MAX_FRAME:
-            series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
-        unread_s += self._uncounted_s + series.late_s * (series.late_below > timeline.counts.captured)
-        if not self._counted:
-            unread_s += (
-                MAX_ERROR_S  # A predecessor's count is dated by clock times, which may be off by that.
-            )
-        step = "frames"
-        if not series.recorded:
-            step = self._leaps.judge(
-                timeline.counts.captured, series.captured, unread_s, rate_hz, span.received
-            )
-        if step == "doubted":
-            return False
-        if timeline.epoch is None:
-            self._leaps.trust_again()  # The experiment's first count is no step.
-        if step == "leap" or (step == "unproven" and self.steady):
-            if timeline.epoch is None:
-                self._begin("transition", "start", {})
-            elif self.steady or not timeline.open:
-                self._interrupt("leap")
-            elif not timeline.epoch.leap:
-                timeline.begin(timeline.epoch)
-            timeline.leap(span, series.captured)
-            self._write(span.received)
-        self._leaps.compare(series.captured, timeline.frame, span.received)
-        if self._leaps.has_fallen(span.received):
-            series = replace(series, warnings=(*series.warnings, FALLEN))
-        self._count(series, span, ended)
-        return not (is_wild and is_last)  # It shows no count, but must not hold up a later series.
-
-    def _count(self, series: Series, span: Span, ended: Ended) -> None:
-        counts = self.timeline.counts
-        captured_before, lately = (
-            counts.captured,
-            self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
-        )
-        earliest = self._times.note(
-            series, self.timeline.run, captured_before, self._counted_at, lately=lately
-        )
-        late_s = self._times.behind_s and self._times.behind_s + LATE_MARGIN_S
-        if earliest is not None:
-            if self.steady and earliest < self._steady_since:
-                self._interrupt("late")
-                self._write(span.received)
-            counts.add_late(Span(self._counted_at, span.received), captured_before, late_s)
-        elif late_s:
-            counts.retract()
-        counts.add(Span(span.sent - late_s, span.received), series.captured)
-        redated = not series.recorded and self.timeline.date(captured_before, ended)
-        if redated and not (self.steady and self.head.move):
-            self.timeline.make_room_for_dates()
-        checked = self.timeline.note_header(series.header)
-        if (series.warnings and self.timeline.warn(series.warnings)) or redated or checked:
-            self._write(span.received)
-
-    def _series_waits(self, end_known: bool, now: float) -> bool:
-        """For a rest to be confirmed, or for a readback that vouches for the last frames of the series before.
-
-        If the counter has not said how that one ended, they go to a transition, which later frames can join.
-        """
-        timeline, resting = self.timeline, bool(self._rests.current)
-        unvouched = timeline.frame < timeline.counts.captured and (self.steady or resting)
-        in_time = now < self._counted_at + self._config.readback_lag_s + VOUCHED_WITHIN_S
-        return (end_known and unvouched and in_time) or (resting and now < self._series_waits_until)
-
-    def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
-        """`count_final` and `may_grow` are about the series before."""
-        timeline = self.timeline
-        self.end_outdated_epoch(span.received)
-        if timeline.epoch is None and self.head.runs:
-            self._begin("transition", "start", {})
-        epoch = timeline.epoch
-        unvouched = timeline.open and (not count_final or timeline.frame < timeline.counts.captured)
-        # The ledger lets a run's last epoch grow only if it is a transition.
-        if self.steady and (may_grow or unvouched):
-            self._interrupt("restart")
-        timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
-        self._series_ended = False  # Its first count may be doubted, and must not look like its last.
-        if series.recorded:
-            timeline.dating.rate.measured_hz = None
-        self._name_run(series, run)
-        self._leaps.begin_run()
-        if (
-            epoch is not None
-            and not count_final
-            and epoch.kind == "steady"
-            and series.captured > series.first_frame
-        ):
-            # The counter has lost its memory, so these frames may be of any age.
-            self._interrupt("restart")
-            self._write(span.received)
-        elif epoch is not None:
-            # The new series began after the last counter reading, so the next readback vouches for all of it.
-            cause = "restart" if epoch.kind == "steady" else epoch.cause
-            indexing = replace(epoch.indexing, replaced_ev=0.0, energy_from=energy_source(epoch.indexing))
-            timeline.begin(replace(epoch, cause=cause, indexing=indexing, tagging=self.head.tagging))
-            self._write(span.received)
-
-    def _name_run(self, series: Series, run: int) -> None:
-        """Each of two counters may have an id of its own for a series."""
-        self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-2 * MAX_SERIES :])
+                self.write(now)
 
     def _cross(self, span: Span) -> None:
         """Carry a transition forward, and end it if the knobs have settled."""
@@ -529,23 +355,23 @@ class Sequencer:
         if rest and is_counted:
             effective_at = max(self._rests.effective_at(rest), self.energy.told_at)
         start = timeline.counts.captured_after(effective_at)
-        if not is_counted or span.received < self._leaps.calm_at:
+        if not is_counted or span.received < self.counting.leaps.calm_at:
             start = None
         frame = timeline.counts.captured if rest is None or start is None else start
         if timeline.epoch is None and frame > timeline.frame:
-            self._begin("transition", "start", rest.reading.values if rest else {})
-            self._write(span.received)
+            self.begin("transition", "start", rest.reading.values if rest else {})
+            self.write(span.received)
         timeline.advance(frame)
         if rest is None or start is None or not self.head.runs:
-            self._series_waits_until = span.received
+            self.counting.series_waits_until = span.received
             return
-        self._series_waits_until = rest.since + SERIES_WAITS_S
+        self.counting.series_waits_until = rest.since + SERIES_WAITS_S
         if self._rests.settled(rest, move.targets if move else {}, span):
-            self._steady_since = effective_at
+            self.counting.steady_since = effective_at
             self._trusted_from = rest.since + self._config.readback_lag_s
             self._settle(rest.reading)
             self._vouch(span)
-            self._write(span.received)
+            self.write(span.received)
 
     def _counts_at_energy_of(self, reading: KnobReading) -> bool:
         """Whether the calibration follows the setting that this rest gives, which is free of the readback's noise."""
@@ -568,7 +394,7 @@ class Sequencer:
             settlement.warnings.append(EDITED_GEOMETRY)
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
-        self._begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand))
+        self.begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand))
         self._rests = Rests(self._config, head.stamp)
 
     def _vouch(self, span: Span) -> None:
@@ -580,15 +406,16 @@ class Sequencer:
         notes = [f"manual: Set {asked}, then confirm."] * self._log.waits_for_person
         # A stop has no target, and leaves the motors about where they are.
         setting = self.head.setting | (move.targets or self._readback)
-        self._begin("transition", move.command.id, setting, *notes)
+        self.begin("transition", move.command.id, setting, *notes)
 
-    def _interrupt(self, cause: str, *warnings: str) -> None:
+    def interrupt(self, cause: str, *warnings: str) -> None:
+        """Begin a transition at the watermark. A command under way takes the place of `cause`."""
         if move := self.head.move:
             self._begin_move(move)
         else:
-            self._begin("transition", cause, self.head.setting, *warnings)
+            self.begin("transition", cause, self.head.setting, *warnings)
 
-    def _begin(
+    def begin(
         self,
         kind: Literal["steady", "transition"],
         cause: str,
@@ -596,6 +423,7 @@ class Sequencer:
         *warnings: str,
         by_hand: tuple[str, ...] = (),
     ) -> None:
+        """Begin an epoch at the watermark, under the reduction, the indexer and the tags in force."""
         head, version = self.head, self.head.reduction.version_of(self.head.reduction.digest)
         setup = head.reduction.setup
         indexing = replace(self.catalogue.indexing_under(setup), indexer=head.indexer)
@@ -610,17 +438,9 @@ class Sequencer:
         if head.move and GEOMETRY_KNOBS.intersection(head.move.targets):
             self.timeline.doubt_distance()
 
-    def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:
+    def write(self, now: float, more: dict[str, bytes] | None = None) -> None:
+        """Queue one change for the store: all that is new since the last, and the entries in `more`."""
         mark = self.watermark(now)
         writes = self.catalogue.with_geometries(map_writes(self.timeline.take_unwritten(), mark))
         writes |= self._log.take_writes() | (more or {})
         self.changes.add(Change(writes | {HEAD_KEY: msgspec.json.encode(self.head)}, mark, now))
-
-
-def _oldest_unsaved(listed: tuple[Series, ...], runs: dict[str, int]) -> tuple[int, int] | None:
-    for series in listed:
-        if series.unsaved_from is not None and series.unsaved_from < 0:
-            return 0, 0
-        if series.unsaved_from is not None and series.id in runs:
-            return runs[series.id], series.unsaved_from
-    return None

@@ -167,7 +167,7 @@ class Tenure:
     async def _read_counter(self, mover: Mover, outages: OutageDating) -> bool:
         sequencer, sent = self.sequencer, self._host.now()
         try:
-            listed = await self._devices.read_counter(sequencer.current_series)
+            listed = await self._devices.read_counter(sequencer.counting.current_series)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
                 for series in listed:
@@ -181,9 +181,9 @@ class Tenure:
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover, outages)
         await outages.prepare(listed, span)
-        sequencer.on_counter(listed, span)
+        sequencer.counting.on_counter(listed, span)
         self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
-        self._note("step", sequencer.counter_trouble)
+        self._note("step", sequencer.counting.counter_trouble)
         return True
 
     async def _waited_for_survey(self, mover: Mover) -> bool:

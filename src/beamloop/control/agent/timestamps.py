@@ -37,7 +37,7 @@ class OutageDating:
         timeline, epochs = self._sequencer.timeline, self._sequencer.catalogue.epochs
         if unread_s <= MAX_ERROR_S or not epochs:
             return
-        own = (it for it in listed if it.id in self._sequencer.current_series and not it.recorded)
+        own = (it for it in listed if it.id in self._sequencer.counting.current_series and not it.recorded)
         captured = min(max((it.captured for it in own), default=0), MAX_FRAME)
         if undated := timeline.dating.undated(epochs, timeline.counts.captured, captured):
             nodes = self._host.membership.members.known.read(self._cluster.nodes("edge"))
