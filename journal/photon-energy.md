@@ -52,3 +52,6 @@ ledger keeps a frame that was counted at another out of verdicts, and the export
 frame's energy while the knob moves, so those frames are counted at that of the last rest, and can still lose weak hits. They have no geometry and enter no verdict.
 An energy within 1% of the geometry's is counted at the geometry's, as a frame's own is. `adu_per_photon` stays in exports, for an energy that was corrected afterwards.
 A knob that reads wrong cannot be corrected afterwards, as `photon_ev` under `[detector]` cannot.
+
+**On real processes.** A detector in keV at 100 Hz, whose frames had no energy, went from 9537 eV to 7000 by command, to 12000 by hand, and to 8000 between
+two series. In the export of each steady epoch, the numbers of pixels with 0, 1, 2 and 3 photons agreed within 0.5%, and `adu_per_photon` was 1.

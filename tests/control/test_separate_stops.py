@@ -86,3 +86,15 @@ def test_only_goes_with_no_other_command(bench):
         assert (await bench.send(set={"jet_um": 1.0}, only="move")).code == "invalid"
 
     bench.run(story)
+
+
+def test_a_stop_that_names_a_stop_of_one_move_does_not_widen_it(bench):
+    async def story():
+        before = await move_beside_a_turn_by_hand(bench, jet_um=100.0)
+        bench.world.partition(["agent0", "agent1"], ["instrument"])
+        await bench.send(id="first", stop=True, only="move")
+        assert (await bench.send(stop=True, only="first")).code == "nothing_moves"
+        bench.world.heal()
+        assert (await bench.settled(before)).setting["dilution"] == 30
+
+    bench.run(story)
