@@ -90,7 +90,7 @@ class DirectShift(WatchedShift):
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:
         number, first = (self._epoch.number + 1, self._epoch.end_frame) if self._epoch else (0, 0)
         self._epoch = Epoch(number, kind, 1, first, None, {"knob": number})
-        self._stay = Stay(self._epoch, frames, self.grid)
+        self._stay, self._jet_runs = Stay(self._epoch, frames, self.grid), frames.jet
         for tick in range(1, round(len(frames.hit) / self.grid.rate_hz / TICK_S) + 1):
             self._slices = round(tick * TICK_S * self.grid.rate_hz / self.grid.slice_frames)
             yield tick * TICK_S

@@ -28,6 +28,8 @@ PUBLISH_S = 0.03
 class WatchedShift(ABC):
     """A jet and a viewer. A subclass takes the frames to the verdicts."""
 
+    _jet_runs: np.ndarray  # For each frame of the epoch that is being captured.
+
     def __init__(self, seed: int, rate_hz: float, every_look: bool, declared_s: float | None) -> None:
         """`declared_s` is the `upset_s` of the one knob that every move turns."""
         self.memory = KnobMemory({"knob": KnobConfig(upset_s=declared_s)})
@@ -39,6 +41,14 @@ class WatchedShift(ABC):
     @property
     def first_frame(self) -> int:
         return self._epoch.first_frame
+
+    def running_share(self, time_s: float) -> float:
+        """The share of the stay's frames so far that truly had a jet, with the longest drop-out cut to the next."""
+        runs = self._jet_runs[: round((time_s - SETTLE_S - EDGE_S - PUBLISH_S) * self.grid.rate_hz)]
+        if runs.all() or not runs.any():
+            return 1.0
+        lengths = np.sort(np.diff(np.flatnonzero(np.diff(np.r_[True, runs, True])))[::2])
+        return float(runs.sum() / (runs.sum() + lengths[:-1].sum() + lengths[-2:-1].sum()))
 
     def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
         """Move, then yield each published result with its time since the setting settled."""

@@ -166,7 +166,7 @@ class Shift(WatchedShift):
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:
         self._open(kind)
         dies_s = self.jet.random.uniform(0, 2) if setting.failover and kind == "steady" else math.inf
-        first, count = self._captured, len(frames.hit)
+        first, count, self._jet_runs = self._captured, len(frames.hit), frames.jet
         rows = np.zeros(count, ROW)
         rows["frame"], rows["monitor"], rows["lane"] = first + np.arange(count), 1, frames.lane
         rows["slot"] = frames.slot

@@ -93,7 +93,8 @@ def watch(shift: WatchedShift, change: Change) -> None:
             elif call in ("better", "worse") or (call == "same" and due[metric]):
                 change.wrong.add(metric)
                 change.wrong_s = min(change.wrong_s, time_s)
-            if interval and not interval.low <= truths[metric] <= interval.high:
+            truth = truths[metric] * (shift.running_share(time_s) if metric in ("hit_rate", "yield_") else 1)
+            if interval and not interval.low <= truth <= interval.high:
                 change.uncovered.add(metric)
         # A move that leaves the yield alone is watched throughout.
         called_s = [change.time_s(metric) for metric in METRICS if due[metric]]

@@ -12,3 +12,5 @@ Three more faults lay in the factor itself.
   The earlier side keeps its last minute, or a jet that began to sputter by itself would be blamed on the next move. A late clog is one long spell, so it withdraws a call sooner than it makes one.
 - Flagged frames that had a jet were taken off the lost time, but not added to the running time: a true share of 40% read 67%.
 - Crystals recovered from salt were taken for hits among the flagged frames, and could hide a fast sputter altogether.
+
+The verdict benchmark held intervals against the rate while the jet runs, and so covered 2.9% on a jet that is off half the time. Its truth now counts the true recurring drop-outs so far.
