@@ -20,7 +20,7 @@ FRAME_INFO = np.dtype(
         ("frame", "<i8"),
         ("time_s", "<f8"),  # The detector's own clock.
         ("monitor", "<f4"),  # Beam monitor: 0 means no beam. NaN where there is no monitor.
-        ("photon_ev", "<f4"),  # NaN: as in the geometry.
+        ("photon_ev", "<f4"),  # NaN: as in the geometry. A row may instead have minus the energy of the knob.
         ("slot", "<u2"),  # Place in the pulse train.
         ("lane", "<u2"),
     ]
