@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import revision_writes
 from beamloop.ledger.reading import Reader
-from beamloop.ledger.recount import Recount
+from beamloop.ledger.recount import Counts, Recount
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import SCREENING, Epoch
@@ -69,7 +69,7 @@ def counted(patterns, rules=SCREENING):
         done, rows, details = protocol.pack_answers(1, answers)
         records = protocol.unpack_outcomes(done, rows.tobytes() + details)
     totals = book.totals
-    assert recount.counts() == [(len(patterns), totals["hits"], totals["hits"], totals["indexed"], 0)]
+    assert recount.counts() == [Counts(len(patterns), totals["hits"], totals["hits"], totals["indexed"])]
     sampled = review.samples[0].tallies
     assert (
         urgent == sampled["hits"].sum() == sampled["answered"].sum() == totals["hits"] - totals["recovered"]

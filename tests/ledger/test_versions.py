@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import revision_writes
-from beamloop.ledger.recount import Recount
+from beamloop.ledger.recount import Counts, Recount
 from beamloop.ledger.tally import Tally
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import BatchId, Reason
@@ -56,7 +56,7 @@ def test_the_ledger_and_the_recount_agree_in_any_order_and_coverage_never_falls(
         covered = totals["covered"]
     wanted = len(FRAMES), len(HITS), 50, np.count_nonzero(HITS[:50] % 2 == 0)
     assert tuple(totals[name] for name in ("included", "hits", "refined", "indexed")) == wanted
-    assert (recount.counts(), covered) == ([(*wanted, 0)], len(FRAMES))
+    assert (recount.counts(), covered) == ([Counts(*wanted)], len(FRAMES))
 
 
 def test_an_epoch_whose_hits_were_lost_is_not_indexed_again_for_ever():

@@ -62,7 +62,7 @@ def test_an_oversized_packet_is_refused_from_its_header_alone():
         wire.bytes_after(wire._FIELDS.pack(b"BL", wire.VERSION, 0, 10, wire.MAX_PAYLOAD_BYTES + 1))
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
 def test_a_packet_of_an_earlier_release_is_refused_with_the_remedy(version):
     with pytest.raises(Corrupt, match="Install the same release"):
         wire.bytes_after(wire._FIELDS.pack(b"BL", version, 0, 10, 0))
