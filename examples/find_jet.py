@@ -12,7 +12,7 @@ import beamloop
 from beamloop.adapters.scans import Verdicts, find_best
 
 with beamloop.connect(sys.argv[1:] or None, name="find_jet") as client:
-    verdicts = Verdicts(client, most_s=5)
+    verdicts = Verdicts(client)
     jet = verdicts.knobs["jet_um"]
     table = LiveTable(["jet_um", "beamloop_yield", "beamloop_against", "beamloop_yield_verdict"])
     engine = RunEngine(call_returns_result=True)

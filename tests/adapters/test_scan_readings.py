@@ -1,9 +1,11 @@
 """A scan's reading outlasts a stale moment, and fails only if the result stays stale."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.scans import Verdicts
+from beamloop.adapters.scans import Verdicts, devices
 from beamloop.api.documents import Instrument
 from beamloop.errors import Unreachable
 from beamloop.model.results import Verdict
@@ -38,3 +40,23 @@ def test_a_reading_waits_for_a_fresh_result():
 def test_a_reading_fails_if_none_comes():
     with pytest.raises(Unreachable, match="went stale"):
         raise Verdicts(Client([STALE]), least_s=0, most_s=0.5).trigger().exception(30)
+
+
+@pytest.mark.parametrize(("options", "call"), [({}, "better"), ({"most_s": 10}, "undecided")])
+def test_by_default_a_reading_outlasts_the_upset_that_its_verdict_waits_for(monkeypatch, options, call):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s, sleep=lambda _: None)
+    monkeypatch.setattr(devices, "time", clock)
+
+    def result():
+        verdict = Verdict(FRESH.epoch + 1, yield_="better" if clock.now_s > 27 else "undecided", wait_s=25.5)
+        return replace(FRESH, edge=replace(FRESH.edge, age_s=0.0), verdict=verdict)
+
+    def wait_for_verdict(*_, timeout_s, **__):
+        clock.now_s += timeout_s
+        return result()
+
+    client = Client([])
+    client.watch, client.wait_for_verdict = lambda _: (it for it in [result()]), wait_for_verdict
+    verdicts = Verdicts(client, **options)
+    assert verdicts.trigger().exception(30) is None
+    assert verdicts.result.verdict.yield_ == call

@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.refine import long_epochs
 from beamloop.refine.review import Review
+from beamloop.verdicts.knob_memory import KnobMemory
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -79,3 +81,14 @@ def test_retired_epochs_are_compared_as_before():
     for number in range(3):
         review.retire(number)
     assert (review.verdict(2, 0), review.best(range(3))) == before
+
+
+@pytest.mark.parametrize(("later_share", "calls"), [(0.02, {"undecided"}), (0.01, {"undecided", "worse"})])
+def test_a_declared_upset_that_outlasts_both_kept_ends_is_told_from_a_lasting_change(later_share, calls):
+    review, seen = Review(GRID, memory=KnobMemory({"valve": KnobConfig(upset_s=150)})), set()
+    Hand(review).capture(flags(0.02, 20, 9))
+    hand = Hand(review, 1, 1_000_000, setting={"valve": 1.0})
+    for seed, share in enumerate([0.01] * 3 + [later_share] * 3):
+        hand.capture(flags(share, 50, seed))
+        seen.add(hand.report().verdict.hit_rate)
+    assert seen == calls

@@ -24,8 +24,8 @@ class Shift:
         self.move("", level(USUAL, 15))
 
     def move(self, knob, shares, every_s=None):
-        """Turn the knob and stay for these hit rates. Returns the verdict of each look."""
-        self.setting = {name: value + (name == knob) for name, value in self.setting.items()}
+        """Turn the knob, or several with spaces between, and stay for these hit rates. Returns the verdict of each look."""
+        self.setting = {name: value + (name in knob.split()) for name, value in self.setting.items()}
         number = self.review.newest + 1
         hand = Hand(self.review, number, number * 10_000_000, setting=self.setting)
         looks = round(len(shares) * GRID.slice_s / every_s) if every_s else 1
@@ -117,3 +117,43 @@ def test_a_successor_knows_the_upsets_from_a_checkpoint():
         successor.restore(number, shift.review.checkpoint(number))
     shift.review = successor
     assert shift.called_s("valve", halved_for(8)) == np.inf
+
+
+def wearing_off(factor, seconds=6):
+    return USUAL * np.r_[np.geomspace(factor, 1, round(seconds / GRID.slice_s)), level(1, 6)]
+
+
+def test_drift_that_undoes_a_rise_and_later_a_fall_makes_nobody_wait():
+    shift, jet = Shift(jet_um=1.2), np.exp(0.45 * np.sin(np.linspace(0, 10 * np.pi, 2400)))
+    shift.move("valve", USUAL * jet)
+    for shares in level(2 * USUAL, 9), level(USUAL, 9), wearing_off(2), wearing_off(0.5):
+        shift.move("jet_um", shares)
+    assert shift.called_s("jet_um", level(4 * USUAL, 3)) == 1.5
+
+
+def test_one_smooth_upset_among_real_changes_is_learnt_on_a_jet_that_does_not_drift():
+    shift = Shift(valve=1.2)
+    for share in [2 * USUAL, USUAL] * 4:
+        shift.move("valve", level(share, 12))
+    upset = np.r_[level(USUAL / 2, 2), wearing_off(0.5)]
+    shift.move("valve", upset)
+    shift.move("valve", level(USUAL, 30))
+    assert shift.called_s("valve", upset) == np.inf
+
+
+def test_a_knob_is_not_blamed_for_the_known_upset_of_one_that_moved_with_it():
+    shift = Shift(valve=20.0, jet_um=1.2)
+    assert shift.called_s("valve jet_um", halved_for(20), every_s=1) == np.inf
+    assert shift.called_s("jet_um", level(3 * USUAL, 3)) == 1.5
+
+
+def test_an_upset_that_neither_of_two_knobs_was_known_to_make_is_feared_of_both():
+    shift = Shift(valve=2.0, jet_um=1.2)
+    shift.move("valve jet_um", halved_for(8))
+    assert [shift.called_s(knob, halved_for(8)) for knob in shift.knobs] == [np.inf] * 2
+
+
+def test_a_steered_threshold_does_not_wait_for_knobs_that_stood_still():
+    shift = Shift(valve=60.0)
+    shift.setting["min_peaks"] = 15
+    assert shift.called_s("min_peaks", level(USUAL / 3, 3)) <= 2

@@ -20,8 +20,8 @@ CASES = {case.name: case for case in ODD_TRUST + ODD_SPEED}
 
 
 @cache
-def changes_of(name, runs, moves, stay_s=6):
-    case = CASES[name]
+def changes_of(name, runs, moves, stay_s=6, declared_s=1.2):
+    case = replace(CASES[name], declared_s=declared_s)
     case = replace(
         case, start=replace(case.start, seconds=min(case.start.seconds, stay_s)), changes_a_run=moves
     )
@@ -38,8 +38,9 @@ def changes_of(name, runs, moves, stay_s=6):
         "on or off, stays of 2.5 s",
     ],
 )
-def test_moves_without_a_lasting_effect_get_no_verdict(name):
-    assert sum(bool(change.wrong) for change in changes_of(name, runs=4, moves=5)) <= 1
+@pytest.mark.parametrize(("declared_s", "runs", "moves"), [(1.2, 4, 5), (None, 1, 20)])
+def test_moves_without_a_lasting_effect_get_no_verdict(name, declared_s, runs, moves):
+    assert sum(bool(change.wrong) for change in changes_of(name, runs, moves, declared_s=declared_s)) <= 1
 
 
 def test_the_first_move_to_upset_the_jet_gets_no_verdict():

@@ -15,6 +15,7 @@ from beamloop.refine.hash_order import Integers, sample_key
 from beamloop.science.jit import kernel
 from beamloop.verdicts.evidence import KEPT_STEPS, Evidence, Lessons, Step, weigh
 from beamloop.verdicts.reversals import WATCHED_SLICES
+from beamloop.verdicts.upset import wait_for
 
 END_SLICES = WATCHED_SLICES
 MOST_SPREAD_SLICES = 24_000
@@ -109,11 +110,17 @@ def weigh_kept(
     joined = [_moved(step, -gap) for step in steps if step not in between]
     joined += [step._replace(place=END_SLICES) for step in between[:1]]
     at_ends = (indices < END_SLICES) | (indices >= kept.tail_start)
-    ends = weigh(*_part(tallies, sent, indices, at_ends), earlier, joined, slice_s, upset_s=upset_s)
+    # An upset is shortened by the part of it that is left out.
+    joined_s = max(min(upset_s, END_SLICES * slice_s), upset_s - gap * slice_s)
+    ends = weigh(*_part(tallies, sent, indices, at_ends), earlier, joined, slice_s, upset_s=joined_s)
     found = sorted([*between, *(_moved(step, gap) for step in ends.steps if step.place != END_SLICES)])
     mean = dataclasses.replace(spread.mean, seconds=ends.mean.seconds) if spread.mean.estimates else ends.mean
     return dataclasses.replace(
-        ends, mean=mean, steps=(*found[:1], *found[1:][1 - KEPT_STEPS :]), left_out_s=gap * slice_s
+        ends,
+        mean=mean,
+        steps=(*found[:1], *found[1:][1 - KEPT_STEPS :]),
+        wait_s=wait_for(upset_s),
+        left_out_s=gap * slice_s,
     )
 
 

@@ -177,7 +177,14 @@ def weigh(
         [place - first for place in bounds[1:-1]],
         wait_for(upset_s),
     )
-    jumps = find_jumps(stay, cuts, earlier.log_values, start, lambda part: part.learn(before, profile, [])[0])
+    jumps = find_jumps(
+        stay,
+        cuts,
+        earlier.log_values,
+        earlier.jet.belief,
+        start,
+        lambda part: part.learn(before, profile, [])[0],
+    )
     sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
     if sizes and jumps and step_s < max(PROMPT_S, wait_s):
         sizes[0] = 0.0

@@ -19,6 +19,7 @@ from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
 from beamloop.verdicts.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
 from beamloop.verdicts.likeness import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.reversals import Jump
 from beamloop.verdicts.upset import wait_for
 
 UNPACKED_EPOCHS = 96
@@ -148,11 +149,20 @@ class History:
         return self.memory.upset_s(knobs, number) if (knobs := self._moved(number)) else 0.0
 
     def learn_from(self, number: int, evidence: Evidence) -> None:
-        """Tell the memory what became of this epoch's jumps. A short stay teaches nothing unless one went back."""
-        held_s, sudden = max(((jump.held_s, jump.sudden) for jump in evidence.jumps), default=(0.0, False))
-        if held_s or evidence.seconds >= wait_for(PRESUMED_UPSET_S):
-            move = Move(min(evidence.seconds // 1, LATE_S), bool(evidence.jumps), held_s, sudden)
-            self.memory.learn({knob: {number: move} for knob in self._moved(number)})
+        """Tell the memory what became of this epoch's jumps. A short stay teaches nothing unless one went back.
+
+        Of knobs that moved together, it speaks only of those that were waited for, unless a jump outlasted that wait.
+        """
+        last = max(evidence.jumps, key=lambda jump: (jump.held_s, jump.sudden), default=Jump(""))
+        if not last.held_s and evidence.seconds < wait_for(PRESUMED_UPSET_S):
+            return
+        knobs: Iterable[str] = self._moved(number)
+        if last.held_s <= evidence.wait_s:
+            knobs = [it for it in knobs if wait_for(self.memory.upset_s([it], number)) >= evidence.wait_s]
+        move = Move(
+            min(evidence.seconds // 1, LATE_S), bool(evidence.jumps), last.held_s, last.sudden, last.rose
+        )
+        self.memory.learn({knob: {number: move} for knob in knobs})
 
     def _moved(self, number: int) -> tuple[str, ...]:
         """The knobs whose move led to this epoch. None for a transition, or for the first epoch with frames."""

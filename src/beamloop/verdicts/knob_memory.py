@@ -19,10 +19,8 @@ MOVES_TO_TRUST = 10
 REMEMBERED_MOVES = 22
 # A jet seldom undoes a jump by itself within the first of these times, now and then within the second, and often later.
 PROMPT_S, LATE_S = 10.0, 30.0
-ALIKE, CLOSELY_ALIKE = (
-    1.5,
-    1.25,
-)  # Two holds are alike within this factor. Those over `LATE_S` need the second.
+# Two holds are alike within this factor. Those over `LATE_S` need the second.
+ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -34,7 +32,8 @@ class Move(NamedTuple):
     watched_s: float  # The length of the stay, up to `LATE_S`.
     jumped: bool = False  # Some metric made a jump that could be called.
     held_s: float = 0.0  # When that jump had gone back. 0 if it has not.
-    sudden: bool = False  # It went back in a step.
+    sudden: bool = False  # It went back in a step, or faster than the jet drifts.
+    rose: bool = False  # The direction of the jump that went back.
 
 
 Moves = dict[str, dict[int, Move]]
@@ -49,12 +48,11 @@ class KnobMemory:
     """
 
     def __init__(self, knobs: Mapping[str, KnobConfig] | None = None) -> None:
-        self.changes = 0  # Counts what it has learnt, for whoever saves it.
         self._knobs = knobs or {}
         self._moves: Moves = {}
 
     def moved(self, before: Setting, after: Setting) -> tuple[str, ...]:
-        """The knobs that differ between two settings by more than their tolerance, or else `NO_KNOB` alone."""
+        """The knobs and thresholds that differ between two settings beyond their tolerance, or else `NO_KNOB` alone."""
 
         def differs(name: str) -> bool:
             old, new = before.get(name), after.get(name)
@@ -62,7 +60,7 @@ class KnobMemory:
                 return abs(new - old) > self._knobs.get(name, KnobConfig()).tolerance
             return old != new
 
-        return tuple(filter(differs, self._knobs or sorted({*before, *after}))) or (NO_KNOB,)
+        return tuple(filter(differs, sorted({*before, *after}))) or (NO_KNOB,)
 
     def upset_s(self, knobs: Sequence[str], epoch: int) -> float:
         """The longest upset that a move of these knobs may have made, by the moves that came before this epoch."""
@@ -85,7 +83,6 @@ class KnobMemory:
             for epoch, move in of_knob.items():
                 if epoch not in known or (move.held_s > 0, move) > (known[epoch].held_s > 0, known[epoch]):
                     known[epoch] = move
-                    self.changes += 1
 
     def of_epoch(self, epoch: int) -> Moves:
         return {knob: {epoch: known[epoch]} for knob, known in self._moves.items() if epoch in known}
@@ -115,14 +112,17 @@ def _longest_shown_s(moves: tuple[Move, ...]) -> float:
 def _is_the_knobs_doing(move: Move, moves: Sequence[Move]) -> bool:
     """Whether this jump's return was the end of an upset.
 
-    A jet that drifts or steps undoes some real changes by itself, but at no particular time. So the later and the
-    smoother a return is, the more of the other moves must have gone back at about the same time.
+    A jet that drifts or steps undoes some real changes by itself, but at no particular time, and rises as often as
+    falls. So the later and the smoother a return is, the more of the other moves must have jumped the same way and
+    gone back at about the same time.
     """
     factor = ALIKE if move.held_s <= LATE_S else CLOSELY_ALIKE
     alike = [
         it
         for it in moves
-        if it.held_s and max(it.held_s, move.held_s) <= max(PROMPT_S, factor * min(it.held_s, move.held_s))
+        if it.held_s
+        and it.rose == move.rose
+        and max(it.held_s, move.held_s) <= max(PROMPT_S, factor * min(it.held_s, move.held_s))
     ]
     steps = sum(it.sudden for it in alike) * move.sudden
     jumps = sum(it.jumped and it.watched_s >= min(int(move.held_s), LATE_S) for it in moves)

@@ -12,10 +12,11 @@ from msgspec.structs import replace
 
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.knob_memory import PROMPT_S
+from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.study import HORIZON_S, Levels, Noise, Stretch
-from beamloop.verdicts.wander import Series
+from beamloop.verdicts.wander import JET, Series
 
 WATCHED_SLICES = 6000  # A long epoch keeps all of its first so many slices, which last five minutes.
 SETTLED_S = 2.5  # Without a step, a metric must be back for this long.
@@ -23,6 +24,7 @@ SETTLED_S = 2.5  # Without a step, a metric must be back for this long.
 LEAST_JUMPS = {"hit_rate": 0.3, "index_rate": 0.075, "resolution": 0.03}
 JUMP_DEVIATIONS, TURN_DEVIATIONS = 3.0, 5.0  # In errors of counting.
 GONE_BACK = 2 / 3  # Of a jump.
+SUDDEN_CHANCE = 0.03  # A return that the jet makes by itself less often than this is too fast to be drift.
 
 
 class Jump(NamedTuple):
@@ -30,18 +32,21 @@ class Jump(NamedTuple):
 
     metric: str
     held_s: float = 0.0  # When it had gone back. 0 if it has not.
-    sudden: bool = False  # It went back in a step.
+    sudden: bool = False  # It went back in a step, or faster than the jet drifts.
+    rose: bool = False  # The direction of a jump that has gone back.
 
 
 def find_jumps(
     stay: Stretch,
     steps: Sequence[int],
     before: Mapping[str, float],
+    belief: Floats,
     start: Levels,
     learn: Callable[[Stretch], Noise],
 ) -> tuple[Jump, ...]:
     """The jumps from the log values `before` the move to the `start` of its stay, and what became of each.
 
+    `belief` is about the jet's wander and drift before the move, so that this stay's upset cannot pass for either.
     `steps` are the first slices after the stay's steps, and `learn` fits the noise of a part of it.
     """
     stay, settled = stay.between(0, WATCHED_SLICES), math.ceil(SETTLED_S / stay.slice_s)
@@ -63,10 +68,13 @@ def find_jumps(
         if not (back := _first_return(series, border, size, steps, settled)):
             jumps.append(Jump(metric))
             continue
-        sudden = any(abs(cut - back) <= settled / 2 for cut in cuts)
+        sudden = any(abs(cut - back) <= settled / 2 for cut in cuts) or (
+            metric == "hit_rate"
+            and JET.chance_of_change(belief, GONE_BACK * size, back * stay.slice_s, SETTLED_S) < SUDDEN_CHANCE
+        )
         # An upset may end in stages, and holds until the last.
         back = max([back, *(step for step in steps if step <= max(1.5 * back, PROMPT_S / stay.slice_s))])
-        jumps.append(Jump(metric, round(float(back * stay.slice_s), 2), sudden))
+        jumps.append(Jump(metric, round(float(back * stay.slice_s), 2), sudden, bool(size > 0)))
     return tuple(jumps)
 
 

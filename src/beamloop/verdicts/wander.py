@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from scipy.special import ndtr
 
 from beamloop.science.jit import kernel
 from beamloop.verdicts.mixture import Floats
@@ -75,6 +76,14 @@ class WanderModel:
         """This quantile of the variance that drift adds in a second."""
         by_drift = belief.reshape(-1, len(self.drifts)).sum(axis=0)
         return float(self.walk[by_drift.cumsum().searchsorted(share)])
+
+    def chance_of_change(self, belief: Floats, size: float, within_s: float, lasting_s: float) -> float:
+        """The chance that the metric changes by itself by `size`, on the log scale and in one given direction.
+
+        It has `within_s` to get there, and must stay there for `lasting_s`, over which fast wander averages out.
+        """
+        wander = 2 * self.size**2 * np.minimum(2 * self.time_s / lasting_s, 1)
+        return float(belief.dot(ndtr(-abs(size) / np.sqrt(wander + self.walk * (within_s + lasting_s)))))
 
     def fit(self, series: Series, jumps: Floats, shapes: Floats, slice_s: float) -> Upsets:
         """`jumps` is the variance of a step just before each slice, and is mostly zero. `shapes` are of upsets."""

@@ -22,6 +22,7 @@ from beamloop.model.commands import Command
 from beamloop.model.results import Interval, Result
 
 NO_EPOCH = -1
+MOST_S = 10.0
 LOOK_AGAIN_S = 0.05
 POSITION_WITHIN_S = 30.0
 RELATIVE_WITHIN_S = (
@@ -57,6 +58,7 @@ class Status:
 class Verdicts:
     """A detector. A trigger counts for `least_s`, and then until `metric` has a verdict. It ends by `most_s`.
 
+    By default that is `MOST_S` after the verdict's `wait_s`, for which the move may upset the jet.
     The verdict is against the epoch `against`, or by default the previous steady one. With `NO_EPOCH` it is not waited
     for. `knobs` holds a motor for each knob.
     """
@@ -70,7 +72,7 @@ class Verdicts:
         *,
         metric: str = "yield",
         least_s: float = 1.0,
-        most_s: float = 10.0,
+        most_s: float | None = None,
     ) -> None:
         self.client, self.name, self.metric, self.least_s, self.most_s = client, name, metric, least_s, most_s
         self.against: int | None = None
@@ -99,13 +101,17 @@ class Verdicts:
         """Without a cell there is no yield, and verdicts are on hit rate."""
         return "hit_rate" if self.metric == "yield" and not result.indexing.has_cell else self.metric
 
+    def _longest_s(self, wait_s: float = 0.0) -> float:
+        return MOST_S + wait_s if self.most_s is None else self.most_s
+
     def _measure(self) -> None:
-        self.result, deadline_s = None, time.monotonic() + self.most_s
+        self.result, began_s, wait_s = None, time.monotonic(), 0.0
 
         def left_s() -> float:
-            return max(deadline_s - time.monotonic(), 0)
+            return max(began_s + self._longest_s(wait_s) - time.monotonic(), 0)
 
         start, counted_s = self._await_frames()
+        wait_s = start.verdict.wait_s
         time.sleep(min(max(self.least_s - counted_s, 0), left_s()))
         nothing_to_judge = self.against in (NO_EPOCH, start.epoch) or start.verdict.against is None
         while True:  # A stale moment costs time, and not the scan.
@@ -115,7 +121,8 @@ class Verdicts:
                 against=None if nothing_to_judge else self.against,
                 timeout_s=0 if nothing_to_judge else left_s(),
             )
-            is_awaited = self._is_stale(result) or self._is_being_indexed(result)
+            has_more_time, wait_s = result.verdict.wait_s > wait_s, result.verdict.wait_s
+            is_awaited = has_more_time or self._is_stale(result) or self._is_being_indexed(result)
             if result.state != "open" or not is_awaited or not left_s():
                 break
             time.sleep(min(LOOK_AGAIN_S, left_s()))
@@ -135,14 +142,14 @@ class Verdicts:
         """
         began_s = time.monotonic()
         first_seen_s: dict[int, float] = {}
-        with closing(self.client.watch(self.most_s)) as results:
+        with closing(self.client.watch(self._longest_s())) as results:
             for result in results:
                 waited_s = time.monotonic() - began_s
                 seen_s = first_seen_s.setdefault(result.epoch, waited_s)
                 is_live = (result.kind, result.state) == ("steady", "open") and not result.edge.stale
                 if is_live and result.edge.age_s <= waited_s:
                     return result, waited_s - seen_s
-        raise Unreachable(f"No fresh frames came at a steady setting within {self.most_s:g} s.")
+        raise Unreachable(f"No fresh frames came at a steady setting within {self._longest_s():g} s.")
 
     def _is_stale(self, result: Result) -> bool:
         return result.edge.stale or (self.metric_of(result) != "hit_rate" and yield_is_stale(result))
