@@ -1,15 +1,18 @@
 """What was learnt of a knob's upsets outlasts the ledgers and the experiment. Real nodes, in virtual time."""
 
 import asyncio
+from functools import partial
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.ledger import node as ledger
 from beamloop.ledger.kept_moves import FILE_NAME, MOVES_KEY, KeptMoves
 from beamloop.verdicts.knob_memory import KnobMemory
 from tests.ledger import hutch as hutch_module
-from tests.ledger.hutch import RATE_HZ, Hutch
+from tests.ledger.hutch import CELL, GEOMETRY, RATE_HZ, Hutch
 
 HOLD_S = 8
 
@@ -73,3 +76,28 @@ def test_the_next_experiment_starts_from_it_if_it_can_be_read(upset_is_called, t
 
     first.run(learn)
     second.run(use)
+
+
+def test_a_ledger_that_has_judged_all_epochs_anew_with_a_longer_wait_changes_no_final_verdict(
+    upset_is_called,
+):
+    hutch, knobs = Hutch(), {"jet_um": KnobConfig(manual=True, start="in", upset_s=60)}
+    cluster = replace(hutch.cluster, instrument=InstrumentConfig("", knobs=knobs))
+
+    async def story():
+        assert await upset_is_called(hutch)
+        await hutch.finish()
+        final, first = hutch.seen.results[1].verdict, hutch.active()
+        (node,) = (it for it in cluster.nodes("ledger") if it.name != first)
+        hutch.world.wipe(node.name)
+        hutch.world.start(
+            node.name,
+            partial(ledger.run, cluster=cluster, node=node, geometry=GEOMETRY, cell=CELL, engine=None),
+        )
+        await asyncio.sleep(10)
+        hutch.world.power_loss(first)
+        await hutch.until(lambda: hutch.active() == node.name)
+        await asyncio.sleep(5)
+        assert hutch.seen.results[1].verdict == final
+
+    hutch.run(story)

@@ -27,13 +27,15 @@ class Carried:
     def __init__(self, tally: Tally, floor: Floor) -> None:
         self._tally = tally
         self._floor = floor
-        self._as_found: dict[int, Result] = {}  # What was published of closed, unread epochs.
+        self._as_found: dict[int, Result] = {}  # What was published of final or closed, unread epochs.
         self._shortfalls: dict[int, _Shortfall] = {}
 
     def begin(self) -> None:
+        """Start a tenure. A ledger that has read a final epoch before now may have judged it by newer rules."""
         self._shortfalls = {}
-        for number in sorted(self._tally.unread or ()):
-            if (old := self._floor.result(number)) and old.end_frame is not None:
+        for number in range(len(self._tally.books)):
+            old = self._floor.result(number)
+            if old and old.end_frame is not None and (old.state == "final" or self._tally.is_unread(number)):
                 self._as_found[number] = old
 
     def note(self, changes: Changes) -> None:
