@@ -40,3 +40,21 @@ False verdicts with `upset_s = 1.2` declared, which is wrong for these jets. See
 An undeclared knob's first ten verdicts take 4.5 s. On a jet that steps by itself, with a twofold change at every move, 33% of 224 calls came later than 5 s, against 21%,
 because some of its steps pass for upsets. On 38% over 18 s, 21% of 336 twofold changes are never called, against 13% of 1,008 in 0.4.0 on another seed. It was 12% of 210
 before the two mends above, on a third seed, so the cause is not isolated. The likeliest are smooth returns by drift that pass for upsets. A wrong declaration costs one false verdict for each knob, where it cost one for the shift. The benchmark turns one knob, so it does not show that.
+
+## Review: drift that passed for upsets
+
+On one seed (918377, 336 twofold changes on 38% over 18 s), 0.4.0 never calls 59, and the rule above 70. So 0.4.0's 13% was a lucky seed, or shifts differ more than was thought.
+All 11 more lay in 4 of 24 shifts, where two smooth returns by drift had taught waits of 10 to 15 s. The two mends above cost nothing.
+
+Moves were recorded once, at 2 kHz in shifts of 24, and rules were tried on the record. A move counts as false if it was called and the rule had learnt no wait.
+"Mixed" is a knob of which half the moves are real changes, and a quarter or an eighth make a smooth upset.
+
+| Rule | Result |
+|---|---|
+| Over half of the jumps must return, not a quarter | Mixed: 10 false in 125, against 6. Not taken |
+| Subtract the jumps that grew | Waits after 10 to 14% of moves in long drifting stays, against 19%. It needs a second search. Not taken |
+| **Count returns from rises and from falls apart** | Waits after 1% of moves on the drifting jet, against 3%, and no more false ones. Taken |
+| **A return is sudden if the jet, as known before the move, makes it with a chance under 3%** | Mixed: 14 false in 179, against 20. With 1% it was 18. Waits on the drifting jet: 2%. Taken |
+
+With both, 60 of the 336 are never called, and 21% are later than 5 s (0.4.0: 22%).
+The mixed knob is still over 5%. Its 16 shifts had only 11 moves without effect each, so one unknowable first upset in each would already be 9%. Longer shifts were not measured.

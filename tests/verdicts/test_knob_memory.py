@@ -24,7 +24,7 @@ class Shift:
         self.move("", level(USUAL, 15))
 
     def move(self, knob, shares, every_s=None):
-        """Turn the knob, or several with spaces between, and stay for these hit rates. Returns the verdict of each look."""
+        """Turn the knobs that `knob` names, and stay for these hit rates. Returns the verdict of each look."""
         self.setting = {name: value + (name in knob.split()) for name, value in self.setting.items()}
         number = self.review.newest + 1
         hand = Hand(self.review, number, number * 10_000_000, setting=self.setting)
@@ -157,3 +157,9 @@ def test_a_steered_threshold_does_not_wait_for_knobs_that_stood_still():
     shift = Shift(valve=60.0)
     shift.setting["min_peaks"] = 15
     assert shift.called_s("min_peaks", level(USUAL / 3, 3)) <= 2
+
+
+@pytest.mark.xfail(strict=True, reason="A call must hold on the level during the upset too.")
+def test_a_gain_that_shows_only_after_a_declared_upset_is_called():
+    shares = np.r_[level(USUAL / 2, 8), level(2 * USUAL, 20)]
+    assert Shift(valve=8.0).move("valve", shares)[-1].hit_rate == "better"
