@@ -1,5 +1,7 @@
 """Overload costs frames, never freshness, and a fault that the resend window covers costs neither."""
 
+import pickle
+
 import numpy as np
 import pytest
 
@@ -42,6 +44,16 @@ def test_a_burst_that_oldest_first_would_only_just_save_loses_no_frame():
         if backlog:
             longest_s = max(longest_s, step / 100 - backlog.take(step / 100).offered_at)
     assert 4.4 < longest_s < 5
+
+
+def test_a_backlog_does_not_grow_with_the_blocks_that_have_passed_through_it():
+    backlog, sizes_bytes = Backlog(5.0, 1000), []
+    for frame in range(1, 20_001):
+        backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, frame / 1000))
+        backlog.take(frame / 1000)
+        if frame in (2000, 20_000):
+            sizes_bytes.append(len(pickle.dumps(backlog)))
+    assert sizes_bytes[1] < 1.1 * sizes_bytes[0]
 
 
 def test_every_part_of_a_pulse_train_is_kept_equally_often():

@@ -225,6 +225,7 @@ class Backlog:
     def _take(self, block: Block, now: float) -> Block:
         self.discard(block.ticket)
         self._taken.append((now, len(self)))
+        self._forget_old_takes(now)
         self._taken_work.note(now, _work_of(block))
         return block
 
@@ -273,9 +274,12 @@ class Backlog:
         return period, min(max(int(depth * PARTS / self._period_frames), 0), PARTS - 1)
 
     def _taken_per_s(self, now: float) -> float:
+        self._forget_old_takes(now)
+        return len(self._taken) / PACE_OVER_S
+
+    def _forget_old_takes(self, now: float) -> None:
         while self._taken and self._taken[0][0] < now - PACE_OVER_S:
             self._taken.popleft()
-        return len(self._taken) / PACE_OVER_S
 
     def _last_of(self, period: Period) -> Block:
         return next(reversed(self._blocks[period].values()))
