@@ -211,3 +211,38 @@ def test_a_successors_first_measurement_moves_no_clock_time_of_the_hour_before()
     epochs, duration_s, error_s = epochs_of([(20, 350), (40, 400)], inherited=inherited)
     assert (len(epochs), duration_s) == (1, pytest.approx(3660, abs=3))
     assert error_s <= MAX_ERROR_S + 0.05
+
+
+def train(length_s, period_s):
+    """One train and its gap, at a mean of 400 Hz."""
+    return [(length_s, 400 * period_s / length_s), (period_s - length_s, 0)]
+
+
+@pytest.mark.parametrize(("length_s", "period_s"), [(0.3, 2.5), (1, 5), (3, 8), (10, 60), (40, 50)])
+def test_trains_that_lie_far_apart_keep_their_declared_mean_rate(length_s, period_s):
+    epochs, duration_s, error_s = epochs_of(train(length_s, period_s) * 12)
+    assert (len(epochs), duration_s) == (1, pytest.approx(12 * period_s, rel=0.01))
+    assert error_s <= MAX_ERROR_S + 0.04 * period_s / length_s  # The frames of one reading.
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_bursts_at_uneven_times_keep_their_declared_mean_rate(seed):
+    random = Random(seed)
+    _, duration_s, _ = epochs_of([it for _ in range(60) for it in ((1, 2800), (random.uniform(2, 10), 0))])
+    assert duration_s == pytest.approx(60 * 7, rel=0.05)
+
+
+@pytest.mark.parametrize("break_s", [20, 600])
+def test_a_break_between_trains_does_not_change_their_rate(break_s):
+    epochs, duration_s, _ = epochs_of([*train(1, 5) * 30, (break_s, 0), *train(1, 5)])
+    assert (len(epochs), duration_s) == (1, pytest.approx(31 * 5, rel=0.01))
+
+
+def test_trains_keep_their_duration_when_the_detector_goes_on_without_gaps():
+    epochs, _, _ = epochs_of([*train(1, 5) * 30, (60, 2000)])
+    assert [it.rate_hz for it in epochs] == [400, pytest.approx(2000, rel=0.03)]
+
+
+def test_a_break_that_happens_to_make_up_for_a_faster_detector_is_no_gap_between_trains():
+    _, duration_s, _ = epochs_of([(100, 800), (100, 0), (100, 800)])
+    assert duration_s == pytest.approx(200, rel=0.03)

@@ -10,7 +10,8 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from beamloop.control.agent.epoch_rate import EpochRate
-from beamloop.control.agent.frame_rate import PAUSE_S, FrameRate
+from beamloop.control.agent.frame_rate import FrameRate
+from beamloop.control.agent.train_gaps import PAUSE_S
 from beamloop.control.instrument import Series
 from beamloop.model.clock_time import FrameTimes, unix_time_of
 from beamloop.model.epochs import Epoch
@@ -135,10 +136,10 @@ class Dating:
     def rated(self, epoch: Epoch, captured: int, ended: Ended) -> Epoch:
         """Take in a rise of the counter. Returns the open epoch, with another rate if that fits it better."""
         unix_s = self.unix_time() - ended.least_s
-        self.rate.note(epoch.run, captured, unix_s)
+        self.rate.note(epoch.run, captured, unix_s, epoch.first_frame)
         if self._epoch_rate is None:
             return epoch
-        self._epoch_rate.note(captured, unix_s)
+        self._epoch_rate.note(captured, unix_s, self.rate.gaps.longest_gap_s)
         return self._epoch_rate.applied(epoch, self.rate)
 
     def has_other_rate(self, epoch: Epoch) -> bool:

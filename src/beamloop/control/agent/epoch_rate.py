@@ -6,7 +6,8 @@ epoch, not only the stretch on which it was measured, and must leave every frame
 
 from msgspec.structs import replace
 
-from beamloop.control.agent.frame_rate import PAUSE_S, FrameRate
+from beamloop.control.agent.frame_rate import FrameRate
+from beamloop.control.agent.train_gaps import PAUSE_S
 from beamloop.model.clock_time import FrameTimes
 from beamloop.model.epochs import Epoch
 
@@ -27,12 +28,12 @@ class EpochRate:
         self._samples: list[tuple[int, float]] = []  # Frames and their Unix times.
         self._is_final = False
 
-    def note(self, captured: int, unix_s: float) -> None:
-        """The counter rose to `captured` at this time."""
+    def note(self, captured: int, unix_s: float, longest_gap_s: float) -> None:
+        """The counter rose to `captured` at this time. A wait of over `longest_gap_s` for that was a pause."""
         if self._is_final:
             return
         last, self._last = self._last, (captured - 1, round(unix_s, 3))
-        if last and abs(unix_s - last[1]) <= PAUSE_S:
+        if last and abs(unix_s - last[1]) <= longest_gap_s:
             self._frames += self._last[0] - last[0]
             self._seconds += unix_s - last[1]
         if last and abs(unix_s - last[1]) >= _SAMPLE_EVERY_S and last != self._samples[-1]:

@@ -2,12 +2,13 @@
 
 A line is fitted to the count over a stretch of time from which pauses are left out. It counts only if the stretch is
 far longer than the count ever strays from the line. So pulse trains get their mean rate, and a stall, a leap of the
-counter or a change of rate within the stretch gives no figure at all.
+counter or a change of rate within the stretch gives no figure at all. Nothing is measured while the declared rate is
+the mean of trains that lie further apart than a pause.
 """
 
 import numpy as np
 
-PAUSE_S = 2.0  # Longer than the gap between two pulse trains.
+from beamloop.control.agent.train_gaps import PAUSE_S, TrainGaps
 
 _FIRST_STRETCH_S, _FULL_STRETCH_S = 1.0, 16.0  # A new series is measured each time its stretch has doubled.
 _LEAST_RISES, _MOST_RISES = 4, 8192
@@ -22,10 +23,8 @@ class FrameRate:
     def __init__(self, declared_hz: float, measured_hz: float | None = None) -> None:
         self.declared_hz = declared_hz
         self.measured_hz = measured_hz  # None while the declared rate holds.
-        self._measured = (
-            0.0,
-            0.0,
-        )  # The seconds of the latest stretch that gave a rate, and how far it strayed.
+        self.gaps = TrainGaps(declared_hz)
+        self._measured = 0.0, 0.0  # The seconds of the latest stretch that gave a rate, and its stray.
         self._last: tuple[int, int, float] | None = None  # The run, count and time of the latest rise.
         self._stretch = [(0, 0.0)]  # The frames and seconds from its start to each rise.
         self._resumed_at = 1  # Its length after the latest pause.
@@ -40,9 +39,15 @@ class FrameRate:
         seconds, stray_s = self._measured
         return seconds * abs(self.hz / old_hz - 1) > _CHANGED_S + 4 * stray_s
 
-    def note(self, run: int, captured: int, time_s: float) -> None:
-        """The counter of this run rose to `captured` at `time_s`."""
+    def note(self, run: int, captured: int, time_s: float, first_frame: int = 0) -> None:
+        """The counter of this run rose to `captured` at `time_s`. In a new run, it rose from `first_frame`."""
         last, self._last = self._last, (run, captured, time_s)
+        before = captured if last is None else last[1] if last[0] == run else first_frame
+        self.gaps.note(captured - before, time_s)
+        if self.gaps.fitted_s:
+            self.measured_hz, self._measured = None, (self.gaps.fitted_s, 0.0)
+            self._begin_stretch(_FIRST_STRETCH_S)
+            return
         # Series that are too short to be measured share one stretch.
         if last and last[0] != run and self._due_s > _FIRST_STRETCH_S:
             self._begin_stretch(_FIRST_STRETCH_S)
