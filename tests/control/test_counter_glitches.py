@@ -262,9 +262,62 @@ def test_time_vouches_for_large_pulse_trains_that_come_a_little_faster_than_the_
         assert now - believed_at <= period_s + 0.3
 
 
-@pytest.mark.xfail(strict=True, reason="A burst is believed once half of it is saved.")
 def test_a_glitch_that_comes_together_with_a_burst_is_doubted():
     leaps, burst, glitch = Leaps(0.0), 5 * RATE_HZ, 3 * RATE_HZ
     leaps.judge(0, burst + glitch, 0.03, RATE_HZ, 0.0)
     leaps.note_saved(burst - 1, 0.05)
     assert leaps.judge(0, burst + glitch, 0.1, RATE_HZ, 0.07) == "doubted"
+
+
+@pytest.mark.parametrize("glitch_s", [0.2, 2])
+def test_frames_after_a_glitch_within_a_burst_count_under_the_setting_that_they_were_taken_at(glitch_s):
+    bench, burst = Leaping(), 20 * RATE_HZ
+
+    async def story():
+        start_lane(bench, lambda: min(bench.offset, burst))
+        await asyncio.sleep(1)
+        steady, bench.offset = bench.map.current, burst + 10 * RATE_HZ
+        await asyncio.sleep(glitch_s)
+        bench.offset = burst
+        await asyncio.sleep(0.5)
+        turned_at = bench.instrument.series()[0].captured + bench.offset
+        bench.instrument.turn("jet_um", 5.0)
+        await asyncio.sleep(3)
+        assert bench.map.locate(1, turned_at - RATE_HZ).number == steady.number
+        assert bench.map.locate(1, turned_at).kind == "transition"
+        assert bench.map.locate(1, turned_at + 2 * RATE_HZ).setting["jet_um"] == 5.0
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("lost", [RATE_HZ // 5, 2 * RATE_HZ, 4 * RATE_HZ])
+def test_a_burst_with_a_lost_tail_is_captured_and_its_saved_frames_keep_their_epoch(lost):
+    bench = Leaping()
+
+    async def story():
+        steady, last = bench.map.current, bench.instrument.series()[0].captured + 5 * RATE_HZ
+        bench.instrument.extra = lambda series: replace(series, captured=last)
+        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+        await log.save(frame_records(np.array([last - lost - 1]), hit=False))
+        await asyncio.sleep(4)
+        assert bench.map.watermark.frame == last
+        assert bench.map.locate(1, last - lost - 1).number == steady.number
+        assert (await bench.change(set={"jet_um": 5.0})).first_frame == last
+
+    bench.run(story)
+
+
+def test_lanes_that_stay_a_second_behind_after_a_burst_hold_up_neither_results_nor_moves():
+    bench = Leaping()
+
+    async def story():
+        await asyncio.sleep(2)
+        start_lane(bench, lambda: bench.offset - RATE_HZ)
+        steady, bench.offset = bench.map.current, 20 * RATE_HZ
+        await asyncio.sleep(10)
+        assert bench.map.current.number == steady.number
+        assert bench.map.watermark.lag_s < 1.3
+        sent_at = bench.instrument.series()[0].captured + bench.offset
+        assert (await bench.change(set={"jet_um": 5.0})).first_frame > sent_at
+
+    bench.run(story)

@@ -44,7 +44,7 @@ class Epochs(Protocol):
 
 
 class Counting:
-    """The counter's half of a `Sequencer`. A run's count never falls, and a doubted step does not enter it."""
+    """The counter's half of a `Sequencer`. A run's count never falls, and takes only the saved part of a doubted step."""
 
     def __init__(self, epochs: Epochs, config: InstrumentConfig, now: float) -> None:
         self.steady_since = now  # Late frames from before this time cannot join the steady epoch.
@@ -140,9 +140,15 @@ class Counting:
         step = "frames"
         if not series.recorded:
             step = self.leaps.judge(
-                timeline.counts.captured, series.captured, unread_s, rate_hz, span.received
+                timeline.counts.captured,
+                series.captured,
+                unread_s,
+                rate_hz,
+                span.received,
+                in_epoch=timeline.open,
             )
         if step == "doubted":
+            self._count_saved(series, listed, span)
             return False
         if timeline.epoch is None:
             self.leaps.trust_again()  # The experiment's first count is no step.
@@ -160,6 +166,17 @@ class Counting:
             series = replace(series, warnings=(*series.warnings, FALLEN))
         self._count(series, span, ended)
         return not (is_wild and is_last)  # It shows no count, but must not hold up a later series.
+
+    def _count_saved(self, series: Series, listed: tuple[Series, ...], span: Span) -> None:
+        """Count as much of a doubted reading as is saved. The counter passed that number at some earlier time."""
+        saved, reached_at = self.leaps.follow(series.captured, span.sent)
+        if saved > self._timeline.counts.captured:
+            passed = Span(reached_at, span.received)
+            age_s = span.received - max(reached_at, self._counted_at)
+            self._count(replace(series, captured=saved), passed, Ended(0.0, age_s))
+            self.unsaved_from = _oldest_unsaved(listed, self._head.runs)
+            if reached_at > self._counted_at:
+                self.times.renew(reached_at)
 
     def _count(self, series: Series, span: Span, ended: Ended) -> None:
         counts = self._timeline.counts

@@ -1,12 +1,13 @@
 """Tells a leap of the frame counter from frames that the detector can really have taken. Pure.
 
 The watermark can never come back. So a steady epoch grows only as far as elapsed time or a saved frame allows.
-A larger step of the counter is doubted, and is not believed while frames are being saved that have made no such step.
-If it lasts and no frame is saved, it is unproven: its numbers go to a transition, and so do all that follow until a
-frame is saved. A counter that falls back below the watermark is noticed.
+A larger step of the counter is doubted until the saved frames have caught up with it, and the count follows them.
+If it lasts and no frame is saved, it is unproven: its other numbers go to a transition, and so do all that follow until
+a frame is saved. A counter that falls back below the watermark is noticed.
 """
 
 import math
+from collections import deque
 from typing import Literal
 
 MAX_FRAME = 1 << 62
@@ -18,7 +19,7 @@ FALLEN = (
     "Nothing can be moved until it has caught up. Arm the detector again."
 )
 AHEAD = (
-    "The frame counter is far ahead of the frames that are being saved, so nothing new is counted. "
+    "The frame counter is far ahead of the frames that are being saved, so only those are counted. "
     "If this lasts, arm the detector again."
 )
 UNPROVEN = (
@@ -35,18 +36,23 @@ LONGEST_UNREAD_S = 3600.0
 DOUBT_S = 0.65
 CALM_S = 10.0  # Leaps that are closer together than this share one transition.
 RISING_S = 2.0  # A counter that stands still for longer may only have restarted.
+_MOST_UNREACHED = 4096  # Readings. The oldest are forgotten, so results stay stale for longer.
 
 
 class Leaps:
     """What one agent has seen of the counter's steps. All counts are of the current run."""
 
     def __init__(self, lag_s: float) -> None:
-        self.refuted = False  # The step has lasted long enough, but the frames do not bear it out.
         self.unproven_from: int | None = (
             None  # The count after an unproven step, until such a frame is saved.
         )
         self._lag_s = lag_s
         self._doubted_since = math.inf
+        self._doubted_from = 0  # The last reading that was believed before the doubt.
+        self._unreached: deque[tuple[int, float]] = deque(
+            maxlen=_MOST_UNREACHED
+        )  # Readings, with their times.
+        self._followed, self._reached_at = 0, -math.inf  # What `follow` returns.
         self._saved = 0  # One more than the number of the newest frame that was saved during the doubt.
         self._saved_at = self._unproven_rose_at = -math.inf
         self._calm_at = self._leapt_at = self._rose_at = -math.inf
@@ -63,7 +69,9 @@ class Leaps:
 
     @property
     def trouble(self) -> str | None:
-        return AHEAD if self.refuted else None if self.unproven_from is None else UNPROVEN
+        if self._saved and self._unreached and self._unreached[-1][1] > self._unreached[0][1] + RISING_S:
+            return AHEAD
+        return None if self.unproven_from is None else UNPROVEN
 
     def await_proof(self, count: int, now: float) -> None:
         """A predecessor has followed a step to `count`, which may have been unproven."""
@@ -76,7 +84,12 @@ class Leaps:
     def begin_run(self) -> None:
         """Nothing that was unproven or saved in the run before bears on this one."""
         self.trust_again()
-        self._saved, self._saved_at = 0, -math.inf
+        self._end_doubt()
+
+    def _end_doubt(self) -> None:
+        self._doubted_since, self._saved, self._saved_at = math.inf, 0, -math.inf
+        self._followed, self._reached_at = 0, -math.inf
+        self._unreached.clear()
 
     def note_saved(self, frame: int, now: float) -> None:
         """An edge node has this frame."""
@@ -86,10 +99,15 @@ class Leaps:
             self._saved, self._saved_at = frame + 1, now
 
     def judge(
-        self, believed: int, reading: int, unread_s: float, rate_hz: float, now: float
+        self, count: int, reading: int, unread_s: float, rate_hz: float, now: float, *, in_epoch: bool = True
     ) -> Literal["frames", "doubted", "unproven", "leap"]:
-        """What to make of a reading. The last one that was `believed` was taken `unread_s` before."""
-        step, unread_s = reading - believed, min(unread_s, LONGEST_UNREAD_S)
+        """What to make of a reading. The last one that was believed was taken `unread_s` before.
+
+        `count` is that one's, or as far as `follow` has led since. `in_epoch`: an open epoch would take the step.
+        """
+        if not self.doubting:
+            self._doubted_from = count
+        step, unread_s = reading - self._doubted_from, min(unread_s, LONGEST_UNREAD_S)
         block = min(max(rate_hz * BLOCK_S, LEAST_BLOCK_FRAMES), MOST_BLOCK_FRAMES)
         possible = block + rate_hz * (unread_s + RATE_MARGIN * min(unread_s, RISING_S) + self._lag_s)
         if self.unproven_from is not None and now >= self.calm_at:
@@ -97,26 +115,39 @@ class Leaps:
                 0  # A steady epoch may have begun, and time proves nothing from a count that may be wrong.
             )
         # Frames are saved a little after they are counted. Those that outrun time trail the counter by more.
-        saved_step = max(self._saved - believed, 0)
-        borne_out = saved_step > 0 and step - saved_step <= max(block, saved_step - possible)
+        saved_step = max(self._saved - self._doubted_from, 0)
+        trail = saved_step - possible
+        largest_step = max(possible, LEAST_LEAP_FRAMES, rate_hz * (unread_s + SLACK_S))
+        if in_epoch and self._saved - count <= largest_step:  # Otherwise no steady epoch gets the step.
+            trail, self._followed = min(trail, rate_hz * BLOCK_S), self._saved
+        borne_out = saved_step > 0 and step - saved_step <= max(block, trail)
         if unproven := step > possible and not borne_out:
             self._doubted_since = min(self._doubted_since, now)
             lasted = now >= self._doubted_since + DOUBT_S
-            self.refuted = lasted and now < self._saved_at + DOUBT_S
+            saving = now < self._saved_at + DOUBT_S
             # Time soon vouches for a pulse train, even if its frames are slow to be saved.
             soon = step <= possible + rate_hz * (self._doubted_since + RISING_S - now)
-            if self.refuted or soon or not lasted:
+            if saving or soon or not lasted:
                 return "doubted"
             self.unproven_from = reading
         if step > 0 and self.unproven_from is not None:
             self._unproven_rose_at = now
-        self._doubted_since, self._saved, self._saved_at, self.refuted = math.inf, 0, -math.inf, False
-        if step <= max(possible, LEAST_LEAP_FRAMES, rate_hz * (unread_s + SLACK_S)):
+        self._end_doubt()
+        if reading - count <= largest_step:
             return "unproven" if unproven else "frames"
         if now < self._leapt_at + CALM_S:
             self._calm_at = now + CALM_S
         self._leapt_at = now
         return "leap"
+
+    def follow(self, reading: int, read_at: float) -> tuple[int, float]:
+        """How far saved frames bear out a doubted reading, and the last time that the counter was no higher."""
+        while self._unreached and self._unreached[-1][0] > reading:
+            self._unreached.pop()  # It was a glitch.
+        self._unreached.append((reading, read_at))
+        while self._unreached and self._unreached[0][0] <= self._followed:
+            self._reached_at = self._unreached.popleft()[1]
+        return min(self._followed, reading), self._reached_at
 
     def compare(self, reading: int, watermark: int, now: float) -> None:
         if reading >= watermark:
