@@ -28,5 +28,13 @@ unproven step, no move is accepted while the counter rises and no lane saves.
 - At 80 kHz a block is 13 ms of frames, no more than the error of the rate over a train. Time then never caught up, and nothing was counted for 20 s. The first 2 s now have a margin of a tenth. An unbounded one would believe any lasting glitch in the end.
 - If a series' first count was doubted, the sequencer still held that the series had ended, as the one before had. It closed the new epoch, so the first burst went to a transition.
 
-**What is left.** A glitch that comes together with a burst, and is no larger, is believed. Waiting for the burst's last block would double the wait, and send a burst with a lost end to a transition.
-A glitch within one block is believed. So is one of up to 2 s that falls on a successor's first reading.
+**A glitch within a burst.** Believing a burst at its half also believed a glitch of the burst's size, and frames after a turn by hand then kept the old setting.
+Now, during a doubt, the count follows the highest saved frame. The reading itself is believed once the frames are within 0.25 s of frames of it.
+
+- Only waiting for the last block was not built: it would send all of a burst with a lost tail to a transition. Now only the tail goes there, if it is over 0.25 s of frames and time does not vouch for it. It stays captured.
+- Elapsed time still runs from the last believed reading. Added to the followed count, it would vouch for any lasting glitch.
+- Lanes that stay far behind cannot be told from a lasting glitch, so a doubt can last. A doubted reading that the frames have reached therefore dates the count. With lanes 1 s behind, results are under 1.3 s old and moves settle.
+- Asking for one block (at most 1,024 frames) was not built: at 80 kHz that is 13 ms, less than lanes take to save, so a doubt would never end.
+- The half still suffices where no open epoch takes the step: for a leap, and for a first count.
+
+**What is left.** A glitch within one block is believed, or within 0.25 s of frames if it comes with a burst. So is one of up to 2 s that falls on a successor's first reading.

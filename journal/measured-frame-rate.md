@@ -42,7 +42,22 @@ The epoch now takes the rate in force whenever that fits its whole duration bett
 the counter (`epoch_rate.py`). A new epoch begins only if the old rate misjudges the measured stretch by 4 s plus four times its unevenness.
 
 Giving each epoch its plain mean rate was not built: a step of the counter would pass for a rate, and after a real change, verdicts would wait for the wrong time.
-What is left: where pauses fall on both sides of 2 s, a duration may count or omit the shorter ones. Trains more than 2 s apart get the rate within a train, not their mean.
+What is left: where pauses fall on both sides of 2 s, a duration may count or omit the shorter ones.
+
+## Trains that lie far apart
+
+Trains of 1 s in every 5 s got the rate within a train, so 60 s were called 12 s, although `rate_hz` was their true mean. Rows of a chip look the same to the
+counter, and only the declared rate says which is meant. So at the start of each train, `train_gaps.py` asks whether that rate gives the time of the latest
+trains with their gaps (the last one, the last two, and so on up to 32). While it does, nothing is measured.
+
+| Option | Outcome |
+|---|---|
+| Raise `PAUSE_S` | Not built: rows that run at the declared rate would lose it, and a stretch would take minutes |
+| A misfit of up to a quarter of the gaps | With gaps of 2 to 10 s at random, one seed of five called 420 s 384 s |
+| **Up to half of the gaps** | All five are within 5%. A declared rate that is only roughly the mean stands too, with no warning |
+| Gaps of any length | Not built: after ten minutes at twice the rate and a break as long, the next series would be called twice too long. The limit is 60 s |
+
+Until its second train, an agent cannot know, and uses the rate within the first. An epoch that ends by then keeps that rate, and a change of agent can add epochs.
 
 ## Result and costs
 
