@@ -44,7 +44,7 @@ class Epochs(Protocol):
 
 
 class Counting:
-    """The counter's half of a `Sequencer`. A run's count never falls, and takes only the saved part of a doubted step."""
+    """The counter's half of a `Sequencer`. A run's count never falls, and in a doubt follows saved frames."""
 
     def __init__(self, epochs: Epochs, config: InstrumentConfig, now: float) -> None:
         self.steady_since = now  # Late frames from before this time cannot join the steady epoch.
