@@ -36,5 +36,6 @@ Now, during a doubt, the count follows the highest saved frame. The reading itse
 - Lanes that stay far behind cannot be told from a lasting glitch, so a doubt can last. A doubted reading that the frames have reached therefore dates the count. With lanes 1 s behind, results are under 1.3 s old and moves settle.
 - Asking for one block (at most 1,024 frames) was not built: at 80 kHz that is 13 ms, less than lanes take to save, so a doubt would never end.
 - The half still suffices where no open epoch takes the step: for a leap, and for a first count.
+- At 10 kHz, with lanes 0.5 s behind, trains of 1 s in 5 s are at most 0.59 s late, where they were 1.19 s late and raised an alarm. The cost: at 20 times the declared rate, with such lanes, the doubt lasts, and the watermark stays 0.56 s behind where it caught up before.
 
 **What is left.** A glitch within one block is believed, or within 0.25 s of frames if it comes with a burst. So is one of up to 2 s that falls on a successor's first reading.
