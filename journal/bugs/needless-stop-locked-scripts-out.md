@@ -15,3 +15,8 @@ Chosen: a sender's moves pass from 5 s after its first rejection. An API process
 A sender is a machine and an API process, so a rejection through one process frees no move that lies in another.
 
 It still costs such a script one rejection. Two moves of one machine that are held up for times that differ by over 5 s are not both turned away.
+
+## Undone
+
+That last sentence means that a motor can move after Stop, and a right answer outranks convenience. So the timer and its table of senders were taken out again.
+The rejection names the `decisions` to send, and the changelog has the upgrade step.

@@ -7,7 +7,6 @@ import pytest
 from beamloop.api.agent_record import read_head
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.devices import Devices
-from beamloop.control.steering import DEADLINE_S
 from tests.control.bench import Bench
 
 
@@ -161,26 +160,6 @@ def test_a_plain_move_after_a_needless_stop_passes_once_it_shows_that_it_is_newe
             date = {}
         await bench.change(set={"jet_um": 5.0}, **date)
         await bench.change(set={"jet_um": 6.0})
-
-    bench.run(story)
-
-
-def test_a_needless_stop_turns_away_all_plain_moves_on_their_way_but_locks_no_sender_out():
-    bench = Bench()
-
-    async def story():
-        await asyncio.sleep(1)
-        await bench.send(stop=True)
-        await asyncio.sleep(60)
-        for _ in range(2):  # As from an API process that has just woken.
-            assert (await bench.send(set={"jet_um": 5.0})).code == "overtaken_by_stop"
-            await asyncio.sleep(DEADLINE_S)
-        bench.world.kill(await bench.active_agent())
-        elsewhere = await bench.steering.submit(bench.command(set={"jet_um": 6.0}), "tester via another API")
-        assert elsewhere.code == "overtaken_by_stop"
-        assert (await bench.send(set={"jet_um": 7.0}, decisions=0)).code == "overtaken_by_stop"
-        await bench.change(id="wanted", set={"jet_um": 8.0})
-        assert bench.instrument.actuations == [("wanted", {"jet_um": 8.0})]
 
     bench.run(story)
 

@@ -5,7 +5,6 @@ started, so a successor sends it again. A motor record cannot, so an agent commi
 successor then does not, and moves no record until that agent has stood down.
 """
 
-import math
 from collections.abc import Callable
 from typing import Literal
 
@@ -22,16 +21,12 @@ from beamloop.control.agent.state import Head, LastStop, Order
 from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import Setting
 from beamloop.control.reasons import Failure, Rejected, code_of, failure_of, lasting_failure, with_failure
-from beamloop.control.steering import DEADLINE_S, command_key
+from beamloop.control.steering import command_key
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Reindex
 from beamloop.model.trials import trial_behind
-
-# Moves that were held up together reach the agent within this time of each other, or are given up by their API process.
-HELD_MOVES_ARRIVE_WITHIN_S = DEADLINE_S + 2.0
-MAX_SENDERS_TOLD = 32  # Beyond it the first is forgotten, and has its next undated move turned away again.
 
 
 class CommandLog:
@@ -93,7 +88,7 @@ class CommandLog:
             self._head.permit.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
             if command.set or command.step:
-                self._check_no_stop_since(command, sender[: rules.MAX_TEXT_CHARS])
+                self._check_no_stop_since(command)
             stop_only = rules.knobs_to_stop(command, turn, self._config)
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
@@ -199,22 +194,15 @@ class CommandLog:
             raise Rejected("blocked", blocked_notice(head.blocked_by))
         return targets
 
-    def _check_no_stop_since(self, move: Command, sender: str) -> None:
-        """An undated move is newer than the stop if its sender had another one turned away long enough before."""
-        head, stop = self._head, self._head.last_stop
-        reason = (
-            f"{stop.by or 'Somebody'} sent Stop while this command may have been on its way. "
-            "If it is still wanted, send a new one"
-        )
-        if stop.has_overtaken(move):
-            raise Rejected("overtaken_by_stop", f"{reason}.")
-        if stop.may_have_overtaken(move):
-            told_s = stop.told_unix_s.get(sender, unix_s := self._unix_time())
-            if (left_s := math.ceil(HELD_MOVES_ARRIVE_WITHIN_S - (unix_s - told_s))) > 0:
-                told = dict([*stop.told_unix_s.items(), (sender, told_s)][-MAX_SENDERS_TOLD:])
-                head.last_stop = replace(stop, told_unix_s=told)
-                when = f'in {left_s} s or later, or at once with "decisions": {head.decisions}'
-                raise Rejected("overtaken_by_stop", f"{reason} {when}.")
+    def _check_no_stop_since(self, move: Command) -> None:
+        stop = self._head.last_stop
+        if stop.has_overtaken(move) or stop.may_have_overtaken(move):
+            date = f' with "decisions": {self._head.decisions}' if move.decisions is None else ""
+            raise Rejected(
+                "overtaken_by_stop",
+                f"{stop.by or 'Somebody'} sent Stop while this command may have been on its way. "
+                f"If it is still wanted, send a new one{date}.",
+            )
 
     def _end_move_by(self, command: Command, move: Decision) -> None:
         """`command` is a stop or a confirmation. Motors may have arrived already, or do so before they hear of it."""

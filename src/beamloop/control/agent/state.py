@@ -53,7 +53,6 @@ class LastStop(msgspec.Struct, frozen=True):
     by: str = ""
     unix_s: float = 0.0
     epoch: int | None = None  # The current one, if the stop was rejected and so did not end it.
-    told_unix_s: dict[str, float] = {}  # By sender: when the stop first turned away an undated move.
 
     def has_overtaken(self, command: Command) -> bool:
         is_older = command.decisions is not None and command.decisions < self.decision
