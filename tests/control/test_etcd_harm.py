@@ -10,9 +10,11 @@ from functools import partial
 import pytest
 
 from beamloop.control.store import Store
+from beamloop.control.store.etcd.membership import AskStanding, Standing
 from beamloop.control.store.etcd.values import checked, with_checksum
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import Corrupt, Unreachable
+from beamloop.net.calls import Caller
 from beamloop.net.local_user import kernel_tells_users
 from tests.control.stores import RealStores, needs_etcd, patiently
 from tests.control.test_etcd import folder, opened, put
@@ -107,3 +109,23 @@ def test_an_etcd_whose_keys_are_deleted_between_two_commits_is_sealed(tmp_path):
     with etcd(tmp_path) as url:
         stores = RealStores("etcd", tmp_path, witnessed=True, endpoints=(url,))
         stores.run(story)
+
+
+@pytest.mark.system
+@needs_etcd
+def test_a_restarted_node_has_itself_vouched_for_before_any_client_needs_it(tmp_path):
+    stores = RealStores("etcd", tmp_path, witnessed=True)
+
+    async def story(_):
+        await opened(stores)
+        for client in stores.clients:
+            client.close()
+        await stores.stop("store0")
+        stores.start("store0")
+        with closing(Caller(stores.host("peer"), stores.cluster.named("store0").address)) as caller:
+            async with asyncio.timeout(30):
+                while (await patiently(lambda: caller.call(AskStanding(), Standing, timeout_s=2))).doubted:
+                    await asyncio.sleep(0.1)
+        assert SEAL_KEY not in await patiently(partial(stores.client(restoring=True).scan, ""))
+
+    stores.run(story)

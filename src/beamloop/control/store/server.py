@@ -7,7 +7,7 @@ any client is answered. While the seal is there, only an agent that restores the
 import asyncio
 from contextlib import suppress
 from random import Random
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 import msgspec
 
@@ -22,9 +22,11 @@ from beamloop.control.store.protocol import (
     Writes,
 )
 from beamloop.control.store.table import Table
-from beamloop.errors import Refused
+from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Answer, Router
 from beamloop.net.host import Connection
+
+ASK_PEERS_EVERY_S = 2.0
 
 
 class Database(Protocol):
@@ -56,6 +58,17 @@ class StoreServer:
         router.call(StoreRead, self._read)
         router.call(StoreCommit, self._commit)
         router.session(StoreWatch, self._watch)
+
+    async def keep_asking_peers(self) -> NoReturn:
+        """Have a doubt cleared while other nodes can do that. By the time a client asks, they may be gone."""
+        while True:
+            await asyncio.sleep(ASK_PEERS_EVERY_S)
+            if self._witnessed and self._database.doubted():
+                with suppress(BeamloopError):
+                    await self._database.confirm()
+                    async with self._sealing:
+                        if self._database.doubted() and await self._database.vouched_for():
+                            self._database.trust()
 
     async def _read(self, request: StoreRead, _: memoryview) -> Answer:
         await self._confirm(request.restoring)

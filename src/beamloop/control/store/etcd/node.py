@@ -55,7 +55,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
         async def digest(_: AskDigest, __: memoryview) -> Digest:
             return await database.digest()
 
-        StoreServer(database, router, host.random, witnessed=witnessed)
+        server = StoreServer(database, router, host.random, witnessed=witnessed)
         router.call(AskStanding, standing)
         router.call(AskDigest, digest)
         answer_health(router, lambda: _health(database, housekeeper))
@@ -63,6 +63,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
             router.call(AdmitMember, member.admit)
         async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
             tasks.create_task(housekeeper.keep_looking())
+            tasks.create_task(server.keep_asking_peers())
             if member:
                 tasks.create_task(member.keep_running())
                 tasks.create_task(member.keep_promoting())
