@@ -27,6 +27,7 @@ from beamloop.sim.checks import Record, Report, judge
 from beamloop.sim.checks.check import breaches
 from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
+from beamloop.sim.seeded.blindness import Blindness
 from beamloop.sim.seeded.changes import CHANGES_FROM, Changes
 from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import Faults, Focus
@@ -128,6 +129,7 @@ class _Run:
         self._geometries = Geometries(world, changes.everyone)
         self._sources = BadSources(world, cluster, self._detector)
         self._stranger = Stranger(world, cluster)
+        self._blindness = Blindness(world, changes.everyone, self._faults.log)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -174,6 +176,7 @@ class _Run:
             breaches(
                 "No result mixes two indexers", mixtures([*(it["result"] for it in record.results), *final])
             ),
+            breaches("A leader that has lost a path hands over", self._blindness.breaches),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -213,11 +216,14 @@ class _Run:
                 trouble.create_task(self._stranger.visit(self._faults, TROUBLE_S))
                 trouble.create_task(self._sources.run(TROUBLE_S, self._faults.log))
                 trouble.create_task(self._geometries.change(clients, self._faults, TROUBLE_S))
+                trouble.create_task(self._blindness.amid_other_faults(TROUBLE_S))
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
         except TimeoutError:
             self._stuck.append("a command was never decided")
         await self._within(RECOVERY_S, "results stayed stale", self._fresh)
+        if not self._stuck:
+            await self._blindness.alone(self._fresh)
         detector.stop()
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)
