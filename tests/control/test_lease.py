@@ -105,7 +105,7 @@ def test_a_released_lease_is_taken_without_waiting_for_it_to_expire():
     async def whole():
         bench.start()
         first = await acquire(world.host("first"), bench.store, "job")
-        await first.release()
+        await first.release("second")
         released_at = world.now()
         with pytest.raises(Deposed):
             await first.commit({})

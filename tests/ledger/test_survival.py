@@ -5,11 +5,12 @@ from contextlib import closing, suppress
 
 import pytest
 
+from beamloop.control.handover import Fitness
 from beamloop.errors import Refused
 from beamloop.ledger import queries
 from beamloop.ledger.floor import Floor
 from beamloop.ledger.published import windows_key
-from beamloop.ledger.rivals import Fitness, Rivals
+from beamloop.ledger.rivals import Rivals
 from beamloop.net.calls import Caller, Router
 from beamloop.net.wire import MAX_BODY_BYTES
 from beamloop.sim.virtual import World

@@ -10,12 +10,14 @@ from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.other_pasts import caught_up_with_archive
+from beamloop.control.agent.paths import Paths
 from beamloop.control.agent.readings import require_energy_in_ev, require_iocs, require_numeric_distance
 from beamloop.control.agent.restoring import Restorer
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import RATE_KEY, require_rate
+from beamloop.control.handover import Fitness, Handover
 from beamloop.control.lease import Lease, lead
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.members.steward import Steward
@@ -59,6 +61,9 @@ class Agent:
         self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
         self._steward = Steward(host, cluster, stack, self._witness)
         self._devices = Devices(host, cluster.instrument, cluster.detector.rate_hz)
+        self._paths = Paths(host, cluster, self._devices)
+        self._rivals = [node.address for node in cluster.nodes("agent") if node.name != host.name]
+        self._handover = stack.enter_context(closing(Handover(host, self._rivals, self._fitness)))
         # Each epoch keeps its cell. Without the file here, epochs follow whichever one the ledger has.
         self._cell = NO_CELL
         if cluster.indexing.cell is not None:
@@ -74,6 +79,7 @@ class Agent:
         answer_health(router, self._health)
         hear_members(router, self._host)
         self._steward.register(router)
+        self._handover.register(router)
         async with (
             self._host.listen(address, router),
             self._devices.connected(),
@@ -83,9 +89,14 @@ class Agent:
             tasks.create_task(self._steward.run())
             tasks.create_task(self._check_rate())
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
+            if self._rivals:
+                tasks.create_task(self._paths.run())
             await lead(self._host, self._store, LEASE, self._serve, self._cluster.nodes("agent"))
 
     async def _serve(self, lease: Lease) -> None:
+        await self._handover.work_while_fittest(lease, self._work(lease))
+
+    async def _work(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
         sequencer, sequence, opened = await resume(host, cluster, self._store, lease.term)
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
@@ -149,10 +160,14 @@ class Agent:
             raise Refused("It is standing by.")
         return CommandDecided(await self._tenure.submit(request))
 
+    def _fitness(self) -> Fitness:
+        return Fitness(paths=self._paths.reached(holds_lease=self._tenure is not None))
+
     def _health(self) -> Health:
         tenure = self._tenure
         other_past = OTHER_PAST.format(self._set_apart) if self._set_apart else None
-        alarms = tuple(filter(None, [self._seal_trouble, other_past, *(tenure.alarms() if tenure else ())]))
+        troubles = tenure.alarms() if tenure else [self._paths.standby_alarm()]
+        alarms = tuple(filter(None, [self._seal_trouble, other_past, *troubles]))
         gauges = {"commands_total": float(tenure.sequencer.head.decisions)} if tenure else {}
         members, progress = self._host.membership.members.known, self._steward.progress
         return Health(

@@ -35,7 +35,6 @@ _TERMS_A_SECOND = 1000  # More than any past uses, on average.
 _HIGHEST_LEAP = 8 * 10**9  # The versions of results follow from terms, and must stay exact in a browser.
 _COMMITS_TO_TAKE_OVER = 2  # At least: one takes the lease, and one confirms it.
 _COMMITS_TIMED = 3
-_NOBODY = ""
 FLOOR_KEY = PREFIX + "/floor"
 
 
@@ -111,14 +110,17 @@ class Lease:
         """
         await self._advance(writes, self._host.name)
 
-    async def release(self) -> None:
-        """Let a standby take over at once. Raises like `commit`, and later commits raise `Deposed`."""
-        await self._advance({}, _NOBODY)
+    async def release(self, successor: str) -> None:
+        """Let this standby take over at once, or any if it does not.
+
+        Raises like `commit`, and later commits raise `Deposed`.
+        """
+        await self._advance({}, successor)
 
     async def _advance(self, writes: Writes, node: str) -> None:
         async with self._turn:
             while True:
-                if self._holder.node == _NOBODY:
+                if self._holder.node != self._host.name:
                     raise Deposed(f"{self._host.name} has released {self._key}.")
                 self._beat, sent_at = self._beat + 1, self._host.now()
                 renewed = msgspec.structs.replace(self._holder, node=node, beat=self._beat)
@@ -161,7 +163,7 @@ async def acquire(
             looked, seen = looked and entry == seen, entry
             holder = holder_in(entry) if entry else None
             expired = silent_s >= (patience_s if host.now() < patient_until else EXPIRY_S)
-            free = holder is None or holder.node in (host.name, _NOBODY) or expired
+            free = holder is None or holder.node == host.name or expired
             if holder and not free and silent_s >= SUSPECT_S and not looked:
                 looked = True
                 rival = next((it for it in rivals if it.name == holder.node), None)

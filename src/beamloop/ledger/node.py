@@ -19,6 +19,7 @@ from beamloop.advice.question import answer
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY
+from beamloop.control.handover import Fitness
 from beamloop.control.lease import lead
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.store import Store, open_store
@@ -39,7 +40,7 @@ from beamloop.ledger.kept_moves import MOVES_KEY, KeptMoves
 from beamloop.ledger.lending import Lending
 from beamloop.ledger.losses import watch_for_losses
 from beamloop.ledger.reading import Reader, reader_for
-from beamloop.ledger.rivals import Fitness, Rivals
+from beamloop.ledger.rivals import Rivals
 from beamloop.ledger.shelf import Shelf
 from beamloop.ledger.survey import Survey
 from beamloop.ledger.tally import Tally
@@ -154,6 +155,7 @@ class Ledger:
         self._host = host
         self._address = node.address
         self._ledgers = cluster.nodes("ledger")
+        self._has_centre = bool(cluster.nodes("broker"))
         self._store = store
         self._edge_log = edge_log
         self._floor = floor
@@ -297,7 +299,9 @@ class Ledger:
     def _fitness(self) -> Fitness:
         accounts = self._accounts
         return Fitness(
-            accounts.following.sight() * self._ready, accounts.age_s(len(accounts.tally.books) - 1)
+            accounts.following.sight() * self._ready,
+            accounts.age_s(len(accounts.tally.books) - 1),
+            (self._dispatcher.has_broker or not self._has_centre,),
         )
 
     def _health(self) -> Health:

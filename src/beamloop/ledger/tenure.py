@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from beamloop.control import epoch_map
-from beamloop.control.lease import EXPIRY_S, Lease, restored_between
+from beamloop.control.lease import Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger import published
@@ -60,12 +60,7 @@ class Tenure:
 
     async def serve(self, lease: Lease) -> None:
         """Returns only after handing the lease to a fitter ledger."""
-        async with asyncio.TaskGroup() as tasks:
-            working = tasks.create_task(self._work(lease))
-            log.warning("standing down, since %s", await self._rivals.until_one_is_fitter())
-            working.cancel()
-        await lease.release()
-        await asyncio.sleep(EXPIRY_S)
+        await self._rivals.work_while_fittest(lease, self._work(lease))
 
     async def _work(self, lease: Lease) -> None:
         try:

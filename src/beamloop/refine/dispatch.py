@@ -147,6 +147,11 @@ class Dispatcher:
         """Those with hits that cannot be done for now."""
         return self._retries.stuck_epochs
 
+    @property
+    def has_broker(self) -> bool:
+        """Whether any broker has a session with this ledger."""
+        return bool(self._brokers)
+
     def gauges(self) -> dict[str, float]:
         fetching = sum(lot.count for broker in self._brokers for lot in broker.fetching)
         return {

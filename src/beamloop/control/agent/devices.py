@@ -3,7 +3,7 @@
 import math
 from collections import deque
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, closing
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Span
@@ -24,7 +24,7 @@ from beamloop.control.instrument import (
     Series,
     Setting,
 )
-from beamloop.errors import BeamloopError, Unreachable
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
@@ -61,6 +61,17 @@ class Devices:
                     self._epics = EpicsMotors(self._host, self._channels, records)
                     await self._epics.open()
             yield
+
+    def probed_pvs(self) -> list[str]:
+        """The names for `probe_pv`: the image counter, and one field of each motor record."""
+        readbacks = sorted(f"{knob.pv}.RBV" for knob in self._config.knobs.values() if knob.pv)
+        return [name for name in (self._config.counter_pv, *readbacks) if name]
+
+    async def probe_pv(self, name: str) -> None:
+        """Raises `Unreachable` unless the IOC of this PV answers."""
+        if self._channels:
+            with suppress(Refused):
+                await self._channels.read(name)
 
     def resume_from(self, readback: Setting, stamp: str) -> None:
         """Those of the last steady epoch."""

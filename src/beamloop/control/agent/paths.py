@@ -1,0 +1,120 @@
+"""Which of the peers that an agent's work needs it can reach.
+
+The active agent and the standbys find out in the same way, so that their findings can be compared. The questions
+change nothing at a peer, and any answer counts, even a refusal.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.members import MemberList
+from beamloop.control.agent.devices import TIMEOUT_S, Devices
+from beamloop.control.keeping import COPIES
+from beamloop.control.lease import FLOOR_KEY
+from beamloop.control.store import open_store
+from beamloop.errors import BeamloopError, Unreachable
+from beamloop.net.calls import Caller
+from beamloop.net.health import HealthRequest
+from beamloop.net.host import Host
+from beamloop.net.members import ByNode
+from beamloop.net.wire import Message
+from beamloop.storage.hedge import abandon
+from beamloop.storage.protocol import Probe
+
+# Together with `TIMEOUT_S` it must stay below `handover.PATH_MISSED_FOR_S`.
+PROBE_EVERY_S = 0.2
+STORE_TIMEOUT_S = 1.0
+ALARM_AFTER_S = 3.0
+STORE = "the control store"
+
+
+class Paths:
+    """Probes each path by itself, so that a silent peer delays no finding about another."""
+
+    def __init__(self, host: Host, cluster: Cluster, devices: Devices) -> None:
+        self._host = host
+        self._store = open_store(host, cluster)  # Its own, or a probe that times out would end a commit.
+        config, members = cluster.instrument, host.membership.members
+        self._edges = ByNode(
+            members, cluster.nodes("edge"), lambda node: Caller(host, node.address), MemberList.active
+        )
+        self._gateways = {it: Caller(host, it) for it in (*config.counters, config.motors) if it}
+        # The most needed comes first: without the first three nothing is counted.
+        self._probes: dict[str, Callable[[], Awaitable[object]]] = {
+            STORE: lambda: asyncio.wait_for(self._store.get(FLOOR_KEY), STORE_TIMEOUT_S),
+            "two edge nodes": _Peers(self._edges, Probe(), COPIES).probe,
+            "the frame counter": self._any_gateway(*config.counters),
+        }
+        if config.motors:
+            self._probes["the motors' gateway"] = self._any_gateway(config.motors)
+        for name in devices.probed_pvs():
+            self._probes[name] = partial(devices.probe_pv, name)
+        self._answers = dict.fromkeys(self._probes, False)
+        self._answered_at = dict.fromkeys(self._probes, math.inf)
+
+    def reached(self, *, holds_lease: bool) -> tuple[bool, ...]:
+        """For `Fitness.paths`. The lease itself tests its holder's path to the store."""
+        return tuple(answers or (holds_lease and path == STORE) for path, answers in self._answers.items())
+
+    def standby_alarm(self) -> str | None:
+        """The paths that a standby has lacked for a while, as a sentence."""
+        lost = [path for path, at in self._answered_at.items() if self._host.now() > at + ALARM_AFTER_S]
+        return f"network: This standby cannot reach {', '.join(lost)}." if lost else None
+
+    async def run(self) -> None:
+        """Probe until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for path in self._probes:
+                    tasks.create_task(self._keep_probing(path))
+        finally:
+            for client in (self._store, *self._edges.ever(), *self._gateways.values()):
+                client.close()
+
+    async def _keep_probing(self, path: str) -> NoReturn:
+        self._answered_at[path] = self._host.now()
+        while True:
+            try:
+                await self._probes[path]()
+                self._answers[path], self._answered_at[path] = True, self._host.now()
+            except (BeamloopError, TimeoutError):
+                self._answers[path] = False
+            await asyncio.sleep(PROBE_EVERY_S)
+
+    def _any_gateway(self, *addresses: str) -> Callable[[], Awaitable[None]]:
+        return _Peers({it: self._gateways[it] for it in addresses}, HealthRequest(), 1).probe
+
+
+class _Peers:
+    """Peers of which any `needed` will do. All are asked only if those that answered last time fail."""
+
+    def __init__(self, callers: Mapping[str, Caller], question: Message, needed: int) -> None:
+        self._callers, self._question, self._needed = callers, question, needed
+        self._answered: list[str] = []
+
+    async def probe(self) -> None:
+        """Raises `Unreachable` unless enough of them answer."""
+        needed = min(self._needed, len(self._callers))
+        proven = [name for name in self._answered if name in self._callers]
+        names = proven if len(proven) >= needed else list(self._callers)
+        self._answered, asking = [], [asyncio.create_task(self._ask(name)) for name in names]
+        try:
+            for answer in asyncio.as_completed(asking):
+                with suppress(BeamloopError):
+                    self._answered.append(await answer)
+                if len(self._answered) == needed:
+                    break
+        finally:
+            for task in asking:
+                abandon(task)
+        if len(self._answered) < needed:
+            raise Unreachable(f"Fewer than {needed} of {', '.join(names)} answer.")
+
+    async def _ask(self, name: str) -> str:
+        await self._callers[name].exchange(self._question, timeout_s=TIMEOUT_S)
+        return name

@@ -1,0 +1,107 @@
+"""An agent that has lost a path hands over to one that has it, and to no other."""
+
+import asyncio
+
+import pytest
+
+from beamloop.control.lease import holder_in
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
+from tests.control.bench import Bench
+
+EDGES = ["edge0", "edge1", "edge2"]
+EITHER_PATH = pytest.mark.parametrize("peers", [["instrument"], EDGES[:2]], ids=["instrument", "edge nodes"])
+
+
+async def term(bench):
+    return holder_in(await bench.store.get("lease/agent")).term
+
+
+async def agents(bench):
+    """Their names, the active one's first."""
+    active = await bench.active_agent()
+    return sorted((node.name for node in bench.cluster.nodes("agent")), key=lambda name: name != active)
+
+
+def age_s(bench):
+    return bench.world.now() - bench.times(bench.map.current)[1]
+
+
+async def alarms(bench, name):
+    caller = Caller(bench.world.host("client"), f"{name}:1")
+    return (await caller.call(HealthRequest(), Health, timeout_s=1)).alarms
+
+
+@EITHER_PATH
+@pytest.mark.parametrize("count", [2, 3])
+def test_the_only_agent_with_a_path_counts_and_steers_within_three_seconds(peers, count):
+    bench = Bench(agents=count)
+
+    async def story():
+        await asyncio.sleep(1)
+        for target in (1.0, 2.0):
+            (*blind, sighted), before = await agents(bench), await term(bench)
+            cuts = bench.world.partition(blind, peers)
+            await asyncio.sleep(2.5)
+            assert age_s(bench) < 0.2
+            async with asyncio.timeout(0.5):
+                await bench.change(set={"jet_um": target})
+            await asyncio.sleep(3)
+            assert (await bench.active_agent(), await term(bench)) == (sighted, before + 1)
+            assert "cannot reach" in "".join(await alarms(bench, blind[0]))
+            bench.world.heal(cuts)
+            await asyncio.sleep(1)
+            assert await alarms(bench, blind[0]) == ()
+        assert [epoch.cause for epoch in bench.map.epochs[-4:]] == ["c1", "c1", "c2", "c2"]
+
+    bench.run(story)
+
+
+@EITHER_PATH
+@pytest.mark.parametrize("cut_after_s", [0.0, 0.01, 0.03, 0.1])
+def test_a_move_that_the_cut_catches_is_made_once(peers, cut_after_s):
+    bench = Bench()
+
+    async def story():
+        active, command = await bench.active_agent(), bench.command(id="move", set={"jet_um": 5.0})
+        asyncio.get_running_loop().call_later(cut_after_s, bench.world.partition, [active], peers)
+        while (await bench.steering.submit(command)).status == "unknown":
+            pass
+        await asyncio.sleep(3)
+        assert bench.instrument.actuations == [("move", {"jet_um": 5.0})]
+        assert (await bench.decision("move")).state == "settled"
+
+    bench.run(story)
+
+
+@EITHER_PATH
+def test_nobody_hands_over_when_all_lose_a_path_and_regain_it(peers):
+    bench = Bench()
+
+    async def story():
+        before = await term(bench)
+        for blind_s in (0.6, 1.3, 2.15, 3.0, 7.4):
+            cuts = bench.world.partition(await agents(bench), peers)
+            await asyncio.sleep(blind_s)
+            bench.world.heal(cuts)
+            await asyncio.sleep(2)
+        assert await term(bench) == before
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    ("active_loses", "standby_loses"),
+    [(["instrument"], ["store0"]), (["instrument"], EDGES), (["edge0"], [])],
+)
+def test_nobody_hands_over_to_a_standby_that_would_do_no_better(active_loses, standby_loses):
+    bench = Bench()
+
+    async def story():
+        (active, standby), before = await agents(bench), await term(bench)
+        bench.world.partition([active], active_loses)
+        bench.world.partition([standby], standby_loses)
+        await asyncio.sleep(8)
+        assert await term(bench) == before
+
+    bench.run(story)

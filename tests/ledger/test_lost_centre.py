@@ -1,0 +1,38 @@
+"""A ledger that has lost only the centre hands over to one that has it."""
+
+import asyncio
+
+from beamloop.control.lease import holder_in
+from beamloop.control.store import open_store
+from tests.ledger.corrections import Shift
+
+
+def test_the_lease_moves_once_when_the_leader_loses_the_centre_and_stays_when_all_do():
+    async def story(shift):
+        world, store = shift.world, open_store(shift.world.host("scientist"), shift.cluster)
+
+        async def holder():
+            return holder_in(await store.get("lease/ledger"))
+
+        async def indexed():
+            return sum(result.remote.indexed for result in (await shift.results()).values())
+
+        await asyncio.sleep(1)
+        first = await holder()
+        for down_s in (2.0, 5.3):
+            world.set_link_down(True)
+            await asyncio.sleep(down_s)
+            world.set_link_down(False)
+            await asyncio.sleep(3)
+        assert (await holder()).term == first.term
+
+        cuts = world.partition([first.node], world.link.remote)
+        await asyncio.sleep(3)
+        assert (await holder()).node != first.node
+        before = await indexed()
+        await asyncio.sleep(4)
+        assert await indexed() > before
+        assert (await holder()).term == first.term + 1
+        world.heal(cuts)
+
+    Shift(1, story).play()
