@@ -128,6 +128,10 @@ def no_fencing(patch):
     patch.setattr(instrument.Router, "call", deaf_to_terms)
 
 
+def no_handover(patch):
+    patch.setattr("beamloop.control.handover._better_connected", lambda *_: None)
+
+
 def no_experiment_check(patch):
     patch.setattr(Badge, "agrees_with", lambda *_: True)
 
@@ -146,6 +150,7 @@ def no_experiment_check(patch):
         (publish_before_commit, Focus(("kill",), ("ledger",)), "A result is committed"),
         (no_epoch_check, Focus(("kill",), ("worker",)), "Promise 5: a command against an outdated"),
         (no_fencing, Focus(("pause",), ("agent",)), "Promise"),
+        (no_handover, Focus(("kill",), ("worker",)), "A leader that has lost a path"),
         (no_experiment_check, Focus(("kill",), ("worker",)), "Experiments never mix"),
     ],
 )

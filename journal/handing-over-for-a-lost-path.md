@@ -1,0 +1,31 @@
+# Handing a lease over for a lost path
+
+A lease proves only a path to the store. An agent that had lost its instrument or its edge nodes kept it, so results were stale and nobody could steer
+until a person switched it off. A ledger that had lost the centre did the same to refinement. The seeded simulation missed this: it heals every fault
+before it asks for fresh results. It now also cuts a leader's path in a healthy cluster, and asks after 3 s.
+
+| Option | Outcome |
+|---|---|
+| The holder resigns when its own work fails | Not built: with a dead instrument the lease would go round for ever |
+| Compare the holder's failed readings with a standby's probe | Not built: a gateway that refuses every reading still answers a probe, so each standby looks better |
+| A standby reads the counter and the knobs | Not built: a reading of the knobs fences by term, and one of the counter changes which frames count as late |
+| All agents probe alike, and the holder compares | Chosen. It is the ledgers' rule with one more field, now in `control/handover.py` |
+
+- Paths are compared in a fixed order, so no two nodes can each look better to the other. The store comes first, or a standby without it would be
+  offered the lease again and again.
+- The lease goes to a named node. Released to anybody, it could pass between two blind agents while a third has the path. The pause after a release went with that.
+- A probe is repeated after 0.2 s and waits 0.5 s, so two agents notice one fault up to 0.7 s apart. A difference must therefore last for 1 s.
+- A ledger that has stood down for lagging is not given the lease for its path within 30 s. It would hand it straight back.
+
+On real processes, in network namespaces with etcd, on four shared cores, one run each:
+
+| Fault | Cost |
+|---|---|
+| The active agent loses the gateway, at 500 Hz | Stale for 1.4 of 30 s; 6 of 6 moves accepted; no frame unsaved |
+| It loses the edge nodes | Stale for 1.1 s; likewise |
+| It loses a motor record's IOC, at 300 Hz | Fresh after 2.2 s, and a move accepted after 2.4 s. In mid-move: fresh after 2.0 s, and the move settled |
+| The active ledger loses the centre | Handed over after 3.1 s, of which 1.5 s is the silence that ends a broker's session |
+| Both lose the gateway, the IOC or the centre, for 3 s and for 6.4 s | No handover in the six runs |
+
+Each agent of several sends about 25 small requests a second, and 5 more for each PV. When a path returns to all, a standby that reconnects over 1 s
+sooner gets the lease, once. A holder that cannot reach the standby keeps the lease.
