@@ -73,8 +73,9 @@ class Paths:
                 for path in self._probes:
                     tasks.create_task(self._keep_probing(path))
         finally:
-            for client in (self._store, *self._edges.ever(), *self._gateways.values()):
-                client.close()
+            self._store.close()
+            for caller in (*self._edges.ever(), *self._gateways.values()):
+                caller.close()
 
     async def _keep_probing(self, path: str) -> NoReturn:
         self._answered_at[path] = self._host.now()
