@@ -4,10 +4,14 @@ import asyncio
 
 import pytest
 
+from beamloop.control.agent.devices import Devices
+from beamloop.control.epics.channels import DELIVER_WITHIN_S
 from beamloop.control.lease import holder_in
-from beamloop.net.calls import Caller
+from beamloop.errors import Unreachable
+from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, HealthRequest
 from tests.control.bench import Bench
+from tests.control.test_unfenced import bench_with_records
 
 EDGES = ["edge0", "edge1", "edge2"]
 EITHER_PATH = pytest.mark.parametrize("peers", [["instrument"], EDGES[:2]], ids=["instrument", "edge nodes"])
@@ -103,5 +107,52 @@ def test_nobody_hands_over_to_a_standby_that_would_do_no_better(active_loses, st
         bench.world.partition([standby], standby_loses)
         await asyncio.sleep(8)
         assert await term(bench) == before
+
+    bench.run(story)
+
+
+def test_the_lease_stays_while_the_gateway_answers_every_agent_too_late_half_of_the_time(monkeypatch):
+    bench, is_slow = Bench(), asyncio.Event()
+
+    class SlowRouter(Router):
+        async def _answer(self, packet, connection):
+            await asyncio.sleep(bench.world.random.uniform(0.4, 0.6) if is_slow.is_set() else 0)
+            await super()._answer(packet, connection)
+
+    monkeypatch.setattr("tests.control.bench.Router", SlowRouter)
+
+    async def story():
+        before = await term(bench)
+        is_slow.set()
+        await asyncio.sleep(60)
+        is_slow.clear()
+        await asyncio.sleep(3)
+        assert await term(bench) == before
+
+    bench.run(story)
+
+
+def test_no_successor_acts_while_a_target_may_be_on_its_way_to_a_motor_record(monkeypatch):
+    """Its stop would take another connection, and could arrive first."""
+    bench, lossy = bench_with_records(monkeypatch, x_mm="m"), []
+
+    async def probe_pv(devices, _):
+        if devices._host.name in lossy:
+            raise Unreachable("The probe was lost.")
+
+    monkeypatch.setattr(Devices, "probe_pv", probe_pv)
+
+    async def story():
+        await asyncio.sleep(2)
+        before, bench.held = await term(bench), []
+        lossy.append(await bench.active_agent())
+        await asyncio.sleep(0.7)
+        assert (await bench.steering.submit(bench.command(set={"x_mm": 1.0}))).status == "accepted"
+        while not bench.held:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(DELIVER_WITHIN_S)
+        assert await term(bench) == before
+        await asyncio.sleep(1)
+        assert await term(bench) == before + 1
 
     bench.run(story)

@@ -94,7 +94,7 @@ class Agent:
             await lead(self._host, self._store, LEASE, self._serve, self._cluster.nodes("agent"))
 
     async def _serve(self, lease: Lease) -> None:
-        await self._handover.work_while_fittest(lease, self._work(lease))
+        await self._handover.work_while_fittest(lease, self._work(lease), self._devices.has_move_in_flight)
 
     async def _work(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster

@@ -81,16 +81,21 @@ class Handover:
         for caller in self._callers:
             caller.close()
 
-    async def work_while_fittest(self, lease: Lease, work: Coroutine[Any, Any, None]) -> None:
-        """Run `work` until another node is fitter, then cancel it and hand over. Raises like `Lease.release`."""
+    async def work_while_fittest(
+        self, lease: Lease, work: Coroutine[Any, Any, None], must_stay: Callable[[], bool] = lambda: False
+    ) -> None:
+        """Run `work` until another node is fitter, then cancel it and hand over. Raises like `Lease.release`.
+
+        While `must_stay` is true, a lost path causes no handover.
+        """
         async with asyncio.TaskGroup() as tasks:
             working = tasks.create_task(work)
-            fitter = await self._until_one_is_fitter()
+            fitter = await self._until_one_is_fitter(must_stay)
             log.warning("standing down, since %s %s", fitter.name, fitter.reason)
             working.cancel()
         await lease.release(fitter.name)
 
-    async def _until_one_is_fitter(self) -> _Fitter:
+    async def _until_one_is_fitter(self, must_stay: Callable[[], bool]) -> _Fitter:
         lagging_looks = cut_off_looks = 0
         cut_off_since = 0.0
         while True:
@@ -105,7 +110,7 @@ class Handover:
             if cut_off_looks == 1:
                 cut_off_since = self._host.now()
             has_lasted = self._host.now() >= cut_off_since + PATH_MISSED_FOR_S
-            if connected and has_lasted and cut_off_looks >= LOOKS_TO_BE_SURE:
+            if connected and has_lasted and cut_off_looks >= LOOKS_TO_BE_SURE and not must_stay():
                 return connected
 
     async def _others_if_unfit(self) -> list[Fitness]:

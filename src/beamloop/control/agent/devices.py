@@ -73,6 +73,10 @@ class Devices:
             with suppress(Refused):
                 await self._channels.read(name)
 
+    def has_move_in_flight(self) -> bool:
+        """Whether a target may be on its way to a motor record. Another agent's stop could overtake it."""
+        return self._epics is not None and self._host.now() < self._epics.in_flight_until
+
     def resume_from(self, readback: Setting, stamp: str) -> None:
         """Those of the last steady epoch."""
         self._lags = GatewayLags(self._config, readback, stamp)

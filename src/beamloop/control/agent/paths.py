@@ -30,6 +30,8 @@ from beamloop.storage.protocol import Probe
 PROBE_EVERY_S = 0.2
 STORE_TIMEOUT_S = 1.0
 ALARM_AFTER_S = 3.0
+# A peer that is slow or lossy for every agent answers a standby a few times in a row by chance.
+ANSWERS_TO_BE_SURE = 8
 STORE = "the control store"
 
 
@@ -54,12 +56,14 @@ class Paths:
             self._probes["the motors' gateway"] = self._any_gateway(config.motors)
         for name in devices.probed_pvs():
             self._probes[name] = partial(devices.probe_pv, name)
-        self._answers = dict.fromkeys(self._probes, False)
+        self._answers_in_a_row = dict.fromkeys(self._probes, 0)
         self._answered_at = dict.fromkeys(self._probes, math.inf)
 
     def reached(self, *, holds_lease: bool) -> tuple[bool, ...]:
         """For `Fitness.paths`. The lease itself tests its holder's path to the store."""
-        return tuple(answers or (holds_lease and path == STORE) for path, answers in self._answers.items())
+        if holds_lease:
+            return tuple(count > 0 or path == STORE for path, count in self._answers_in_a_row.items())
+        return tuple(count >= ANSWERS_TO_BE_SURE for count in self._answers_in_a_row.values())
 
     def standby_alarm(self) -> str | None:
         """The paths that a standby has lacked for a while, as a sentence."""
@@ -82,9 +86,10 @@ class Paths:
         while True:
             try:
                 await self._probes[path]()
-                self._answers[path], self._answered_at[path] = True, self._host.now()
+                self._answers_in_a_row[path] += 1
+                self._answered_at[path] = self._host.now()
             except (BeamloopError, TimeoutError):
-                self._answers[path] = False
+                self._answers_in_a_row[path] = 0
             await asyncio.sleep(PROBE_EVERY_S)
 
     def _any_gateway(self, *addresses: str) -> Callable[[], Awaitable[None]]:

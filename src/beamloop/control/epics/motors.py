@@ -13,7 +13,7 @@ from itertools import compress
 from typing import NamedTuple
 
 from beamloop.config.instrument import KnobConfig
-from beamloop.control.epics.channels import Channels
+from beamloop.control.epics.channels import DELIVER_WITHIN_S, Channels
 from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record, StopPermit
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.errors import Refused, Unreachable
@@ -22,6 +22,7 @@ from beamloop.net.host import Host
 ON_TARGET_QUIET_S = 0.15
 LONGEST_GAP_S = 1.0  # After a longer one, monitor events may have been dropped or still be on their way.
 WAKE_S = 0.2  # An IOC that has hung is given this long to carry out the writes that waited for it.
+IN_FLIGHT_S = 1.5 * DELIVER_WITHIN_S  # The kernel may count that limit from its first retransmission.
 _READ = (*MOTION_FIELDS, *ALARM_FIELDS)
 
 Permit = Callable[[], Awaitable[None]]
@@ -95,6 +96,7 @@ class EpicsMotors:
         }
         self._boot = f"{host.random.getrandbits(48):x}"
         self._read_at = host.now()
+        self.in_flight_until = -math.inf  # By then the latest move's target has arrived, or never will.
         self._stop: object = None  # The latest one.
         self._answers_since: dict[str, float] = {}  # By knob, as far as that stop knows.
         self._braking_from: dict[
@@ -144,6 +146,7 @@ class EpicsMotors:
         for index, (name, target) in enumerate(targets.items()):
             try:
                 await permit()
+                self.in_flight_until = self._host.now() + IN_FLIGHT_S
                 self._motors[name].await_target(float(target), self._host.now())
                 await self._records[name].write_target(float(target))
             except Unreachable as error:
