@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
+from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.state import Head
 from beamloop.control.epics.record import Record
 from tests.control import test_unfenced
@@ -149,6 +150,13 @@ def test_an_agents_state_with_the_watched_targets_of_release_0_4_0_is_read():
     assert (head.order, head.told_records) == (7, (7, False))
 
 
+@pytest.mark.parametrize(("successor", "blockers"), [("agent1", ("agent0",)), ("agent0", ())])
+def test_a_block_that_release_0_4_0_stored_holds_for_other_agents(bench, successor, blockers):
+    head = msgspec.json.decode(b'{"agent":"agent1","blocked_by":"agent0"}', type=Head)
+    CommandLog(bench.cluster, head, successor, 0.0, float)
+    assert (head.blockers, head.blocked_by) == (blockers, "")
+
+
 async def pause_the_agent_in_its_stop(bench, monkeypatch, method, *, before):
     """Returns its name once its successor has ended the stop. It is paused `before` or after a method of `Record`."""
     first, number, plain = await bench.active_agent(), bench.map.current.number, getattr(Record, method)
@@ -214,5 +222,37 @@ def test_a_record_that_was_away_at_the_stop_has_its_stored_target_taken_back(ben
         bench.away.clear()
         await asyncio.sleep(5)
         assert ((await bench.decision("stop")).state, bench.fields["m.VAL"]) == ("settled", 0)
+
+    bench.run(story)
+
+
+def test_a_second_agent_that_is_paused_in_a_stop_blocks_moves_too(bench, monkeypatch):
+    async def story():
+        bench.fields |= {"m.VAL": 4.0, "m.DISA": 1}
+        await asyncio.sleep(3)
+        first = await pause_the_agent_in_its_stop(bench, monkeypatch, "write_target", before=True)
+        second, plain = await bench.active_agent(), Record.write_target
+
+        async def changing_places(*arguments):
+            monkeypatch.setattr(Record, "write_target", plain)
+            bench.world.pause(second)
+            bench.world.resume(first)
+            await asyncio.sleep(0.001)
+            await plain(*arguments)
+
+        monkeypatch.setattr(Record, "write_target", changing_places)
+        bench.fields["m.VAL"] = 4.0
+        await bench.send(set={"jet_um": 0.0})
+        await asyncio.sleep(0.5)
+        assert (await bench.send(stop=True)).status == "accepted"
+        await asyncio.sleep(10)
+        assert await bench.active_agent() == first
+        bench.fields["m.DISA"] = 0
+        reply = await bench.send(set={"x_mm": 2.0})
+        assert reply.code == "blocked"
+        assert second in reply.reason
+        bench.world.resume(second)
+        await asyncio.sleep(2)
+        assert (await bench.change(set={"x_mm": 2.0})).setting["x_mm"] == 2.0
 
     bench.run(story)

@@ -43,12 +43,11 @@ class CommandLog:
         if (move := head.move) and move.state == "accepted":
             may_be_written = bool(move.targets) and head.told_records[0] == move.reply.order
             if may_be_written:
-                head.blocked_by = head.agent
+                head.blockers += (head.agent,)
             if may_be_written or move.failure_code:
                 self._start(failure_of(move))
         head.agent = agent
-        if head.blocked_by == agent:
-            head.blocked_by = ""
+        head.blockers, head.blocked_by = tuple(sorted({*head.blockers, head.blocked_by} - {"", agent})), ""
 
     @property
     def waits_for_person(self) -> bool:
@@ -109,7 +108,7 @@ class CommandLog:
         if command.confirm and targets:
             head.held = head.held | targets
         elif command.confirm:
-            head.blocked_by = ""
+            head.blockers = ()
         head.order += 1
         head.stop_only = stop_only
         head.commanded = head.commanded | targets
@@ -183,15 +182,15 @@ class CommandLog:
         if command.confirm:
             if head.move and self.waits_for_person:
                 return head.move.targets
-            if not head.blocked_by or epoch.kind != "steady":
+            if not head.blockers or epoch.kind != "steady":
                 raise Rejected("nothing_to_confirm", "Nothing is waiting to be confirmed.")
         # The agent's own cluster file may lack an edit that is in force.
         thresholds = {
             name: getattr(epoch.setup, name) for name in Thresholds.__struct_fields__ if epoch.setup
         }
         targets = rules.targets_of(command, self._cluster, thresholds | epoch.setting)
-        if head.blocked_by and "record" in rules.kinds(self._config, targets):
-            raise Rejected("blocked", blocked_notice(head.blocked_by))
+        if head.blockers and "record" in rules.kinds(self._config, targets):
+            raise Rejected("blocked", blocked_notice(head.blockers[0]))
         return targets
 
     def _check_no_stop_since(self, move: Command) -> None:

@@ -109,15 +109,14 @@ class Mover:
                         await self._survey_now.wait()
                 self._survey_now.clear()
 
-    async def await_predecessor(self) -> None:
+    async def await_predecessor(self, name: str) -> None:
         """An agent that says it is standing by has no move left to send. Silence proves nothing."""
-        name = self._sequencer.head.blocked_by
         for node in self._cluster.nodes("agent"):
             if node.name == name:
                 with closing(Caller(self._host, node.address)) as caller:
-                    while self._sequencer.head.blocked_by and not await _stands_by(caller):
+                    while name in self._sequencer.head.blockers and not await _stands_by(caller):
                         await asyncio.sleep(ASK_PREDECESSOR_EVERY_S)
-        self._sequencer.on_unblocked(self._host.now())
+        self._sequencer.on_unblocked(name, self._host.now())
 
     async def _follow_energy(self, reducers: reduction.Reducers) -> None:
         """If the knob `photon_ev` rests at a new energy, commit that and tell the edge nodes."""
@@ -215,8 +214,7 @@ class Mover:
                     order, permit, earlier, note, partial(self._permit_stop, order)
                 )
             finally:
-                if head.blocked_by == head.agent:
-                    self._sequencer.on_unblocked(self._host.now())
+                self._sequencer.on_unblocked(head.agent, self._host.now())
 
         stops = stop_records(), self._devices.stop_gateway(self._lease.term, order)
         errors = [it for it in await asyncio.gather(*stops, return_exceptions=True) if it]
@@ -244,7 +242,7 @@ class Mover:
         """
         head = self._sequencer.head
         if field == "VAL":
-            head.blocked_by = head.blocked_by or head.agent
+            head.blockers = tuple(sorted({*head.blockers, head.agent}))
             self._sequencer.on_head_changed(self._host.now())
             await self._permit(order)
         elif not self._lease.unexpired():

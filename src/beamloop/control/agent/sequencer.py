@@ -302,9 +302,10 @@ class Sequencer:
         """The mover has noted something there, which a successor must know."""
         self.write(now, more)
 
-    def on_unblocked(self, now: float) -> None:
-        if self.head.blocked_by:
-            self.head.blocked_by = ""
+    def on_unblocked(self, agent: str, now: float) -> None:
+        """This agent has no write to a motor record left to send."""
+        if agent in self.head.blockers:
+            self.head.blockers = tuple(name for name in self.head.blockers if name != agent)
             self.write(now)
 
     def _is_cleared(self, order: Order, now: float) -> bool:

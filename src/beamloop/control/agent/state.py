@@ -78,7 +78,8 @@ class Head(msgspec.Struct):
     held: Setting = {}  # Knobs that a person has set and confirmed.
     reduction: Reduction = Reduction()
     agent: str = ""  # Who wrote this.
-    blocked_by: str = ""  # An agent that may still send a move to a motor record.
+    blockers: tuple[str, ...] = ()  # The agents that may still send a move to a motor record.
+    blocked_by: str = ""  # One such agent, as 0.4.0 stored it. A new tenure moves it to `blockers`.
     decisions: int = 0
     order: int = 0
     last_stop: LastStop = LastStop()

@@ -111,11 +111,12 @@ class Tenure:
             tasks.create_task(self.committer.keep_committing())
             tasks.create_task(self.committer.keep_noting())
             tasks.create_task(mover.keep_ordering())
-            tasks.create_task(mover.await_predecessor())
+            for name in self.sequencer.head.blockers:
+                tasks.create_task(mover.await_predecessor(name))
 
     def alarms(self) -> list[str | None]:
-        blocked_by = self.sequencer.head.blocked_by
-        return [*self._troubles.values(), self.committer.trouble, blocked_by and blocked_notice(blocked_by)]
+        blocked = map(blocked_notice, self.sequencer.head.blockers)
+        return [*self._troubles.values(), self.committer.trouble, *blocked]
 
     async def submit(self, request: SubmitCommand) -> Reply:
         await self._await_knobs(request.command)
