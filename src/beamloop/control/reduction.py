@@ -120,6 +120,7 @@ class ReductionLoading(Message, frozen=True, omit_defaults=True):
     digest: int | None  # Of what its own files give. None: not read yet. 0: they cannot be read.
     unused_clen_mm: float | None = None  # Of its geometry file, where `distance_mm` replaces it.
     rival_generation: int | None = None  # Of other settings, if it or one of its lanes holds on to any.
+    starting: bool = False  # Lanes may not have connected yet, so it cannot pass a change on to them.
 
 
 class Surveyed(NamedTuple):
@@ -215,9 +216,11 @@ class Reducers:
 
     def awaited(self) -> list[str]:
         """The nodes that missed the last `load` or `survey`, if two of them can be partners. Otherwise none."""
-        domains = _failure_domains(self._members.known.active(self._edges))
-        silent = sorted(domains.keys() - self._answered)
-        return silent if len({domains[name] for name in silent}) > 1 else []
+        return self._partners_among_all_but(self._answered)
+
+    def untold(self) -> list[str]:
+        """Like `awaited` after a `survey`, but nodes that are starting count too, since no lane hears from them."""
+        return self._partners_among_all_but({it for it in self._answered if not self._surveyed[it].starting})
 
     async def load(self, reduction: Reduction, *, by_majority: bool) -> int:
         """The digest on which the live nodes agree, or most nodes `by_majority`. Raises `Refused` with the cause."""
@@ -288,6 +291,11 @@ class Reducers:
     def close(self) -> None:
         for caller in self._callers.ever():
             caller.close()
+
+    def _partners_among_all_but(self, names: set[str]) -> list[str]:
+        domains = _failure_domains(self._members.known.active(self._edges))
+        others = sorted(domains.keys() - names)
+        return others if len({domains[name] for name in others}) > 1 else []
 
     async def _ask(self, name: str, request: LoadReduction, busy: set[str]) -> int | Refused | None:
         """While any node is `busy` loading, all are asked again: one may come back, fall silent or restart."""

@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 0.2
 BUILD_WITHIN_S = 4.0  # Raw frames are refused for at most so long, while the reducer in force is being built.
+LANES_CONNECT_WITHIN_S = 0.3  # After the node has started.
 LOOK_AGAIN_S = 2.0  # At files that do not give the reducer in force.
 _DIFFERS = (
     "This node's geometry, mask, calibration or thresholds differ from the epoch's, and are not used. They come into "
@@ -58,6 +59,7 @@ class LiveReducer:
         )
         self._unreadable = self._lacks = ""  # Why the files, and why the stored setup, gave no reducer.
         self._patient_until = -math.inf
+        self._starting_until = math.inf
         self._switched = asyncio.Event()
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
@@ -101,6 +103,7 @@ class LiveReducer:
             self._own = await self._files.load(Reduction(thresholds))
         self._switch()
         self.started.set()
+        self._starting_until = self._host.now() + LANES_CONNECT_WITHIN_S
         async with asyncio.TaskGroup() as tasks:
             for chore in self.recall.run, self.in_force.keep_forever, self.in_force.catch_up_forever:
                 tasks.create_task(chore())
@@ -121,9 +124,11 @@ class LiveReducer:
         in_force = self.in_force.reduction
         highest = max(in_force.generation, self.followers.highest_generation)
         rival = highest if highest > told.generation or in_force != told else None
+        starting = self._host.now() < self._starting_until
         if self._own is None or self._own_order != in_force.order:
-            return ReductionLoading(None, rival_generation=rival)
-        return ReductionLoading(0 if self._unreadable else self._own.digest, self._own.unused_clen_mm, rival)
+            return ReductionLoading(None, rival_generation=rival, starting=starting)
+        digest = 0 if self._unreadable else self._own.digest
+        return ReductionLoading(digest, self._own.unused_clen_mm, rival, starting)
 
     def _reducers_at(self, positions: list[Position]) -> list[Reduces | None]:
         """The reducer of each frame's capture, or None where that cannot be had."""

@@ -128,7 +128,7 @@ class Mover:
             sequencer.publish_reduction(new, self._host.now())
         await self._committer.flush()
         await reducers.survey(head.reduction)
-        if reducers.awaited():  # The transition goes on, and they are told again.
+        if reducers.untold():  # The transition goes on, and they are told again.
             await asyncio.sleep(RETRY_S)
         else:
             sequencer.energy.on_told(self._host.now())
@@ -263,8 +263,8 @@ class Mover:
                 await self._end_epoch(patient=True)
                 self._place_reduction()
                 await reducers.survey(head.reduction)
-                if awaited := reducers.awaited():  # The transition goes on, and they are told again.
-                    raise Unreachable(f"{', '.join(awaited)} have not heard of the change.")
+                if untold := reducers.untold():  # The transition goes on, and they are told again.
+                    raise Unreachable(f"{', '.join(untold)} have not heard of the change.")
 
     async def _load_reduction(self, order: Order, reducers: reduction.Reducers) -> bool:
         """Have the edge nodes load and store a change. True if it is still wanted then."""
