@@ -34,6 +34,7 @@ def parse_options():
     parser.add_argument("--changes", help="add and retire nodes: WAIT_S:VERB:NODE/...,...")
     parser.add_argument("--apart", action="store_true", help="no node or lane sees another's folder")
     parser.add_argument("--clocks", action="store_true", help="wall clocks are far apart, and jump")
+    parser.add_argument("--silent-export", action="store_true", help="export again, with an edge node dead")
     parser.add_argument("--edges", type=int, default=3)
     parser.add_argument("--racks", type=int, default=0, help="the edge nodes take them in turn")
     parser.add_argument("--scratch", type=Path, help="where the run's folder is made")

@@ -228,7 +228,7 @@ APART = {"apart": True, "seconds": 36}
 CENTRE = f"{ARCHIVES}+broker0+broker1+worker0+worker1"
 EVERYTHING = f"{EDGES}+{AGENTS}+{READERS}+{CENTRE}+store0"
 
-# Nodes are added and retired, epochs are indexed again, and clocks are wrong.
+# Nodes are added and retired, epochs are indexed again, clocks are wrong, and numbers are disputed.
 CASES |= {
     # Random faults, while a node of each tier is replaced.
     "replacing": APART
@@ -282,4 +282,14 @@ CASES |= {
     },
     # Wrong wall clocks alone must not lengthen a transition.
     "clocks": {"plan": "", "seconds": 30, "clocks": True},
+    # Random faults, with rival frames, reloads, a detector at another rate, and exports without a node.
+    "disputes": {
+        "plan": None,
+        "seconds": 40,
+        "dispute": 0.05,
+        "reload": True,
+        "true_rate_hz": 800,
+        "silent_export": True,
+        "expect": "disputes",
+    },
 }

@@ -36,9 +36,13 @@ class Changes:
     async def _step(self, verb, name, entry):
         cluster = self._cluster
         if verb == "add":
-            await asyncio.gather(
-                self._insist(entry, "add", name, *cluster.enlist(name)), self._switch_on(name)
-            )
+            adding = asyncio.create_task(self._insist(entry, "add", name, *cluster.enlist(name)))
+            await asyncio.sleep(2)
+            while not (adding.done() or await self._is_joining(name)):
+                await asyncio.sleep(0.5)
+            if not adding.done() or adding.result():
+                self._faults.switch_on(name, in_service=True)
+            await adding
         elif verb == "retire":
             if await self._insist(entry, "retire", name):
                 await self._faults.switch_off(name)
@@ -58,9 +62,10 @@ class Changes:
         else:
             await self._faults.interrupt(verb, name, 0.5)
 
-    async def _switch_on(self, name):
-        await asyncio.sleep(2)
-        self._faults.switch_on(name, in_service=True)
+    async def _is_joining(self, name):
+        """Whether `add` has listed the node. The manual has it started only then."""
+        nodes = await self._session.clients.get("/nodes") or []
+        return any((node["name"], node["state"]) == (name, "joining") for node in nodes)
 
     async def _insist(self, entry, *arguments):
         """The first try is mostly cut short. The command is then given until it succeeds, as the manual allows."""

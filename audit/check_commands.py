@@ -4,11 +4,14 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from audit.site import LIMIT, MANUAL, MASK, REDUCTION_KNOBS
+from audit.instrument import Move, positions
+from audit.site import LIMIT, MANUAL, MASK, READBACK_LAG_S, REDUCTION_KNOBS
 
 # A readback of the last 0.2 s may refuse a stop. It has 50 ms more for its way to the agent.
 REST_S = 0.25
 HALT_S = 1.0
+# A turn by hand that ended this long before a move was sent must have been seen. It has 50 ms for the ways.
+SEEN_S = READBACK_LAG_S + 0.05
 
 
 def _content(command):
@@ -18,7 +21,7 @@ def _content(command):
 
 
 def retunes(command):
-    return bool((command.get("set") or {}).keys() & {*REDUCTION_KNOBS, "geometry"})
+    return bool((command.get("set") or {}).keys() & {*REDUCTION_KNOBS, "geometry", "reload"})
 
 
 def _is_for_a_person(command):
@@ -76,7 +79,7 @@ def replies_never_change(record):
             if reply["status"] != "rejected":
                 yield f"{command} was accepted under the id of {decision['command']}"
         elif "by" not in command and any(
-            reply.get(name) != decision["reply"].get(name) for name in ("status", "order", "reason")
+            reply.get(name) != decision["reply"].get(name) for name in ("status", "order", "reason", "code")
         ):
             yield f"{command['id']} got {reply} at t={attempt['reply_t']:.2f}, but in the end {decision['reply']}"
 
@@ -194,6 +197,44 @@ def stops_reach_the_motors(record):
             yield f"{stop['command']} was accepted at t={stop['reply_t']:.2f}, but a motor ran on untold"
 
 
+def no_move_overtakes_a_stop(record):
+    """A move that is accepted after a stop shows that it is newer, or else belongs to a later epoch."""
+    decided = sorted(filter(None, record["decisions"].values()), key=lambda each: each["number"])
+    for move in accepted_commands(record):
+        command = move["command"]
+        earlier = [each for each in decided if each["number"] < move["number"]]
+        stop = next((each for each in reversed(earlier) if each["command"].get("stop")), None)
+        if (
+            not (stop and (command.get("set") or command.get("step")))
+            or command.get("after") == stop["command"]["id"]
+        ):
+            continue
+        if command.get("decisions") is not None:
+            overtaken = command["decisions"] < stop["number"]
+        else:
+            overtaken = stop["reply"].get("epoch") == command["epoch"]
+        if overtaken:
+            yield f"{command} was accepted after {stop['command']}, which was decision {stop['number']}"
+
+
+def no_move_undoes_a_turn_by_hand(record):
+    """When a move is sent, no knob has come to rest away from both its epoch's setting and its target."""
+    accepted = {each["command"]["id"]: each["command"] for each in accepted_commands(record)}
+    moves = [Move(**move) for move in record["moves"]]
+    for told in (each for each in record["told"] if each["targets"] and each["id"] in accepted):
+        setting = record["final"][accepted[told["id"]]["epoch"]]["setting"]
+        for knob, value in positions([it for it in moves if it.ended < told["t"] - SEEN_S], math.inf).items():
+            if min(abs(value - it) for it in (setting[knob], told["targets"].get(knob, math.inf))) > 0.01:
+                yield f"the motors were told {told}, although {knob} had gone from {setting[knob]} to {value}"
+
+
+def refusals_have_codes(record):
+    for decision in filter(None, record["decisions"].values()):
+        codes = bool(decision["reply"].get("code")), bool(decision.get("failure_code"))
+        if codes != (decision["state"] == "rejected", decision["state"] == "failed"):
+            yield f"the codes do not fit the state of {decision}"
+
+
 def tokens_are_needed(record):
     for answer in record["unentitled"]:
         if answer["status"] not in (401, 403):
@@ -206,5 +247,8 @@ CHECKS = [
     moves_happen_once_and_in_order,
     stops_are_refused_only_at_rest,
     stops_reach_the_motors,
+    no_move_overtakes_a_stop,
+    no_move_undoes_a_turn_by_hand,
+    refusals_have_codes,
     tokens_are_needed,
 ]

@@ -18,7 +18,7 @@ def only_poison_fails_an_indexer(record):
                 yield f"hit {key} is harmless, but is stored as {reason}"
     for result, lists in zip(record["final"], record["lists"], strict=True):
         keys = [(result["run"], frame) for frame in frames_in(result)]
-        poisoned = [key for key in keys if poison(key) and key in disks["hits"]]
+        poisoned = [key for key in keys if poison(key) and key in disks["counted hits"]]
         for key in poisoned:
             if key not in disks[poison(key)] or key[1] not in listed_frames(lists["failed"] or []):
                 yield f"hit {key} {poison(key)} its indexer, but is not stored and listed as such a failure"
@@ -29,7 +29,7 @@ def only_poison_fails_an_indexer(record):
 def outcomes_belong_to_their_hits(record):
     """Random spots are never indexed, and nineteen crystals in twenty are, given the right cell."""
     disks = record["disks"]
-    hits = [key for key in disks["hits"] if not (record["poison"] and poison_of(key[1]))]
+    hits = [key for key in disks["counted hits"] if not (record["poison"] and poison_of(key[1]))]
     for key in hits:
         if key in disks["indexed"] and not has_lattice(*key):
             yield f"hit {key} has no lattice, but is stored as indexed"

@@ -41,8 +41,8 @@ def single_frames_are_told_truly(record):
         state = "lost" if key[1] in lost[each["epoch"]] else "included" if key in disks["rows"] else "missing"
         true = {"epoch": each["epoch"], "state": state}
         if state == "included":
-            true["hit"] = key in disks["hits"]
-            true["outcome"] = "indexed" if key in disks["indexed"] else "failed" if true["hit"] else None
+            true["hit"] = key in disks["counted hits"]
+            true["outcome"] = ("indexed" if key in disks["indexed"] else "failed") if true["hit"] else None
             true["nodes"] = [name for name in answer.get("nodes", []) if name in disks["rows"][key]] or "some"
         if any(answer.get(name) != value for name, value in true.items()):
             yield f"frame {key} is told as {answer}, but should have {true}"

@@ -108,7 +108,7 @@ def lists_have_no_holes(record):
 
 def windows_have_fixed_denominators(record):
     """Each is one second of frames. Only the last of an epoch whose length is known may be shorter."""
-    size, growing = round(record["armings"][0]["rate_hz"]), of_unknown_length(record)
+    size, growing = round(record["rate_hz"]), of_unknown_length(record)
     for view in record["windows"]:
         if view["epoch"] >= len(record["final"]):
             yield f"epoch {view['epoch']} had windows, but is not in the last list"
@@ -135,11 +135,12 @@ def what_is_settled_stays(record):
         if before["epoch"] == after["epoch"]:
             was, now = before["edge"], after["edge"]
             arrived = now["coverage"]["included"] - was["coverage"]["included"]
+            rival_came = now["hits"] != was["hits"] or now["disputed"] > was["disputed"]
             rules = {
                 "opened again": before["state"] != "open" and after["state"] == "open",
                 "misses fewer frames than arrived": was["missing"] - now["missing"] > arrived,
                 "is no longer final": before["state"] == "final" != after["state"]
-                and not (arrived or now["hits"] != was["hits"] or record["beyond"])
+                and not (arrived or rival_came or record["beyond"])
                 and before["indexing"] == after["indexing"],
             }
             for rule in filter(rules.get, rules):
@@ -217,6 +218,15 @@ def counts_are_possible(record):
         }
         for rule in (rule for rule, holds in rules.items() if not holds):
             yield f"not so: {rule}, in epoch {result['epoch']} version {result['version']} at t={got_t:.2f}"
+
+
+def rates_are_measured(record):
+    """A steady epoch of 3 s or more ends with the detector's true rate, to the manual's 3%."""
+    armings = armings_by_run(record)
+    for result in (each for each in record["final"] if each["kind"] == "steady" and frames_in(each)):
+        true_hz, shown_hz = armings[result["run"]].rate_hz, result["rate_hz"] or record["rate_hz"]
+        if len(frames_in(result)) >= 3 * true_hz and abs(shown_hz / true_hz - 1) > 0.03:
+            yield f"epoch {result['epoch']} was taken at {true_hz} Hz, but shows {shown_hz}"
 
 
 def age_is_an_upper_bound(record):
@@ -348,6 +358,7 @@ def the_plan_had_its_effect(record):
         "new versions": any(
             keys for fact, keys in record["disks"].items() if re.fullmatch("indexed in [1-9].*", fact)
         ),
+        "disputes": record["disks"]["disputed"],
         "blind stops": blind_stops(record),
         "repeated stops": any(repeated_stops(record)),
     }
@@ -367,6 +378,7 @@ CHECKS = [
     epochs_hold_one_setting,
     runs_are_minted_once,
     counts_are_possible,
+    rates_are_measured,
     age_is_an_upper_bound,
     the_python_client_turns_stale,
     verdicts_point_the_right_way,

@@ -6,7 +6,7 @@ from audit.check_commands import accepted_commands
 from audit.check_epochs import reduced_within
 from audit.check_versions import corrections, versions_of
 from audit.patterns import WEAK_SPOTS
-from audit.runs import frames_in
+from audit.runs import frames_in, stored_in
 
 DEFAULT_MIN_PEAKS = 12
 
@@ -61,8 +61,11 @@ def epochs_keep_their_geometry(record):
         fitting = {wanted, "none"} if versions[result["epoch"]][-1]["cell"] == "wrong" else {wanted}
         if exported["file"] != wanted or exported["lattices"].keys() - fitting:
             yield f"epoch {result['epoch']} was taken with {wanted}, but its export fits {exported}"
-        if not record["beyond"] and sum(exported["lattices"].values()) != result["remote"]["indexed"]:
-            yield f"epoch {result['epoch']} has {result['remote']['indexed']} indexed, but its stream has {exported}"
+        facts = "indexed", "counted hits", "without pixels"
+        left_out = set.intersection(*(stored_in(record, fact, result) for fact in facts))
+        indexed = result["remote"]["indexed"] - len(left_out)
+        if not record["beyond"] and sum(exported["lattices"].values()) != indexed:
+            yield f"epoch {result['epoch']} has {indexed} indexed with pixels, but its stream has {exported}"
     # A correction may give the same panels another name.
     if corrections(record):
         pairs = {(wanted, min(it for name, it in pairs if name == wanted)) for wanted, _ in pairs}
@@ -72,9 +75,24 @@ def epochs_keep_their_geometry(record):
 
 def transitions_are_exported(record):
     for result in (each for each in record["final"] if each["kind"] == "transition"):
-        hits = sum((result["run"], frame) in record["disks"]["hits"] for frame in frames_in(result))
+        hits = len(stored_in(record, "counted hits", result) - stored_in(record, "without pixels", result))
         if (exported := record["exported"].get(f"transition_{result['epoch']:04}", 0)) != hits:
             yield f"transition {result['epoch']} has {hits} stored hits, but {exported} were exported"
 
 
-CHECKS = [weak_frames_follow_the_threshold, epochs_keep_their_geometry, transitions_are_exported]
+def exports_need_every_edge_node(record):
+    """While one is dead an export writes all the same files. It succeeds only if `--without` names that node."""
+    for how, export in (record["silent_exports"] or {}).items():
+        if export["code"] != (how == "plain"):
+            yield f"the {how} export exited with {export['code']}: {export['said']}"
+        for name, counts in export["counts"].items():
+            if counts != record[name]:
+                yield f"the {how} export has {name} {counts}, but that from all nodes has {record[name]}"
+
+
+CHECKS = [
+    weak_frames_follow_the_threshold,
+    epochs_keep_their_geometry,
+    transitions_are_exported,
+    exports_need_every_edge_node,
+]

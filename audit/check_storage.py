@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter
 
-from audit.runs import armings_by_run, frames_in, of_unknown_length
+from audit.runs import armings_by_run, frames_in, of_unknown_length, stored_in
 from audit.site import COUNTER_LAG_S
 
 
@@ -29,18 +29,34 @@ def _offered(blocks):
             yield (block["run"], frame), hit
 
 
-def gone_frames(record):
-    """In a run with `--beyond`: acknowledged frames that are on no disk, and were sent before the last wipe."""
+def _only_row_is_stored(disks, key):
+    return key in disks["rows"] and disks["rows"][key] == disks["row alone"].get(key)
+
+
+def _exposed_frames(record):
+    """In a run with `--beyond`: each acknowledged frame that was sent before the last wipe, and whether it is a hit."""
     if not record["beyond"]:
         return set()
     wiped_t = max((each["t"] for each in record["faults"] if each["kind"] == "wipe"), default=float("inf"))
     early = (block for block in record["blocks"] if "acked_t" in block and block["offered_t"] < wiped_t)
-    return {key for key, hit in _offered(early) if key not in record["disks"]["hits" if hit else "rows"]}
+    return set(_offered(early))
+
+
+def gone_frames(record):
+    """The exposed frames that are on no disk."""
+    return {
+        key for key, hit in _exposed_frames(record) if key not in record["disks"]["hits" if hit else "rows"]
+    }
 
 
 def acknowledged_frames_are_held_twice(record):
     """A copy that needs its parity counts only on a disk that was made to rot. Elsewhere it was written wrong."""
     disks, gone = record["disks"], gone_frames(record)
+    gone |= {
+        key
+        for key, hit in _exposed_frames(record)
+        if (key in disks["without pixels"] if hit else _only_row_is_stored(disks, key))
+    }
     rotten = {name for each in record["faults"] if each["kind"] == "rot" for name in each["names"]}
     if not (record["faults"] or record["calm"]):  # The faults came from outside, and are not known.
         rotten = set(record["keepers"])
@@ -51,7 +67,7 @@ def acknowledged_frames_are_held_twice(record):
     for key, hit in _offered(block for block in record["blocks"] if "acked_t" in block):
         if key in gone:
             continue
-        flawed = disks["mended"].get(key, set()) - rotten
+        flawed = (disks["mended"].get(key, set()) - rotten) | disks["row alone"].get(key, set())
         rows, pixels = (
             disks[fact].get(key, set()) - flawed for fact in ("hits" if hit else "rows", "pixels")
         )
@@ -135,13 +151,14 @@ def epochs_tile_each_run(record):
 
 
 def final_counts_match_the_disks(record):
-    disks, growing = record["disks"], of_unknown_length(record)
+    growing = of_unknown_length(record)
     for result, lists in zip(record["final"], record["lists"], strict=True):
         epoch, edge, remote = result["epoch"], result["edge"], result["remote"]
         frames = frames_in(result)
-        rows, hits, outcomes, indexed, hung, crashed = (
-            {frame for frame in frames if (result["run"], frame) in disks[name]}
-            for name in ("rows", "hits", "outcomes", "indexed", "hung", "crashed")
+        rows, disputed = stored_in(record, "rows", result), stored_in(record, "disputed", result)
+        hits, without_pixels, outcomes, indexed, hung, crashed = (
+            stored_in(record, fact, result) - disputed
+            for fact in ("hits", "without pixels", "outcomes", "indexed", "hung", "crashed")
         )
         if None in lists.values():
             yield f"epoch {epoch}: a list or its windows could not be had"
@@ -149,7 +166,7 @@ def final_counts_match_the_disks(record):
         listed = listed_frames(lists["missing"])
         included = edge["coverage"]["included"]
         # A transition of unknown length has no short last window.
-        spare = len(frames) % round(record["armings"][0]["rate_hz"]) if epoch in growing else 0
+        spare = len(frames) % round(record["rate_hz"]) if epoch in growing else 0
         # Nor has one that holds a leap of the counter any window.
         spare = len(frames) if holds_a_leap(record, result) else spare
         unwindowed = set(frames[len(frames) - spare :])
@@ -171,7 +188,7 @@ def final_counts_match_the_disks(record):
             ),
             "hits exported": (
                 record["exported"].get(f"epoch_{epoch:04}", 0),
-                len(hits) if result["kind"] == "steady" else 0,
+                len(hits - without_pixels) if result["kind"] == "steady" else 0,
             ),
         }
         # Lost frames stay in the counts. `losses_are_listed` judges those.
@@ -179,6 +196,7 @@ def final_counts_match_the_disks(record):
             pairs |= {
                 "included": (included, len(rows)),
                 "hits": (edge["hits"], len(hits)),
+                "hits with pixels": (edge["pixels"]["two"], len(hits - without_pixels)),
                 "missing": (edge["missing"], len(frames) - len(rows)),
                 "outcomes": (remote["hits_refined"], len(outcomes)),
                 "indexed": (remote["indexed"], len(indexed)),

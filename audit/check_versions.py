@@ -1,11 +1,10 @@
 """Indexing again: which epochs get a new version, what it is made with, and that no two are ever mixed."""
 
 import itertools
-from collections import defaultdict
 
 from audit.check_commands import accepted_commands
 from audit.patterns import AXES, CELLS, geometry_text, has_lattice
-from audit.runs import frames_in
+from audit.runs import stored_in, versions_shown
 from audit.site import GEOMETRIES
 
 NAMES = {geometry_text(name): name for name in AXES} | {text: name for name, text in CELLS.items()}
@@ -72,8 +71,7 @@ def corrections_reach_their_epochs(record):
 
 
 def _stored(record, fact, result, version):
-    keys = record["disks"].get(f"{fact} in {version}", {})
-    return {frame for frame in frames_in(result) if (result["run"], frame) in keys}
+    return stored_in(record, f"{fact} in {version}", result)
 
 
 def outcomes_follow_their_version(record):
@@ -89,12 +87,9 @@ def outcomes_follow_their_version(record):
 
 def results_rest_on_one_version(record):
     """No result counts more than its version has stored. It changes over in one step, and never back."""
-    by_epoch = defaultdict(dict)
-    for view in record["views"] if not record["beyond"] else []:
-        by_epoch[view["result"]["epoch"]][view["result"]["version"]] = view["result"]
-    for final in record["final"]:
-        epoch = final["epoch"]
-        results = [result for _, result in sorted(by_epoch[epoch].items())]
+    by_epoch = versions_shown(record)
+    for final in record["final"] if not record["beyond"] else []:
+        results = by_epoch[epoch := final["epoch"]]
         for version, shown in itertools.groupby(results, lambda each: each["indexing"]["version"]):
             stored = [len(_stored(record, fact, final, version)) for fact in ("outcomes", "indexed")]
             for remote in (each["remote"] for each in shown):
@@ -106,10 +101,12 @@ def results_rest_on_one_version(record):
                 ):
                     yield f"epoch {epoch} showed {remote} for version {version}, which has {stored} on disk"
         for before, after in itertools.pairwise(results):
+            # Each new dispute may take one outcome away.
+            disputes = max(0, after["edge"]["disputed"] - before["edge"]["disputed"])
             was, now = ((each["indexing"]["version"], each["remote"]["indexed"]) for each in (before, after))
-            if now < was:
+            if (now[0], now[1] + disputes) < was:
                 yield f"the version and indexed count of epoch {epoch} fell from {was} to {now}"
-            if after["remote"]["hits_refined"] < before["remote"]["hits_refined"]:
+            if after["remote"]["hits_refined"] + disputes < before["remote"]["hits_refined"]:
                 yield f"epoch {epoch} shows fewer outcomes in version {now[0]} than before, in {was[0]}"
 
 

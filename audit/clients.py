@@ -6,6 +6,7 @@ import copy
 import itertools
 import json
 import time
+import zlib
 
 import aiohttp
 
@@ -126,6 +127,10 @@ class Clients:
 
     async def _insist(self, command):
         """Impatient: it gives some tries up after milliseconds, and sends some twice at once."""
+        # Three moves in four say which stops they know of.
+        is_dated = command.keys() & {"set", "step"} and zlib.crc32(command["id"].encode()) % 4
+        if is_dated and (decisions := await self.get("/decisions", 0.3)):
+            command = command | {"decisions": decisions["count"]}
         while self.steering:
             copies = [
                 self.post(command, self._rng.choice([0.005, 0.3, 4.0]))

@@ -5,7 +5,7 @@ import time
 
 import numpy as np
 
-from audit.patterns import SHAPE
+from audit.patterns import RIVAL_SLOT, SHAPE
 from beamloop.model.records import FRAME_INFO
 
 LANE_SHARES = (0.7, 0.25, 0.05)
@@ -19,7 +19,7 @@ def hit_chance(setting):
 
 class Detector:
     def __init__(self, rng, patterns, counter, motors, options):
-        self._repeat, self._contradict = options.repeat, options.contradict
+        self._repeat, self._contradict, self._dispute = options.repeat, options.contradict, options.dispute
         self._rng, self._patterns, self._counter, self._motors = rng, patterns, counter, motors
         self._next_frame = {}
         self._tickets = {}
@@ -80,6 +80,8 @@ class Detector:
                 self._later(rng.choice([0.0, 1.0, 8.0]), arming, part, hits, 1)
             elif fate > 1 - self._repeat - self._contradict:
                 self._later(rng.choice([0.0, 1.0, 8.0]), arming, part[:1], [not hits[0]], 1)
+            elif fate > 1 - self._repeat - self._contradict - self._dispute:
+                self._later(rng.choice([0.0, 1.0, 8.0]), arming, part[:1], [rng.random() < 0.5], RIVAL_SLOT)
 
     def _later(self, delay_s, *offer):
         delay_s = max(delay_s, self._silent_until - time.monotonic())
@@ -92,6 +94,7 @@ class Detector:
         info = np.zeros(len(frames), FRAME_INFO)
         info["frame"], info["time_s"] = frames, arming.time_of(np.array(frames)) - arming.began
         info["monitor"], info["photon_ev"], info["slot"] = 1.0, np.nan, repeat
+        info["time_s"] += 0.0003 * (repeat == RIVAL_SLOT)
         block = {"run": run, "frames": frames, "hits": hits, "offered_t": time.monotonic(), "callbacks": 0}
         self.blocks.append(block)
         self._tickets[run, frames[0], repeat] = block

@@ -4,8 +4,8 @@ from collections import defaultdict
 
 import numpy as np
 
-from audit.patterns import CORNER, MONITORS, SHAPE, is_weak
-from beamloop.model.records import Kind
+from audit.patterns import CORNER, MONITORS, RIVAL_SLOT, SHAPE, is_weak
+from beamloop.model.records import FRAME_KINDS, Kind
 from beamloop.science.pixels import decompress
 from beamloop.storage.batch import select_rows
 from beamloop.storage.offline import read_folder
@@ -23,28 +23,35 @@ def read_node(folder, patterns):
             version, cause = divmod(reason, 8)
             for fact in ("outcomes", "indexed" if status == 1 else REASONS.get(cause, "failed")):
                 facts[f"{fact} in {version}"].add((stored.records.run, frame))
-    for stored in read_folder(folder, [Kind.FRAMES]):
-        rows = stored.records.rows[["frame", "flags", "reduction", "pixel_bytes", "monitor"]].tolist()
-        for place, (frame, flags, version, pixel_bytes, monitor) in enumerate(rows):
+    for stored in read_folder(folder, FRAME_KINDS):
+        whole_record = stored.records.kind == Kind.FRAMES
+        rows = stored.records.rows[["frame", "flags", "reduction", "pixel_bytes", "monitor", "slot"]].tolist()
+        for place, (frame, flags, version, pixel_bytes, monitor, slot) in enumerate(rows):
             key, hit = (stored.records.run, frame), bool(flags & 1)
             if monitor in SENDERS:
                 facts[SENDERS[monitor]].add(key)
                 continue
+            sort = "rival" if slot == RIVAL_SLOT else "own"
             true = {
                 "rows": True,
+                f"{sort} rows": True,
+                f"whole {sort} hits": hit and whole_record,
+                "whole records": whole_record,
                 f"version {version}": True,
                 "hits": hit,
                 f"{'hit' if hit else 'blank'} under {version}": is_weak(*key),
-                "pixels": hit and stored.whole,
-                "kept blanks": not hit and pixel_bytes,
-                "blank pixels": not hit and pixel_bytes and stored.whole,
+                "pixels": hit and whole_record and stored.whole,
+                "kept blanks": not hit and whole_record and pixel_bytes,
+                "blank pixels": not hit and whole_record and pixel_bytes and stored.whole,
             }
             if true["blank pixels"] or true["pixels"]:
                 look = _compare(patterns, key, hit, select_rows(stored.records, [place]))
                 true["wrong" if look is None else f"{look} {version}"] = True
             for fact in filter(true.get, true):
                 facts[fact].add(key)
-    facts["mended"] = facts["rows"] - set(_intact_frames(folder))
+    whole_records = facts.pop("whole records", set())
+    facts["row alone"] = facts["rows"] - whole_records
+    facts["mended"] = whole_records - set(_intact_frames(folder))
     return {fact: sorted(keys) for fact, keys in facts.items()}
 
 
@@ -80,4 +87,8 @@ def holders(nodes):
         for fact, keys in facts.items():
             for key in keys:
                 disks[fact].setdefault(tuple(key), set()).add(name)
+    disks["disputed"] = {key: disks["rows"][key] for key in disks["rival rows"] if key in disks["own rows"]}
+    whole_hits = disks["whole own hits"] | disks["whole rival hits"]
+    for fact, others in (("counted hits", disks["disputed"]), ("without pixels", whole_hits)):
+        disks[fact] = {key: names for key, names in disks["hits"].items() if key not in others}
     return disks

@@ -1,5 +1,6 @@
 """What the exported files hold, and which geometry they fit."""
 
+import csv
 import re
 from collections import Counter
 
@@ -10,9 +11,22 @@ import numpy as np
 from audit.patterns import AXES, DISTANCE_MM, PHOTON_EV, PIXEL_MM, SIDE
 
 
-def hits_in(path):
+def _hits_in(path):
     with h5py.File(path) as file:
         return len(file["/entry_1/data_1/data"])
+
+
+def read_counts(folder):
+    """By file name: how many hits were exported, how many apart as disputed, and the frames without pixels."""
+    disputed = set(folder.glob("disputed/**/*.cxi"))
+    return {
+        "exported": {path.stem: _hits_in(path) for path in set(folder.rglob("*.cxi")) - disputed},
+        "exported_disputed": {path.stem: _hits_in(path) for path in disputed},
+        "exported_without_pixels": {
+            path.stem: [int(row["frame"]) for row in csv.DictReader(path.read_text().splitlines())]
+            for path in folder.glob("without_pixels/*.csv")
+        },
+    }
 
 
 def _named_geometry(text):

@@ -19,7 +19,9 @@ def add_load_options(parser):
     parser.add_argument(
         "--reindex", action="store_true", help="have epochs indexed again, not with --geometry"
     )
-    parser.set_defaults(changes="")
+    parser.set_defaults(changes="", silent_export=False)
+    parser.add_argument("--reload", action="store_true", help="steer `reload=1` too")
+    parser.add_argument("--true-rate-hz", type=float, help="the detector's, if not that of the cluster file")
     parser.add_argument("--ring", action="store_true", help="overwrite and reuse each buffer in its callback")
     parser.add_argument("--raw-lane", action="store_true", help="the second lane leaves reducing to the edge")
     parser.add_argument("--astray", action="store_true", help="a further lane makes up run and frame numbers")
@@ -43,6 +45,7 @@ def add_load_options(parser):
     parser.add_argument("--unseen-ends", action="store_true", help="the counter misses the end of each run")
     parser.add_argument("--repeat", type=float, default=0.05, help="share of blocks that are offered twice")
     parser.add_argument("--contradict", type=float, default=0.005, help="share of blocks with a rival frame")
+    parser.add_argument("--dispute", type=float, default=0, help="the same, where the rival has another time")
     parser.add_argument(
         "--expect",
         choices=[
@@ -56,6 +59,7 @@ def add_load_options(parser):
             "two geometries",
             "leaps",
             "new versions",
+            "disputes",
         ],
         help="or the run is void",
     )

@@ -16,6 +16,8 @@ POISON_SPOTS = {"hung": 65, "crashed": 90}
 WEAK_SPOTS, WEAK_THRESHOLDS = 16, [10, 20]
 # The beam monitor of frames that a wrong sender made. That of the detector's own is 1.
 MONITORS = {"foreign": 2.0, "stray": 3.0}
+# The `slot` of a frame that takes the number of another, but has a time of its own.
+RIVAL_SLOT = 2
 
 GEOMETRY = f"""\
 clen = {DISTANCE_MM / 1000}

@@ -8,6 +8,7 @@ from audit import (
     check_changes,
     check_commands,
     check_epochs,
+    check_hits,
     check_indexing,
     check_loss,
     check_results,
@@ -21,7 +22,7 @@ from audit import (
 )
 from audit.patterns import CELLS
 from audit.report import CHECKS
-from audit.runs import armings_by_run, frames_in
+from audit.runs import armings_by_run, frames_in, stored_in
 from audit.site import MANUAL, MASK
 
 
@@ -262,7 +263,39 @@ def _correct_unheeded(record):
     first["verdict"] |= {"yield": "better", "against": 0, "indexing_versions": [0, version]}
 
 
+def _hide_lost_pixels(record, how):
+    result = _steady(record)
+    frame = min(stored_in(record, "counted hits", result) - stored_in(record, "without pixels", result))
+    if how == "unlisted":
+        record["disks"]["without pixels"][result["run"], frame] = {"edge0", "edge1"}
+    elif how == "named in vain":
+        record["exported_without_pixels"][f"epoch_{result['epoch']:04}"] = [frame]
+    else:
+        _last_view(record)["edge"]["pixels"]["two"] -= 1
+        _last_view(record)["edge"]["pixels"]["pending"] += 1
+
+
+def _acknowledge_a_row_alone(record):
+    key = _acknowledged(record)["run"], _acknowledged(record)["frames"][0]
+    record["disks"]["row alone"][key] = record["disks"]["rows"][key]
+
+
+def _move_despite_a_stop(record, decisions):
+    move = next(each for each in check_commands.accepted_commands(record) if each["command"].get("set"))
+    move["command"] |= {"decisions": decisions, "after": None}
+    _decide(record, "stop", "rejected", 0, epoch=move["command"]["epoch"], stop=True)
+    record["decisions"]["stop"]["number"] = move["number"] - 0.5
+
+
+def _undo_a_turn(record):
+    told = next(each for each in reversed(record["told"]) if each["targets"])
+    turn = {"began": told["t"] - 0.3, "ended": told["t"] - 0.2, "after": {"jet_um": 999}}
+    record["moves"].append(record["moves"][-1] | turn)
+
+
 VARIANTS = {
+    check_hits.pixels_are_accounted_for: (_hide_lost_pixels, [["unlisted"], ["named in vain"], ["pending"]]),
+    check_commands.no_move_overtakes_a_stop: (_move_despite_a_stop, [[0], [None]]),
     check_changes.changes_of_nodes_finish: (_retire_in_vain, [[1]]),
     check_changes.only_nodes_in_service_take_frames: (_retire_in_vain, [[0]]),
     check_setups.epochs_keep_their_geometry: (_spoil_the_export, [["file"], ["lattices"]]),
@@ -276,6 +309,16 @@ VARIANTS = {
 # Each just misses the one case in which a stop may be called again.
 NEAR_MISSES = [([], True), ([1], False), ([2.5], True), ([1], True, 3)]
 PLANTS = {
+    check_hits.hits_fall_only_by_disputes: lambda record: _last_view(record)["edge"].update(hits=0),
+    check_hits.disputes_are_set_apart: lambda record: _steady(record)["edge"].update(disputed=-1),
+    check_results.rates_are_measured: lambda record: _steady(record).update(rate_hz=1),
+    check_commands.no_move_undoes_a_turn_by_hand: _undo_a_turn,
+    check_commands.refusals_have_codes: lambda record: check_commands.accepted_commands(record)[0].update(
+        state="failed", failure_code=None
+    ),
+    check_setups.exports_need_every_edge_node: lambda record: record.update(
+        silent_exports={"plain": {"code": 0, "said": "", "counts": {}}}
+    ),
     check_versions.corrections_reach_their_epochs: _correct_unheeded,
     check_versions.outcomes_follow_their_version: _correct_unheeded,
     check_versions.verdicts_compare_like_with_like: _correct_unheeded,
@@ -352,6 +395,7 @@ def main(folder):
     plants = [(check, PLANTS[check], ()) for check in CHECKS if check not in VARIANTS]
     plants += [(check, plant, how) for check, (plant, hows) in VARIANTS.items() for how in hows]
     plants += [(check_commands.moves_happen_once_and_in_order, _stop_twice, how) for how in NEAR_MISSES]
+    plants += [(check_storage.acknowledged_frames_are_held_twice, _acknowledge_a_row_alone, ())]
     for check, plant, how in plants:
         record = pickle.loads(frozen)
         plant(record, *how)

@@ -6,6 +6,7 @@ from audit import (
     check_changes,
     check_commands,
     check_epochs,
+    check_hits,
     check_indexing,
     check_loss,
     check_results,
@@ -24,6 +25,7 @@ CHECKS = [
     for module in (
         check_storage,
         check_loss,
+        check_hits,
         check_results,
         check_epochs,
         check_indexing,
@@ -67,6 +69,7 @@ def describe(record):
         f"Blocks given up: {sum('lost' in block for block in blocks)}. "
         f"Frames destroyed: {len(check_storage.gone_frames(record))}. Blanks kept: {len(disks['kept blanks'])}. "
         f"Hits hung: {len(disks['hung'])}, crashed: {len(disks['crashed'])}",
+        f"Hits without pixels: {len(disks['without pixels'])}. Disputed numbers: {len(disks['disputed'])}",
         f"Last transitions of unknown length: {len(of_unknown_length(record))}. "
         f"Store formats: {record['formats']}",
         f"Results seen: {len(record['views'])}. The Python client gave {len(stale)}, {sum(stale)} of them stale",

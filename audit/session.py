@@ -11,7 +11,7 @@ from audit.changes import Changes
 from audit.clients import HEALTHY, Clients
 from audit.corrections import correct_often
 from audit.detector import LANE_SHARES, Detector
-from audit.exports import hits_in, read_geometries
+from audit.exports import read_counts, read_geometries
 from audit.formats import store_formats
 from audit.gateway import Gateway
 from audit.instrument import Counter, Motors
@@ -45,7 +45,8 @@ class Session:
 
         self.cluster, self.options, self.rng = cluster, options, rng("mischief")
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
-        self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"], options.unseen_ends)
+        self.rate_hz = cluster.settings["detector"]["rate_hz"]
+        self.counter = Counter(rng("counter"), options.true_rate_hz or self.rate_hz, options.unseen_ends)
         self.motors = Motors(rng("motors"), cluster.lags_s, options.readings)
         self.gateway_rng, self.gateway = rng("gateway"), Gateway(cluster, self.counter, self.motors)
         patterns, self.person_rng = Patterns(options.seed, cluster.poison, options.weak), rng("person")
@@ -132,6 +133,7 @@ class Session:
     def _knobs(self):
         """Those that this run must change, with their values."""
         knobs = {"min_peaks": WEAK_THRESHOLDS[::-1]} if self.options.weak else {}
+        knobs |= {"reload": [1]} if self.options.reload else {}
         return knobs | ({"geometry": GEOMETRIES[::-1]} if self.options.geometry else {})
 
     async def _meddle(self):
@@ -259,7 +261,7 @@ class Session:
         lists = [
             {
                 which: await self._frame_list(result["epoch"], which)
-                for which in ("missing", "shed", "failed", "lost")
+                for which in ("missing", "shed", "failed", "lost", "without-pixels")
             }
             | {"windows": await clients.read_windows(result["epoch"])}
             for result in final
@@ -288,6 +290,7 @@ class Session:
     def observed(self):
         return {
             "armings": [dataclasses.asdict(arming) for arming in self.counter.armings],
+            "rate_hz": self.rate_hz,
             "assignments": self.counter.assignments,
             "moves": [dataclasses.asdict(move) for move in self.motors.moves],
             "told": self.motors.told,
@@ -322,6 +325,17 @@ class Session:
         } | {name: getattr(self.clients, name) for name in ("views", "windows", "tries", "errors", "outages")}
 
 
+async def _export_without_a_node(cluster):
+    """The exit code and the counts of an export while an edge node is dead, and of one that names that node."""
+    name, exports = cluster.named("edge")[-1], {}
+    await asyncio.to_thread(cluster.kill, name)
+    for how, options in {"plain": [], "without": ["--without", name]}.items():
+        out = cluster.folder / f"export-{how}"
+        done = await asyncio.to_thread(cluster.command, "export", "--out", str(out), *options)
+        exports[how] = {"code": done.returncode, "said": done.stderr[-600:], "counts": read_counts(out)}
+    return exports
+
+
 async def record_run(cluster, faults, options):
     # A full collection walks the whole record, which halts the gateway for up to 0.2 s.
     gc.set_threshold(*gc.get_threshold()[:2], 10**9)
@@ -340,10 +354,11 @@ async def record_run(cluster, faults, options):
                 cluster.command, "export", "--out", str(cluster.folder / "export")
             )
             supervisor.cancel()
+        record["silent_exports"] = await _export_without_a_node(cluster) if options.silent_export else None
     commands = {"audit": recount, "export": export}
     record["commands"] = {
         verb: [done.returncode, (done.stdout + done.stderr)[-1500:]] for verb, done in commands.items()
     }
-    record["exported"] = {path.stem: hits_in(path) for path in cluster.folder.glob("export/**/*.cxi")}
+    record |= read_counts(cluster.folder / "export")
     record["geometries"] = read_geometries(cluster.folder / "export")
     return record | session.observed()
