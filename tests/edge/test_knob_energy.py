@@ -10,6 +10,7 @@ from beamloop.adapters.export.frame_fields import frame_fields
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.reduction import Reducers
 from beamloop.edge.lane import Lane
+from beamloop.ledger.counting_rules import disputed_frames, traits_of
 from beamloop.ledger.reading import reader_for
 from beamloop.model.entries import Mark
 from beamloop.model.records import Kind
@@ -168,5 +169,22 @@ def test_a_frame_counted_at_an_earlier_energy_says_so_and_enters_no_verdict(it):
         [counted_ev] = frame_fields(records.rows, transition)["counted_at_ev"]
         assert records.details["intensity"][0] * counted_ev == pytest.approx(4 * PHOTONS * 7000, rel=0.002)
         assert not it.enters_verdicts(records, lower)
+
+    it.run(story)
+
+
+def test_a_hit_that_was_counted_at_two_energies_is_one_frame_whatever_peaks_each_found(it):
+    async def story():
+        await it.connect()
+        lower = await it.change(set={"photon_ev": 6000.3})
+        rows = (await it.record(lower.first_frame, 6000.3)).rows.repeat(2)
+        rows["n_peaks"][1] -= 1
+        assert disputed_frames(traits_of(rows, lower)).tolist() == [lower.first_frame]
+        for other_ev in -8000, np.nan:  # The knob's earlier energy, and the geometry's.
+            rows["photon_ev"][1] = other_ev
+            for epoch in lower, it.map.epochs[lower.number - 1]:
+                assert not len(disputed_frames(traits_of(rows, epoch)))
+        rows["photon_ev"] = 5000  # The frames' own, at which every reducer counts.
+        assert len(disputed_frames(traits_of(rows, lower))) == 1
 
     it.run(story)

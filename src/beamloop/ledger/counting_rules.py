@@ -12,6 +12,7 @@ import numpy.typing as npt
 from beamloop.model.entries import FINDINGS_SHIFT, Fact, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind, RowFlag, Table, sent_tags
+from beamloop.science.energies import knob_energy
 from beamloop.science.jit import step
 from beamloop.science.screening import Finding
 
@@ -63,16 +64,23 @@ def traits_of(rows: Table, epoch: Epoch) -> Table:
     """The TRAITS that all records of one frame share. A number is *disputed* if two of its records differ in one.
 
     `stamp` holds the low bits of the detector's time. `peaks_code` follows from a hit's number of peaks. It is 0, and
-    says nothing, where another reducer may have kept other peaks: under other settings, or beside hot pixels. Checksums
-    do not tell, since a row also holds what its reducer had learnt from other frames.
+    says nothing, where another reducer may have kept other peaks: under other settings, at another photon energy, or
+    beside hot pixels. Checksums do not tell, since a row also holds what its reducer had learnt from other frames.
     """
     traits = np.empty(len(rows), TRAITS)
     traits["frame"] = rows["frame"]
     with np.errstate(invalid="ignore", over="ignore"):
         traits["stamp"] = (rows["time_s"] * 1e6).astype(np.int64) & 0xFFFF
     tells = (rows["n_peaks"] > 0) & (rows["reduction"] == epoch.reduction) & (rows["n_hot"] == 0)
-    traits["peaks_code"] = (rows["n_peaks"] % 255 + 1) * tells
+    traits["peaks_code"] = (rows["n_peaks"] % 255 + 1) * (tells & _have_the_epochs_energy(rows, epoch))
     return traits
+
+
+def _have_the_epochs_energy(rows: Table, epoch: Epoch) -> npt.NDArray[np.bool_]:
+    """Which rows were counted at their frame's own energy, or at exactly the one that the epoch's reducers were told."""
+    calibrated = epoch.setup and "calibration.npz" in epoch.setup.files
+    knob_ev = (knob_energy(epoch) if calibrated else None) or 0.0
+    return np.asarray((rows["photon_ev"] > 0) | (np.fmax(-rows["photon_ev"], 0) == np.float32(knob_ev)))
 
 
 def trait_bits(traits: Table) -> npt.NDArray[np.uint64]:
