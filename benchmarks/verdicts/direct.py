@@ -46,7 +46,9 @@ class Stay:
             epoch.first_frame, self._size, *columns, frames.lane, frames.slot
         )
         self._shown, self._settled = self._unanswered.copy(), 0
-        self._sums = {name: [0, *self._answered[name].cumsum().tolist()] for name in ("frames", "answered")}
+        self._sums = {
+            name: [0, *self._answered[name].cumsum().tolist()] for name in ("frames", "answered", "indexed")
+        }
         self._slices = np.zeros(len(self._answered), SLICE)
         self._slices["captured"], self._slices["usable"] = self._size, self._answered["frames"]
         self._slices["hits"] = self._slices["usable_hits"] = self._answered["hits"]
@@ -66,6 +68,8 @@ class Stay:
         self.totals = {
             "usable": self._sums["frames"][slices],
             "usable_refined": self._sums["answered"][settled],
+            "usable_indexed": self._sums["indexed"][settled],
+            "recovered": 0,
         }
 
     def close(self) -> None:

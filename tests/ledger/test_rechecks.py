@@ -132,3 +132,33 @@ def test_recovered_hits_are_published_and_audited_but_leave_the_rates_alone(monk
         assert any(it.startswith("screening:") for it in result.warnings) and (await audit(hutch)).agrees
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize(("with_crystals", "call"), [(True, "undecided"), (False, "worse")])
+def test_a_move_that_adds_salt_is_called_worse_only_if_it_costs_crystals(monkeypatch, with_crystals, call):
+    hutch = Hutch(ledgers=1)
+    hutch.epochs[0] = replace(hutch.epochs[0], screening=SCREENING)
+
+    def has_salt(frames):
+        return (np.asarray(frames) >= (hutch.epochs[0].end_frame or np.inf)) & (np.asarray(frames) % 5 < 2)
+
+    def screen(_, rows, *__):
+        salted = (rows["n_peaks"] > 0) & has_salt(rows["frame"])
+        return (salted * (Finding.SALT | Finding.NOT_A_CRYSTAL)).astype("u1")
+
+    def has_lattice(frame):
+        return is_indexable(frame) and (with_crystals or not has_salt(frame) or frame % 25 == 0)
+
+    monkeypatch.setattr(Screener, "screen", screen)
+    monkeypatch.setattr("tests.ledger.hutch.is_indexable", has_lattice)
+
+    async def story():
+        for stay_s in 15, 20:
+            await asyncio.sleep(stay_s)
+            hutch.change(screening=SCREENING)
+        await hutch.until(lambda: hutch.seen.results[1].state == "final")
+        verdict = hutch.seen.results[1].verdict
+        assert (verdict.hit_rate, verdict.yield_) == (call, call)
+        assert {head.current.verdict.yield_ for _, head in hutch.commits} == {"undecided", call}
+
+    hutch.run(story)

@@ -77,7 +77,7 @@ def traits_of(rows: Table, epoch: Epoch) -> Table:
 
 
 def _have_the_epochs_energy(rows: Table, epoch: Epoch) -> npt.NDArray[np.bool_]:
-    """Which rows were counted at their frame's own energy, or at exactly the one that the epoch's reducers were told."""
+    """Which rows were counted at their frame's own energy, or at exactly that of the epoch's setting."""
     calibrated = epoch.setup and "calibration.npz" in epoch.setup.files
     knob_ev = (knob_energy(epoch) if calibrated else None) or 0.0
     return np.asarray((rows["photon_ev"] > 0) | (np.fmax(-rows["photon_ev"], 0) == np.float32(knob_ev)))

@@ -291,7 +291,7 @@ class Review:
         self._history.enter(number, span)
 
     def _span_of(self, book: Book) -> Span:
-        epoch, rate_hz = book.epoch, book.rate_hz
+        epoch, rate_hz, totals = book.epoch, book.rate_hz, book.totals
         first, last = (
             unix_time_of(epoch.frame_times, epoch.first_frame + offset, rate_hz)
             for offset in (0, max(book.captured - 1, 0))
@@ -305,8 +305,9 @@ class Review:
             epoch.resolution_doubt,
             epoch.header,
             Indexed.of(epoch).by_any_indexer() if self._own_indexer else Indexed.of(epoch),
-            bool(book.totals["usable"]),
+            bool(totals["usable"]),
             epoch.setting,
+            round(totals["recovered"] / max(totals["usable_indexed"], 1), 2),
         )
 
 

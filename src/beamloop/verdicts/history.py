@@ -17,7 +17,7 @@ from beamloop.verdicts.between import NOTHING_BETWEEN, Between, Course
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
 from beamloop.verdicts.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
-from beamloop.verdicts.likeness import Indexed, as_far_as_alike, with_unscreened_ice
+from beamloop.verdicts.likeness import Indexed, as_far_as_alike, unless_hidden_by_rings, with_unscreened_ice
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.reversals import Jump
 from beamloop.verdicts.upset import wait_for
@@ -41,6 +41,7 @@ class Span(msgspec.Struct, frozen=True):
     indexed: Indexed = Indexed()
     has_frames: bool | None = None  # With beam and jet. Checkpoints of 0.3.0 leave that to the evidence.
     setting: dict[str, float | str] = {}
+    recovered: float = 0.0  # Frames that only a lattice told from salt or ice, for each one in its yield.
 
 
 class Part(NamedTuple):
@@ -229,6 +230,8 @@ class History:
             terms = terms._replace(strictness=part.strictness)
         verdict = self._judge(pair, terms, self._config)
         verdict = as_far_as_alike(verdict, first.indexed, second.indexed)
+        more = (1 + second.recovered) / (1 + first.recovered)
+        verdict = unless_hidden_by_rings(verdict, more, backwards=terms.backwards)
         if any(versions):
             verdict = replace(
                 verdict, indexing_versions=versions if number == later else (versions[1], versions[0])
