@@ -2,7 +2,7 @@
 
 import itertools
 
-from audit.check_storage import listed_frames
+from audit.check_storage import destroyed_disputes, listed_frames
 from audit.runs import stored_in, versions_shown
 
 
@@ -46,9 +46,11 @@ def disputes_are_set_apart(record):
     """Exactly the numbers that are stored with two times are counted and warned of. Their hits are exported apart."""
     for result in record["final"]:
         epoch, disputed = result["epoch"], stored_in(record, "disputed", result)
-        if result["edge"]["disputed"] != len(disputed):
+        if not 0 <= result["edge"]["disputed"] - len(disputed) <= len(destroyed_disputes(record, result)):
             yield f"epoch {epoch} has {len(disputed)} disputed numbers, but shows {result['edge']['disputed']}"
-        if bool(disputed) != any(warning.startswith("identity:") for warning in result["warnings"]):
+        if bool(result["edge"]["disputed"]) != any(
+            warning.startswith("identity:") for warning in result["warnings"]
+        ):
             yield f"epoch {epoch} has {len(disputed)} disputed numbers, and warns of {result['warnings']}"
         hits = sum(len(disputed & stored_in(record, f"whole {it} hits", result)) for it in ("own", "rival"))
         stem = f"{'epoch' if result['kind'] == 'steady' else 'transition'}_{epoch:04}"

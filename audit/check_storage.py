@@ -49,6 +49,13 @@ def gone_frames(record):
     }
 
 
+def destroyed_disputes(record, result):
+    """With `--beyond`: the numbers that had a rival, of which at most one frame is left. They may stay disputed."""
+    rivals = {(it["run"], it["frames"][0]) for it in record["blocks"] if record["beyond"] and it["rival"]}
+    unproven = rivals - record["disks"]["disputed"].keys()
+    return {frame for run, frame in unproven if run == result["run"] and frame in frames_in(result)}
+
+
 def acknowledged_frames_are_held_twice(record):
     """A copy that needs its parity counts only on a disk that was made to rot. Elsewhere it was written wrong."""
     disks, gone = record["disks"], gone_frames(record)
@@ -173,7 +180,7 @@ def final_counts_match_the_disks(record):
         failed, lost = listed_frames(lists["failed"]), listed_frames(lists["lost"])
         pairs = {
             "hits_refined": (remote["hits_refined"], edge["hits"]),
-            "stored hits without an outcome": (len(hits - outcomes), 0),
+            "stored hits without an outcome": (len(hits - outcomes - destroyed_disputes(record, result)), 0),
             "remote included": (remote["coverage"]["included"], included),
             "ranges shed": (len(lists["shed"]), 0),
             "hits wrongly in or not in the failed list": (len(((hung | crashed) ^ failed) - lost), 0),

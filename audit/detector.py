@@ -96,6 +96,7 @@ class Detector:
         info["monitor"], info["photon_ev"], info["slot"] = 1.0, np.nan, repeat
         info["time_s"] += 0.0003 * (repeat == RIVAL_SLOT)
         block = {"run": run, "frames": frames, "hits": hits, "offered_t": time.monotonic(), "callbacks": 0}
+        block["rival"] = repeat == RIVAL_SLOT
         self.blocks.append(block)
         self._tickets[run, frames[0], repeat] = block
         lane = self._rng.choices(self.lanes, LANE_SHARES)[0]
