@@ -21,3 +21,12 @@ which to wait for. Each argument of the last kind was read again beside its test
 
 Two arguments are weaker than they were stated. A mottle, unlike spots, is the same in every frame and grows with the background, so many frames could
 show it, though not against a crystal that stays in the beam. And swapped axes can be resolved once beamloop integrates. Neither changes a yield.
+
+## What the cures cost
+
+The 30 s reference drill, 256 x 256 at 10 kHz, ran in turn on fc53e20 and 000eb6c, three times each, on 32 quiet AMD EPYC cores. All six passed.
+
+| | 0.4.0 | With the cures |
+|---|---|---|
+| Processor seconds | 319; 311; 311 | 319; 337; 297 |
+| Capture to viewer, p99 in ms | 92; 88; 87 | 89; 95; 85 |
