@@ -16,8 +16,9 @@ import msgspec
 import numpy as np
 import uvloop
 
+from beamloop.ledger.indexing import dispatch
 from beamloop.model.results import Result
-from beamloop.refine import dispatch, intake, protocol
+from beamloop.refine import intake, protocol
 from beamloop.sim.beamline import slots
 from beamloop.sim.drill.judge import judge_drill
 from beamloop.sim.drill.runner import run_drill

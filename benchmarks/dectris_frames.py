@@ -11,7 +11,7 @@ import time
 import numpy as np
 
 from beamloop.adapters.dectris.messages import parse_message
-from beamloop.edge.blocks import reduce_block
+from beamloop.edge.reduce_block import reduce_block
 from beamloop.model.records import RowFlag
 from beamloop.science.reducer import Reducer
 from benchmarks.dectris_mock import N_BLANKS, MockDetector

@@ -19,7 +19,7 @@ from pathlib import Path
 import numpy as np
 import zmq
 
-from beamloop.api.client import connect
+from beamloop.api.client.client import connect
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.file import read_cluster, write_cluster

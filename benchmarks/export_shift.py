@@ -28,7 +28,7 @@ from beamloop.adapters.winners import Winners, crystals_of
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control.epoch_map import WATERMARK_KEY, epoch_key
 from beamloop.control.store.sqlite import SqliteFile
-from beamloop.ledger.published import result_key
+from beamloop.ledger.publishing.published import result_key
 from beamloop.model.records import OUTCOME, ROW, BatchId, Kind, Records, Status
 from beamloop.net.access import folder_of
 from beamloop.storage.batch import select_rows

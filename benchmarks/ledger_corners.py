@@ -15,25 +15,27 @@ from contextlib import closing, suppress
 from random import Random
 
 from beamloop.errors import BeamloopError
-from beamloop.ledger import aside, history, judging, keeper, lending, queries
+from beamloop.ledger.counting import strays
+from beamloop.ledger.judging import judge, sample
+from beamloop.ledger.queries import messages
+from beamloop.ledger.recovery import catch_up, checkpoint_transfer, checkpointer
 from beamloop.net.calls import Caller
-from beamloop.refine import sample
 from beamloop.sim.seeded.faults import Focus
 from beamloop.sim.seeded.run import _Run
 
 BOUNDS = {
-    (history, "LEAST_BATCHES"): (1, 1, 30),
-    (history, "TAIL_S"): (0.5, 3.0),
-    (history, "BATCHES_A_FOLD"): (1, 50),
-    (history, "UNCHANGED_AT_ONCE"): (2, 100),
-    (lending, "LEAST_LEAD_S"): (0.2, 10.0),
-    (lending, "TRY_EVERY_S"): (1.0, 3600.0),
-    (keeper, "CHECKPOINT_EVERY_S"): (0.2, 1.0),
-    (keeper, "EVICT_EVERY_S"): (0.2, 3.0),
-    (judging, "LEAST_AWAKE"): (1,),
-    (judging, "AWAKE_HITS"): (0, 50),
+    (catch_up, "LEAST_BATCHES"): (1, 1, 30),
+    (catch_up, "TAIL_S"): (0.5, 3.0),
+    (catch_up, "BATCHES_A_FOLD"): (1, 50),
+    (catch_up, "UNCHANGED_AT_ONCE"): (2, 100),
+    (checkpoint_transfer, "LEAST_LEAD_S"): (0.2, 10.0),
+    (checkpoint_transfer, "TRY_EVERY_S"): (1.0, 3600.0),
+    (checkpointer, "CHECKPOINT_EVERY_S"): (0.2, 1.0),
+    (checkpointer, "EVICT_EVERY_S"): (0.2, 3.0),
+    (judge, "LEAST_AWAKE"): (1,),
+    (judge, "AWAKE_HITS"): (0, 50),
     (sample, "MAX_SENT"): (5, 100_000),
-    (aside, "MAX_AHEAD_PARCELS"): (4, 512),
+    (strays, "MAX_AHEAD_PARCELS"): (4, 512),
 }
 ROLES = (), ("ledger",), ("ledger", "store"), ("ledger", "edge"), ("ledger", "broker", "agent")
 
@@ -43,13 +45,15 @@ def draw_query(random, newest):
     first = random.randrange(20)
     return random.choice(
         (
-            queries.FrameQuery(random.randint(1, 2), random.randrange(3000)),
-            queries.CompareQuery(epoch, other),
-            queries.FrameListQuery(epoch, random.choice(("missing", "shed", "failed", "lost"))),
-            queries.PlotsQuery(epoch),
-            queries.SummaryQuery(epoch),
-            queries.StayQuery(epoch, first, first + random.randint(1, 9), random.choice(("hutch", "centre"))),
-            queries.LatestHitQuery(epoch),
+            messages.FrameQuery(random.randint(1, 2), random.randrange(3000)),
+            messages.CompareQuery(epoch, other),
+            messages.FrameListQuery(epoch, random.choice(("missing", "shed", "failed", "lost"))),
+            messages.PlotsQuery(epoch),
+            messages.SummaryQuery(epoch),
+            messages.StayQuery(
+                epoch, first, first + random.randint(1, 9), random.choice(("hutch", "centre"))
+            ),
+            messages.LatestHitQuery(epoch),
         )
     )
 

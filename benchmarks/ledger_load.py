@@ -24,7 +24,7 @@ from live_logs import serve_live_logs
 from msgspec.structs import replace
 
 from beamloop.config.tags import TagsConfig
-from beamloop.control.agent.tenure import BEAT_S
+from beamloop.control.agent.agent_leader import BEAT_S
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.store import open_store
 from beamloop.deploy.supervisor import Supervisor

@@ -20,7 +20,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control import store_node
 from beamloop.deploy.layout import free_addresses, local_nodes
-from beamloop.ledger.published import PREFIX, Published
+from beamloop.ledger.publishing.published import PREFIX, Published
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, Kind, Reason, Records, RowFlag, Status
 from beamloop.net.access import folder_of, host_in
 from beamloop.science.cell import Cell

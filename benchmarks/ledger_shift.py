@@ -24,7 +24,7 @@ from made_up_log import Shift, serve_log
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.store import open_store
 from beamloop.deploy.supervisor import Supervisor
-from beamloop.ledger import queries
+from beamloop.ledger.queries import messages
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
@@ -74,10 +74,10 @@ async def time_queries(caller, bounds, numbers):
     for number in numbers:
         frame = random.randrange(bounds[number], bounds[number + 1])
         for query, answer in (
-            (queries.FrameQuery(1, frame), queries.FrameAnswer),
-            (queries.PlotsQuery(number), queries.PlotsAnswer),
-            (queries.SummaryQuery(number), queries.SummaryAnswer),
-            (queries.CompareQuery(number, 0), queries.CompareAnswer),
+            (messages.FrameQuery(1, frame), messages.FrameAnswer),
+            (messages.PlotsQuery(number), messages.PlotsAnswer),
+            (messages.SummaryQuery(number), messages.SummaryAnswer),
+            (messages.CompareQuery(number, 0), messages.CompareAnswer),
         ):
             began = time.perf_counter()
             await caller.call(query, answer, timeout_s=10)

@@ -25,7 +25,7 @@ from beamloop.deploy import process
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.net.access import host_in
 from beamloop.net.calls import keep_trying
-from beamloop.net.credentials import make_credentials
+from beamloop.net.trust.credentials import make_credentials
 from beamloop.sim.scenario import parse_scenario
 from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.batchset import BatchSet

@@ -123,7 +123,7 @@ def write_volume(folder, flat, places):
         ids.bounds = {stream: [laps + low, laps + high] for stream, low, high in ranges_of(slots)}
         segments.append(files.Segment(name, OFFSETS[-1], sum(HITS) * HIT_BYTES, ids, ids))
     if not flat and (number := files.volume_of(name)):
-        from beamloop.storage import summary
+        from beamloop.storage.segments import summary
 
         disk = FolderDisk(folder)
         disk._prepared = True  # Or it would clear away the files that the other processes are writing.

@@ -22,7 +22,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.ledger.hutch_indexing import builtin_in_a_child
+from beamloop.ledger.indexing.hutch_indexing import builtin_in_a_child
 from beamloop.refine.protocol import Hit
 from beamloop.science.cell import Cell
 

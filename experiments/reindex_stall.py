@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.ledger.judging import Judge
-from beamloop.ledger.reading import Reader
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.judging.judge import Judge
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
@@ -22,13 +22,15 @@ RATE_HZ, EPOCHS, STEADY_S, TRANSITION_S = 100, 1400, 60, 1
 
 
 def main():
-    reader = Reader(tiled_geometry((256, 256), 0.4, 100.0, 9537.0), CELL, DetectorConfig("", RATE_HZ))
-    tally, truth, first = Tally(Grid.at(RATE_HZ), reader), Truth(1, 0.3, RATE_HZ), 0
+    reader = FrameClassifier(
+        tiled_geometry((256, 256), 0.4, 100.0, 9537.0), CELL, DetectorConfig("", RATE_HZ)
+    )
+    tally, truth, first = EpochJoin(Grid.at(RATE_HZ), reader), Truth(1, 0.3, RATE_HZ), 0
     judge = Judge(tally, VerdictConfig(), at_hutch=True)
     for number in range(EPOCHS):
         kind, seconds = ("transition", TRANSITION_S) if number % 2 else ("steady", STEADY_S)
         frames = np.arange(first, first := first + seconds * RATE_HZ)
-        tally.chart([Epoch(number, kind, 1, int(frames[0]), first, {"jet_um": float(number)})], None)
+        tally.apply_map([Epoch(number, kind, 1, int(frames[0]), first, {"jet_um": float(number)})], None)
         tally.take(BatchId(1, number), truth.frames(frames))
         tally.take(BatchId(2, number), truth.outcomes(frames[truth.draw(frames) < 1]))
         judge.note(tally.fold())
@@ -40,7 +42,7 @@ def main():
         replace(book.epoch, indexing=Indexing(1), superseded=((Indexing(), ""),)) for book in tally.books
     ]
     steps = {
-        "taking in the map": lambda: tally.chart(epochs, None),
+        "taking in the map": lambda: tally.apply_map(epochs, None),
         "the next fold": lambda: judge.note(tally.fold()),
         "copying for the next checkpoint": lambda: [
             (it.saved(), judge.saved(it.epoch.number)) for it in tally.books

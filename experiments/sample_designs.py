@@ -12,7 +12,8 @@ from unittest.mock import patch
 
 import numpy as np
 
-from beamloop.refine import review, scheduler
+from beamloop.ledger.indexing import scheduler
+from beamloop.ledger.judging import verdict_state
 from beamloop.verdicts import outcomes
 from beamloop.verdicts.evidence import weigh
 from benchmarks.verdicts.cases import SPEED, TRUST
@@ -23,12 +24,14 @@ _best_lengths = outcomes._best_lengths
 DESIGNS = {
     "ours": {},
     "whatever has finished": {
-        (review, "weigh"): lambda tallies, sent, *rest, **named: weigh(
+        (verdict_state, "weigh"): lambda tallies, sent, *rest, **named: weigh(
             tallies, sent[sent["status"] != 0], *rest, **named
         )
     },
     "only the unbroken finished prefix": {
-        (review, "weigh"): lambda tallies, sent, *rest, **named: weigh(tallies, sent[:0], *rest, **named)
+        (verdict_state, "weigh"): lambda tallies, sent, *rest, **named: weigh(
+            tallies, sent[:0], *rest, **named
+        )
     },
     "limits over all that was sent": {(outcomes, "_best_lengths"): lambda sent, *_: (len(sent),) * 3},
     "one prefix for both limits": {

@@ -11,7 +11,7 @@ from itertools import pairwise
 from beamloop.api.feed import Feed
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
-from beamloop.ledger.age_bound import AgeBound
+from beamloop.ledger.publishing.age_bound import AgeBound
 from tests.api.test_feed import CLUSTER, OWN_AGE_S, Hutch
 
 SEEDS = 40

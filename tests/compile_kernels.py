@@ -2,7 +2,7 @@
 
 from concurrent.futures import ProcessPoolExecutor
 
-from beamloop.refine import review
+from beamloop.ledger.judging import verdict_state
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from beamloop.science.indexing import Indexer
@@ -19,5 +19,5 @@ def indexer():
 
 if __name__ == "__main__":
     with ProcessPoolExecutor(3) as pool:
-        for compiling in [pool.submit(job) for job in (reducer, indexer, review.warm_up)]:
+        for compiling in [pool.submit(job) for job in (reducer, indexer, verdict_state.warm_up)]:
             compiling.result()

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
-from beamloop.refine.hutch_sample import compile_kernels
-from beamloop.refine.review import warm_up
+from beamloop.ledger.judging.hutch_sample import compile_kernels
+from beamloop.ledger.judging.verdict_state import warm_up
 from benchmarks.verdicts.cases import (
     LONG_LAGS,
     ODD_SPEED,

@@ -10,11 +10,11 @@ import numba
 import numpy as np
 from msgspec.structs import replace
 
+from beamloop.ledger.judging.long_epochs import KeptSlices
+from beamloop.ledger.judging.verdict_state import Report, VerdictState
 from beamloop.model.entries import ENTRY, SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
-from beamloop.refine.long_epochs import KeptSlices
-from beamloop.refine.review import Report, Review
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY, count_slice
 from beamloop.verdicts.upset import UNSETTLED_S
@@ -88,7 +88,7 @@ class DirectShift(WatchedShift):
         self, seed: int, rate_hz: float, every_look: bool = False, declared_s: float | None = UNSETTLED_S
     ) -> None:
         super().__init__(seed, rate_hz, every_look, declared_s)
-        self.review = Review(self.grid, new_sample=lambda stay: stay, memory=self.memory)
+        self.review = VerdictState(self.grid, new_sample=lambda stay: stay, memory=self.memory)
         self._slices = 0
 
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:

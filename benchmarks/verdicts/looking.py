@@ -11,9 +11,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from beamloop.config.instrument import KnobConfig
+from beamloop.ledger.judging.verdict_state import Report
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
-from beamloop.refine.review import Report
 from beamloop.verdicts.knob_memory import KnobMemory
 from beamloop.verdicts.upset import UNSETTLED_S
 from benchmarks.verdicts.jet import Frames, Jet, Setting

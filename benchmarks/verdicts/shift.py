@@ -11,16 +11,16 @@ from dataclasses import replace
 import numpy as np
 
 from beamloop.config.detector import DetectorConfig
-from beamloop.ledger.capture_clock import Place
-from beamloop.ledger.hutch_indexing import BUSY_SHARE
-from beamloop.ledger.reading import Reader
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.indexing.hutch_indexing import BUSY_SHARE
+from beamloop.ledger.indexing.scheduler import Scheduler
+from beamloop.ledger.judging.hutch_review import HutchReview
+from beamloop.ledger.judging.verdict_state import Report, VerdictState
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records, RowFlag, Status
 from beamloop.model.tags import Tagging
-from beamloop.refine.hutch_review import HutchReview
-from beamloop.refine.review import Report, Review
-from beamloop.refine.scheduler import Scheduler
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from beamloop.verdicts.upset import UNSETTLED_S
@@ -56,8 +56,8 @@ class Shift(WatchedShift):
         super().__init__(seed, rate_hz, every_look, declared_s)
         self.centre = Centre(indexer, self.jet.random)
         self.tally, self.review = (
-            Tally(self.grid, Reader(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
-            Review(self.grid, memory=self.memory),
+            EpochJoin(self.grid, FrameClassifier(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
+            VerdictState(self.grid, memory=self.memory),
         )
         self.scheduler = Scheduler(self.review)
         self.hutch = HutchReview(self.review) if at_hutch else None
@@ -94,7 +94,7 @@ class Shift(WatchedShift):
         self._save(self._answers)
         linked = not self._link_down_s[0] <= self.now_s < self._link_down_s[1] and self.centre.indexer.slots
         self._answers = self.centre.answers(self.now_s) if linked else self._answers[:0]
-        self.tally.chart([], Watermark(1, self._captured, self._captured, 0.0, 0))
+        self.tally.apply_map([], Watermark(1, self._captured, self._captured, 0.0, 0))
         self.tally.expire(Place(1, self._captured - round(RESEND_S * self.grid.rate_hz)))
         for number, changed in (changes := self.tally.fold()).items():
             book = self.tally.books[number]
@@ -129,7 +129,7 @@ class Shift(WatchedShift):
             self.centre.send(self.now_s, frames, self.indexable[frames % _RING_FRAMES], order.priority)
 
     def _fail_over(self) -> None:
-        old, self.review = self.review, Review(self.grid, memory=self.memory)
+        old, self.review = self.review, VerdictState(self.grid, memory=self.memory)
         for number in range(old.newest + 1):
             self.review.restore(number, old.checkpoint(number))
         for sample in old.samples.values():
@@ -161,7 +161,7 @@ class Shift(WatchedShift):
                 ],
             )
         self._epoch = Epoch(number, kind, 1, self._captured, None, {"knob": number}, tagging=self.tagging)
-        self.tally.chart([*closed, self._epoch], None)
+        self.tally.apply_map([*closed, self._epoch], None)
 
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:
         self._open(kind)

@@ -15,10 +15,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.ledger.judging.tag_review import judged_tags
+from beamloop.ledger.judging.verdict_state import Report
 from beamloop.model.results import Contrast, TagResult, Verdict
 from beamloop.model.tags import Tagging
-from beamloop.refine.review import Report
-from beamloop.refine.tag_review import judged_tags
 from beamloop.verdicts.ratios import STANDARDS
 from benchmarks.verdicts.centre import BUILT_IN, SLOW_FAILURES, Indexer
 from benchmarks.verdicts.jet import Setting

@@ -5,14 +5,16 @@ from dataclasses import replace
 
 import numpy as np
 
-from beamloop.ledger import judging, tally
+from beamloop.ledger.counting import epoch_join
+from beamloop.ledger.indexing import dispatch
+from beamloop.ledger.indexing.scheduler import Scheduler
+from beamloop.ledger.judging import judge
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.records import Kind
 from beamloop.model.results import Call, Verdict
 from beamloop.net.wire import as_bytes
-from beamloop.refine import dispatch, intake, protocol
+from beamloop.refine import intake, protocol
 from beamloop.refine.protocol import VECTOR_BYTES, Priority
-from beamloop.refine.review import Review
-from beamloop.refine.scheduler import Scheduler
 from beamloop.sim.beamline import slots
 
 DEVIATIONS = 1.96
@@ -28,7 +30,7 @@ class FirstInFirstOut(Scheduler):
         return [order for order in orders if order.frames]
 
 
-class FinishedCounts(Review):
+class FinishedCounts(VerdictState):
     """A binomial test at 95% on the frames and outcomes that are in, repeated at every update."""
 
     def __init__(self, *arguments):
@@ -65,7 +67,7 @@ def _call(difference: float, variance: float) -> Call:
 
 def _send_whole_hits():
     """Each hit takes as many bytes across the link as the compressed pixels of the latest hits did."""
-    take, pixel_bytes = tally.Tally.take_lot, [0]
+    take, pixel_bytes = epoch_join.EpochJoin.take_lot, [0]
 
     def note_size(source, lot):
         if lot.records.kind == Kind.FRAMES and (kept := lot.records.rows["pixel_bytes"]).any():
@@ -75,7 +77,7 @@ def _send_whole_hits():
     def pack_with_pixels(hits, priority):
         return *protocol.pack_hits(hits, priority), np.zeros(len(hits.frames) * pixel_bytes[0], np.uint8)
 
-    tally.Tally.take_lot, dispatch.pack_hits = note_size, pack_with_pixels
+    epoch_join.EpochJoin.take_lot, dispatch.pack_hits = note_size, pack_with_pixels
 
 
 def _unpack_without_pixels(work, payload):
@@ -84,7 +86,7 @@ def _unpack_without_pixels(work, payload):
 
 def substitutes(host, cluster, node):
     if node.role == "ledger":
-        dispatch.Scheduler, judging.Review = FirstInFirstOut, FinishedCounts
+        dispatch.Scheduler, judge.Review = FirstInFirstOut, FinishedCounts
         _send_whole_hits()
     elif node.role == "broker":
         intake.unpack_work = _unpack_without_pixels

@@ -14,7 +14,7 @@ _MODULE_OF = {
     "Reducer": "science.reducer",
     "read_cell": "science.cell",
     "Indexer": "science.indexing",
-    "connect": "api.client",
+    "connect": "api.client.client",
 }
 __all__ = list(_MODULE_OF)
 

@@ -10,7 +10,7 @@ import pytest
 from beamloop.cli.main import main
 from beamloop.errors import InputError
 from beamloop.science.calibration import read_calibration
-from beamloop.science.darks import unlike_darks
+from beamloop.science.reduction.darks import unlike_darks
 from tests.adapters.masters import GEOMETRY, SHAPE, frames, prepared
 
 GAINS = 41.0, -1.4, -0.11, 101.0, -1.5, -0.12

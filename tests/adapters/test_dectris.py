@@ -21,10 +21,10 @@ from beamloop.control.instrument import KnobReading, serve_knobs
 from beamloop.control.store import open_store
 from beamloop.deploy.roles import program_of
 from beamloop.errors import InputError
-from beamloop.ledger.published import PREFIX, Published
+from beamloop.ledger.publishing.published import PREFIX, Published
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, HealthRequest
-from beamloop.science.chunks import expand
+from beamloop.science.formats.bslz4 import expand
 from beamloop.sim.seeded.standins import CELL, GEOMETRY, OnePixelReducer
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World

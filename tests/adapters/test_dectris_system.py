@@ -12,7 +12,7 @@ import pytest
 import zmq
 
 from beamloop.adapters.dectris.stream import pull_from
-from beamloop.api.client import connect
+from beamloop.api.client.client import connect
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.file import write_cluster

@@ -9,7 +9,7 @@ import sys
 import h5py
 import pytest
 
-from beamloop.science.stream import read_stream
+from beamloop.science.formats.crystfel_stream import read_stream
 from tests.releases.test_opening import RELEASES, expected, exported_hits, folder, run  # noqa: F401
 
 pytestmark = [

@@ -8,8 +8,8 @@ import pytest
 
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.cell import read_cell
+from beamloop.science.formats.crystfel_stream import read_stream
 from beamloop.science.geometry import read_geometry
-from beamloop.science.stream import read_stream
 from tests.adapters.test_files import CELL, beamloop
 from tests.control.test_reduction import GEOMETRY
 from tests.releases.test_opening import RELEASES, exported_hits, folder, run  # noqa: F401

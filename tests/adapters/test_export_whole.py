@@ -31,7 +31,7 @@ from beamloop.control.epoch_map import (
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.waking import keepers_of, moved, reading_address
-from beamloop.ledger.published import decode_result, result_key
+from beamloop.ledger.publishing.published import decode_result, result_key
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import PEAK, ROW, VERSION_SHIFT, Kind, Records, RowFlag
 from beamloop.net.access import host_in

@@ -10,7 +10,7 @@ import pytest
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import parse_geometry
-from beamloop.science.photons import Converter
+from beamloop.science.reduction.photons import Converter
 from tests.adapters.masters import (
     GEOMETRY,
     SHAPE,

@@ -22,8 +22,8 @@ from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, R
 from beamloop.model.results import Coverage, EdgeResult, Interval, RemoteResult, Result, Verdict
 from beamloop.science.calibration import read_calibration
 from beamloop.science.cell import Cell
+from beamloop.science.formats.crystfel_stream import read_stream
 from beamloop.science.geometry import parse_geometry, read_geometry
-from beamloop.science.stream import read_stream
 from tests.science.frames import add_spots
 from tests.science.test_geometry import TWO_PANELS
 

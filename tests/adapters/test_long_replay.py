@@ -10,11 +10,11 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.catalogue import Catalogue
-from beamloop.control.agent.dating import Dating
+from beamloop.control.agent.counter.dating import Dating
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.agent.state import Head
+from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading
@@ -31,7 +31,7 @@ def test_all_frames_of_a_replay_lie_in_its_first_epoch_though_none_is_seen_saved
     catalogue = Catalogue(EpochMap())
     headers = HeaderCheck(catalogue.geometry_of, {})
     timeline = Timeline(config, 1, None, None, Dating(lambda: now, RATE_HZ), headers)
-    sequencer = Sequencer(cluster, Head(), timeline, catalogue, "agent0", now)
+    sequencer = Sequencer(cluster, AgentState(), timeline, catalogue, "agent0", now)
 
     def read():
         sequencer.counting.on_counter((replace(series, captured=sent),), Span(now, now))

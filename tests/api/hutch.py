@@ -12,7 +12,7 @@ from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
 from beamloop.control.store import open_store
 from beamloop.errors import Refused, Unreachable
-from beamloop.ledger import queries
+from beamloop.ledger.queries import messages
 from beamloop.model.results import Coverage, Verdict
 from beamloop.model.trials import Stay
 from beamloop.net.calls import Router
@@ -152,22 +152,22 @@ class Hutch(Beamline):
             await self.before_comparing()
             if not self.answering:
                 raise Refused("Try again in a moment.")
-            return queries.CompareAnswer(
+            return messages.CompareAnswer(
                 self._verdict(*(self.map.epochs[n] for n in (query.epoch, query.against)))
             )
 
         async def stay(query, _):
             indexed = int(100 * 1.5 ** self.map.epochs[query.epoch].setting["jet_um"])
-            return queries.StayAnswer(Stay(9000, 9000, 0, 9000, indexed, indexed, indexed, indexed, None))
+            return messages.StayAnswer(Stay(9000, 9000, 0, 9000, indexed, indexed, indexed, indexed, None))
 
         async def summary(*_):
             await asyncio.sleep(5 * self.hanging)
             raise Refused("This ledger has no summaries.")
 
         router, written = Router(), 0
-        router.call(queries.CompareQuery, compare)
-        router.call(queries.SummaryQuery, summary)
-        router.call(queries.StayQuery, stay)
+        router.call(messages.CompareQuery, compare)
+        router.call(messages.SummaryQuery, summary)
+        router.call(messages.StayQuery, stay)
         answer_health(router, Health)
         with closing(open_store(host, cluster)) as store:
             async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:

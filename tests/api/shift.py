@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
-from beamloop.ledger import published
+from beamloop.ledger.publishing import published
 from beamloop.model.results import Coverage, Interval, Window
 from beamloop.net.real import RealHost
 from tests.api.support import Beamline, make_result, make_verdict

@@ -21,13 +21,14 @@ from beamloop.control.steering import CommandDecided, SubmitCommand, command_key
 from beamloop.control.store import open_store
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Refused, Unreachable
-from beamloop.ledger import published, queries
+from beamloop.ledger.publishing import published
+from beamloop.ledger.queries import messages
 from beamloop.model.commands import Decision, Reply
 from beamloop.model.results import Coverage, EdgeResult, Interval, RemoteResult, Result, Verdict
 from beamloop.net.calls import Caller, Router
-from beamloop.net.credentials import make_credentials
 from beamloop.net.health import Health, HealthRequest, answer_health
 from beamloop.net.real import RealHost
+from beamloop.net.trust.credentials import make_credentials
 from beamloop.verdicts.headline import headline
 from tests.conftest import WORKER
 
@@ -187,10 +188,10 @@ class Beamline:
 
     async def _ledger(self, host, cluster, node):
         async def compare(query, _):
-            return queries.CompareAnswer(make_verdict(query.against, yield_="worse"))
+            return messages.CompareAnswer(make_verdict(query.against, yield_="worse"))
 
         router = Router()
-        router.call(queries.CompareQuery, compare)
+        router.call(messages.CompareQuery, compare)
         answer_health(router, lambda: Health(gauges={"rows_total": 7}, alarms=("disk: nearly full",)))
         written = self.first_published - 1
         with closing(open_store(host, cluster)) as store:

@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 import beamloop
 from beamloop.config.indexing import IndexingConfig
 from beamloop.science.cell import Cell, parse_cell, read_cell
-from beamloop.science.stream import read_stream
+from beamloop.science.formats.crystfel_stream import read_stream
 from beamloop.sim import site as sim_site
 from beamloop.sim.physics.sensor import Sensor
 from beamloop.sim.scenario import Detector, Instrument, Limits, Nodes, Sample, Scenario

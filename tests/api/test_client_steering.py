@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 import beamloop
 from beamloop.adapters.scans import Verdicts
-from beamloop.api.transport import Transport
+from beamloop.api.client.transport import Transport
 from beamloop.cli.main import main
 from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Refused, Unreachable
@@ -111,7 +111,7 @@ def test_ones_own_move_does_not_lead_into_the_next_experiment(hutch, ana):
 def test_a_client_that_is_inherited_by_a_fork_dials_anew(ana, monkeypatch):
     ana.current()
     ((inherited, _),) = ana._transport._idle.values()
-    monkeypatch.setattr("beamloop.api.transport.os", SimpleNamespace(getpid=lambda: -1))
+    monkeypatch.setattr("beamloop.api.client.transport.os", SimpleNamespace(getpid=lambda: -1))
     ana.current()
     assert inherited.sock is None
 
@@ -414,7 +414,7 @@ def test_an_accepted_move_exits_with_0_though_its_verdict_cannot_be_shown(run, m
     def gone(*_):
         raise Unreachable("No answer.")
 
-    monkeypatch.setattr("beamloop.api.client.Client.epoch", gone)
+    monkeypatch.setattr("beamloop.api.client.client.Client.epoch", gone)
     code, text = run("steer", "jet_um=5", "--wait", "2")
     assert (code, "Accepted" in text) == (0, True)
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from rich.console import Console
 
 from beamloop import cli
-from beamloop.api.wording import headline
+from beamloop.api.wording.wording import headline
 from beamloop.cli._render import FIGURES, EpochTable, result_view
 from beamloop.cli.main import GROUPS, PYTHON_NAMES, main
 from beamloop.cli.steer import parse_moves
@@ -34,7 +34,7 @@ def run(beamline, capsys):
 
 def test_a_verdict_that_a_short_stay_holds_open_says_so(beamline, run, monkeypatch):
     long = make_result(epoch=2, verdict=replace(make_verdict(0), detail="Epoch 0 had only 90 frames."))
-    monkeypatch.setattr("beamloop.api.client.Client.wait_for_verdict", lambda *_, **__: long)
+    monkeypatch.setattr("beamloop.api.client.client.Client.wait_for_verdict", lambda *_, **__: long)
     assert "Epoch 0 had only" in run("steer", "jet_um=5", "--wait", "1")[1]
 
 

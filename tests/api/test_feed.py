@@ -10,7 +10,7 @@ from beamloop.api.held import Held, StreamClock
 from beamloop.config.cluster import Node
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
-from beamloop.ledger.published import HEAD_KEY
+from beamloop.ledger.publishing.published import HEAD_KEY
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
 from tests.api.support import make_cluster, make_result, writes_for

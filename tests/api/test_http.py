@@ -11,7 +11,7 @@ import pytest
 from beamloop.api import node as api_node
 from beamloop.errors import InputError
 from beamloop.net.real import RealHost
-from beamloop.net.sockets import split_address
+from beamloop.net.transport.sockets import split_address
 
 
 def results_of(response):

@@ -10,8 +10,8 @@ import pytest
 from playwright.sync_api import expect
 
 import beamloop
-from beamloop.api.client import Client
-from beamloop.api.transport import Transport
+from beamloop.api.client.client import Client
+from beamloop.api.client.transport import Transport
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Reply
 from beamloop.model.indexing import Reindex

@@ -6,8 +6,8 @@ import pytest
 from playwright.sync_api import expect
 
 import beamloop
+from beamloop.api.client.known_epochs import KnownEpochs, Mark
 from beamloop.api.held import StreamClock
-from beamloop.api.known_epochs import KnownEpochs, Mark
 from tests.api.shift import ShiftBeamline
 from tests.api.support import free_address
 

@@ -7,8 +7,8 @@ from playwright.sync_api import expect
 
 import beamloop
 from beamloop.science.cell import read_cell
+from beamloop.science.formats.crystfel_stream import read_stream
 from beamloop.science.geometry import read_geometry
-from beamloop.science.stream import read_stream
 from beamloop.sim.physics.sensor import Sensor
 from beamloop.sim.scenario import Detector, Nodes, Sample, Scenario
 from tests.api.beamlines import run, running_beamline

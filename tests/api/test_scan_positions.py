@@ -12,7 +12,7 @@ from bluesky.utils import RunEngineInterrupted
 
 import beamloop
 from beamloop.adapters.scans import Verdicts, find_best
-from beamloop.api.transport import Transport
+from beamloop.api.client.transport import Transport
 from beamloop.errors import Refused, Unreachable
 from tests.api.hutch import Instrument
 from tests.api.support import wait_until

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 import beamloop
-from beamloop.api.trial_wording import with_report
+from beamloop.api.wording.trial_wording import with_report
 from beamloop.errors import InputError
 from beamloop.model.results import Interval, Result, Verdict
 from beamloop.model.trials import Trial, TrialRequest

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.api.services import Services
-from beamloop.api.trial_store import EndRequest, TrialStore
-from beamloop.api.trials import Trials
+from beamloop.api.trials.trial_store import EndRequest, TrialStore
+from beamloop.api.trials.trials import Trials
 from beamloop.errors import InputError, Unreachable
-from beamloop.ledger.queries import StayAnswer
+from beamloop.ledger.queries.messages import StayAnswer
 from beamloop.model.results import Coverage, IndexingState
 from beamloop.model.trials import Stay, TrialRequest
 from tests.api.support import make_result

@@ -14,10 +14,10 @@ from beamloop.net.calls import Caller, Done
 from beamloop.storage import batchset
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.census import Census
 from beamloop.storage.copies import held_twice
 from beamloop.storage.protocol import CopyBatches
 from beamloop.storage.streams import new_stream
+from beamloop.storage.upkeep.census import Census
 from tests.storage.site import Site, records_for
 from tests.storage.test_batchset import ids
 

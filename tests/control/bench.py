@@ -16,7 +16,7 @@ from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control import agent_node
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
-from beamloop.control.keeping import Keeper
+from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.steering import PREFIX, Steering, read_decision
 from beamloop.control.store import open_store
 from beamloop.model.commands import Command, Decision
@@ -176,7 +176,7 @@ class Bench:
 
     async def edge(self, host, cluster, node):
         storage = Storage(host, node, cluster.nodes("edge"))
-        Keeper(host, storage.router)
+        WatermarkReplica(host, storage.router)
         await storage.run()
 
     async def until(self, condition, within_s=30):

@@ -16,7 +16,7 @@ from beamloop.control.store import Store, open_store
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Unreachable
 from beamloop.net.access import host_in
-from beamloop.net.credentials import make_credentials
+from beamloop.net.trust.credentials import make_credentials
 
 needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
 

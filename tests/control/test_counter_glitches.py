@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.control.agent.leaps import Leaps
+from beamloop.control.agent.counter.leaps import Leaps
 from beamloop.storage.client import LogClient
 from tests.control.bench import RATE_HZ, Bench
 from tests.control.test_leaps import Leaping, start_lane

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.control.agent import dating
-from beamloop.control.agent.dating import MAX_ERROR_S, Dating
+from beamloop.control.agent.counter import dating
+from beamloop.control.agent.counter.dating import MAX_ERROR_S, Dating
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
 from beamloop.storage.client import LogClient

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from beamloop.config.file import write_cluster
 from beamloop.control.store import Store
-from beamloop.control.store.etcd.gateway import Gateway, Range
+from beamloop.control.store.etcd.etcd_http import EtcdHttp, Range
 from beamloop.control.store.etcd.peers import Peers
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.deploy.layout import free_addresses, local_nodes
@@ -102,7 +102,7 @@ def test_an_old_disk_that_makes_a_majority_is_served_to_nobody(tmp_path):
 
 async def ask_member(stores, name, path, **request):
     folder_open = os.open(folder(stores, name) / "etcd", os.O_RDONLY)
-    gateway = Gateway(["http://localhost"], socket=f"/proc/self/fd/{folder_open}/client:0")
+    gateway = EtcdHttp(["http://localhost"], socket=f"/proc/self/fd/{folder_open}/client:0")
     try:
         return await gateway.call(f"maintenance/{path}", request, dict)
     finally:
@@ -316,7 +316,7 @@ def test_entries_without_a_format_open_whole_and_those_of_a_later_one_stop_the_n
     )
 
     async def directly(verb, **request):
-        gateway = Gateway([url])
+        gateway = EtcdHttp([url])
         try:
             async with asyncio.timeout(60):
                 while True:

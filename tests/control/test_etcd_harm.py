@@ -15,7 +15,7 @@ from beamloop.control.store.etcd.values import checked, with_checksum
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.net.calls import Caller
-from beamloop.net.local_user import kernel_tells_users
+from beamloop.net.trust.local_user import kernel_tells_users
 from tests.control.stores import RealStores, needs_etcd, patiently
 from tests.control.test_etcd import folder, opened, put
 from tests.control.test_existing_etcd import directly, etcd

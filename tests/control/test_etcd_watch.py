@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from beamloop.control.store.etcd.database import DOUBT_S, EtcdDatabase
-from beamloop.control.store.etcd.gateway import Event, Header, Pair, Range, Status, Transaction
+from beamloop.control.store.etcd.etcd_http import Event, Header, Pair, Range, Status, Transaction
 from beamloop.errors import Refused, Unreachable
 from beamloop.sim.virtual import World
 

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from beamloop.control.store.etcd import housekeeping
-from beamloop.control.store.etcd.gateway import Gateway, TooLarge, read_range
+from beamloop.control.store.etcd.etcd_http import EtcdHttp, TooLarge, read_range
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
@@ -83,7 +83,7 @@ async def until_alarm(stores, words, raised=True):
 
 
 async def directly(url, path, **request):
-    gateway = Gateway([url])
+    gateway = EtcdHttp([url])
     try:
         return await gateway.call(path, request, dict)
     finally:
@@ -109,7 +109,7 @@ def expect_alarm_at_the_start(stores, words):
 
 
 def test_a_range_of_more_than_four_mebibytes_is_read_whole_and_of_one_revision(tmp_path):
-    class BeforeRelease3417(Gateway):
+    class BeforeRelease3417(EtcdHttp):
         async def call(self, path, request, reply):
             answer = await super().call(path, request, reply)
             if sum(len(pair.value) for pair in answer.kvs) > 4 << 20:

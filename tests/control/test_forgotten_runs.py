@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.members import Member, MemberList, Stage
-from beamloop.control.agent import restoring, witness
-from beamloop.control.agent.other_pasts import highest_possible_run
-from beamloop.control.agent.witness import Witness
 from beamloop.control.agent_node import Agent
-from beamloop.control.keeping import FILE
 from beamloop.control.lease import holder_in
+from beamloop.control.log import control_log, restoring
+from beamloop.control.log.control_log import ControlLog
+from beamloop.control.log.other_pasts import highest_possible_run
+from beamloop.control.log.watermarks import FILE
 from beamloop.control.store import open_store
 from beamloop.sim.virtual.world import VirtualHost
 from tests.control.test_lost_hutch import EDGES, Site
@@ -99,11 +99,11 @@ def test_two_starts_from_one_undated_backup_share_no_run(later_s):
 
 
 def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_missed(monkeypatch):
-    site, add = Site(), witness.Testimony.add
+    site, add = Site(), control_log.Testimony.add
 
     async def story():
         before = await site.take_a_run()
-        testimony, _ = await Witness(site.world.host("asker"), site.cluster.nodes("edge")).gather()
+        testimony, _ = await ControlLog(site.world.host("asker"), site.cluster.nodes("edge")).gather()
         missed = testimony.last.place[:2], testimony.last.sequence + 1
         for position in 2.0, 3.0:
             site.instrument.turn("jet_um", position)
@@ -114,7 +114,7 @@ def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_miss
             if (entry.place[:2], entry.sequence) != missed:
                 add(testimony, entry)
 
-        monkeypatch.setattr(witness.Testimony, "add", add_others)
+        monkeypatch.setattr(control_log.Testimony, "add", add_others)
         site.up(*CENTRE, *HUTCH)
         await asyncio.sleep(30)
         assert site.run_given > 1
@@ -132,14 +132,16 @@ def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_miss
 
 
 def test_a_recovery_from_an_archive_that_missed_the_first_entry_begins_beyond_its_runs(monkeypatch):
-    site, add = Site(), witness.Testimony.add
+    site, add = Site(), control_log.Testimony.add
 
     async def story():
         await site.take_a_run()
-        testimony, _ = await Witness(site.world.host("asker"), site.cluster.nodes("edge")).gather()
+        testimony, _ = await ControlLog(site.world.host("asker"), site.cluster.nodes("edge")).gather()
         missed = testimony.after(0)[0].place
         site.lose_hutch(EDGES)
-        monkeypatch.setattr(witness.Testimony, "add", lambda self, it: it.place == missed or add(self, it))
+        monkeypatch.setattr(
+            control_log.Testimony, "add", lambda self, it: it.place == missed or add(self, it)
+        )
         site.up(*CENTRE, *HUTCH)
         await asyncio.sleep(30)
         assert site.run_given > 1
@@ -155,12 +157,12 @@ def test_a_recovery_from_an_archive_that_missed_the_first_entry_begins_beyond_it
 
 @pytest.mark.parametrize("has_entries", [False, True])
 def test_the_watermark_of_a_node_that_was_not_put_back_stretches_no_epoch(monkeypatch, has_entries):
-    site, add = Site(), witness.Testimony.add
+    site, add = Site(), control_log.Testimony.add
 
     async def story():
         before = await site.take_a_run()
         backup = backup_of(site)
-        testimony, _ = await Witness(site.world.host("asker"), site.cluster.nodes("edge")).gather()
+        testimony, _ = await ControlLog(site.world.host("asker"), site.cluster.nodes("edge")).gather()
         missed = testimony.last.place[:2], testimony.last.sequence + 1
         for position in 2.0, 3.0:
             site.instrument.turn("jet_um", position)
@@ -172,7 +174,7 @@ def test_the_watermark_of_a_node_that_was_not_put_back_stretches_no_epoch(monkey
             if (entry.place[:2], entry.sequence) != missed:
                 add(testimony, entry)
 
-        monkeypatch.setattr(witness.Testimony, "add", add_others)
+        monkeypatch.setattr(control_log.Testimony, "add", add_others)
         backup["edge2"] = later["edge2"] if has_entries else backup["edge2"] | {FILE: later["edge2"][FILE]}
         if has_entries:
             backup["edge1"] = later["edge1"]

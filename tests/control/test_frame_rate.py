@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.agent.dating import MAX_ERROR_S, RUNNING, Dating
+from beamloop.control.agent.counter.dating import MAX_ERROR_S, RUNNING, Dating
+from beamloop.control.agent.counter.frame_rate import FrameRate
 from beamloop.control.agent.evidence import Span
-from beamloop.control.agent.frame_rate import FrameRate
 from beamloop.control.agent.timeline import Timeline
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch, Watermark

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.config.instrument import REDUCTION_KNOBS, KnobConfig
 from beamloop.control.epoch_map import PREFIX, EpochMap, basis_of
-from beamloop.ledger.reading import reader_for
+from beamloop.ledger.counting.frame_classifier import reader_for
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import Reindex
 from tests.control import bench as benches

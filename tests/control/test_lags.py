@@ -9,7 +9,7 @@ from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.lags import GatewayLags
 from beamloop.control.agent.readings import checked_reading
-from beamloop.control.agent.rests import Rests
+from beamloop.control.agent.settle_detector import SettleDetector
 from beamloop.control.instrument import KnobReading
 from tests.control.bench import START, Bench
 
@@ -121,7 +121,10 @@ def test_a_turn_hides_no_nudge_while_a_threshold_is_being_loaded(nudged):
     config, targets = InstrumentConfig("gateway:1", "gateway:1", KNOBS), {"min_peaks": 20.0}
     steps = shows(), shows("j", 3.0), shows("jv" if nudged else "j", 3.0)
     readings = [checked_reading(config, step, KNOBS) for step in steps]
-    lags, rests = GatewayLags(config, shows().values, readings[0].stamp), Rests(config, readings[0].stamp)
+    lags, rests = (
+        GatewayLags(config, shows().values, readings[0].stamp),
+        SettleDetector(config, readings[0].stamp),
+    )
     rests.expect(targets)
     for now, reading in zip((0.1, 0.15, 0.2), readings, strict=True):
         lags.see(reading, Span(now, now))

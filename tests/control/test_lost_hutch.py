@@ -16,7 +16,7 @@ from beamloop.archive import node as archive
 from beamloop.cli.node import node as node_command
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control import agent_node
-from beamloop.control.agent import witness
+from beamloop.control.log import control_log
 from beamloop.control.store import open_store
 from beamloop.deploy import joining
 from beamloop.deploy.joining import found_if_alone
@@ -233,7 +233,7 @@ def test_a_hutch_is_founded_on_a_file_system_that_locks_as_nfs_does(tmp_path, mo
 
 
 def test_a_backup_is_not_opened_before_the_agent_has_read_what_a_late_edge_node_got_back(monkeypatch):
-    site, follow = Site(), witness.follow
+    site, follow = Site(), control_log.follow
 
     async def slowly(host, node, *arguments):
         await asyncio.sleep(0.1 * (node.name == "edge0"))
@@ -252,7 +252,7 @@ def test_a_backup_is_not_opened_before_the_agent_has_read_what_a_late_edge_node_
         site.arm()
         # So the archive gives all to edge0, and no second copy is made.
         site.world.partition(EDGES[1:], ["edge0", *CENTRE])
-        monkeypatch.setattr(witness, "follow", slowly)
+        monkeypatch.setattr(control_log, "follow", slowly)
         site.up(*(name for name in HUTCH if name != "edge0"))
         await asyncio.sleep(1.5)
         site.up("edge0")

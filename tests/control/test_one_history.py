@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.control import agent_node, lease
-from beamloop.control.agent import witness
-from beamloop.control.agent.testimony import APPLIED_KEY
-from beamloop.control.agent.witness import Entry, Witness
 from beamloop.control.epoch_map import PREFIX, EpochMap, map_writes
+from beamloop.control.log import control_log
+from beamloop.control.log.contents import APPLIED_KEY
+from beamloop.control.log.control_log import ControlLog, Entry
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
@@ -66,7 +66,7 @@ def test_an_agent_that_hears_late_of_its_lease_witnesses_nothing(monkeypatch):
         bench.world.pause(first)
         await asyncio.sleep(4)
         await bench.change(set={"jet_um": 5.0})
-        with closing(Witness(bench.world.host("reader"), bench.cluster.nodes("edge"))) as reader:
+        with closing(ControlLog(bench.world.host("reader"), bench.cluster.nodes("edge"))) as reader:
             testimony, _ = await reader.gather()
         assert stalled and stalled[0] not in {term for _, term, _ in testimony._entries}
 
@@ -84,12 +84,12 @@ def test_a_late_entry_does_not_replace_the_one_that_an_opening_has_applied():
 
     async def story():
         await asyncio.sleep(2)
-        reader = Witness(bench.world.host("asker"), bench.cluster.nodes("edge"))
+        reader = ControlLog(bench.world.host("asker"), bench.cluster.nodes("edge"))
         for name in "agent0", "agent1", "store0":
             bench.world.kill(name)
         last = (await reader.gather())[0].last
         number = last.sequence + 1
-        uncommitted = replace(last, sequence=number, writes={witness.SEQUENCE_KEY: b"%d" % number})
+        uncommitted = replace(last, sequence=number, writes={control_log.SEQUENCE_KEY: b"%d" % number})
         await reader.save(uncommitted)
         for name in "agent0", "agent1", "store0":
             bench.world.start(name)
@@ -102,7 +102,7 @@ def test_a_late_entry_does_not_replace_the_one_that_an_opening_has_applied():
 
 
 def test_a_late_entry_does_not_replace_one_whose_agent_ended_just_after_applying_it(monkeypatch):
-    bench, save, applied = Bench(), Witness.save, asyncio.Event()
+    bench, save, applied = Bench(), ControlLog.save, asyncio.Event()
 
     async def save_all_but_the_note(self, entry):
         if APPLIED_KEY in entry.writes:
@@ -112,15 +112,15 @@ def test_a_late_entry_does_not_replace_one_whose_agent_ended_just_after_applying
 
     async def story():
         await asyncio.sleep(2)
-        reader = Witness(bench.world.host("asker"), bench.cluster.nodes("edge"))
+        reader = ControlLog(bench.world.host("asker"), bench.cluster.nodes("edge"))
         for name in "agent0", "agent1", "store0":
             bench.world.kill(name)
         last = (await reader.gather())[0].last
         number = last.sequence + 1
-        uncommitted = replace(last, sequence=number, writes={witness.SEQUENCE_KEY: b"%d" % number})
+        uncommitted = replace(last, sequence=number, writes={control_log.SEQUENCE_KEY: b"%d" % number})
         await reader.save(uncommitted)
         with monkeypatch.context() as patch:
-            patch.setattr(Witness, "save", save_all_but_the_note)
+            patch.setattr(ControlLog, "save", save_all_but_the_note)
             bench.world.start("store0"), bench.world.start("agent0")
             await applied.wait()
             bench.world.kill("agent0")
@@ -139,7 +139,7 @@ def test_a_witness_that_two_stores_have_written_follows_the_later_one():
 
 
 def test_a_noted_watermark_counts_only_if_no_boundary_below_it_is_missing():
-    testimony, mark = witness.Testimony(), Watermark(1, 900, 900, 0.0, 7)
+    testimony, mark = control_log.Testimony(), Watermark(1, 900, 900, 0.0, 7)
     testimony.add(Entry(1, 1, 1, {}))
     testimony.add(Entry(1, 2, 0, map_writes([], mark)))
     assert testimony.watermark is None
@@ -257,7 +257,7 @@ def test_the_open_epoch_keeps_its_frames_when_the_hutch_is_recovered_from_the_ar
 
 
 def test_an_empty_store_is_opened_though_one_edge_node_is_slow(monkeypatch):
-    bench, follow = Bench(), witness.follow
+    bench, follow = Bench(), control_log.follow
 
     async def slowly(host, node, *arguments):
         await asyncio.sleep(0.6 * (node.name == "edge2"))
@@ -265,7 +265,7 @@ def test_an_empty_store_is_opened_though_one_edge_node_is_slow(monkeypatch):
             yield delivery
 
     async def story():
-        monkeypatch.setattr(witness, "follow", slowly)
+        monkeypatch.setattr(control_log, "follow", slowly)
         start_afresh(bench, "store0")
         async with asyncio.timeout(10):
             assert (await stored_map(bench.store)).epochs == bench.map.epochs
@@ -290,7 +290,7 @@ def test_a_current_store_opens_without_one_edge_node_though_another_stopped_befo
 
 @pytest.mark.parametrize("committed", [False, True])
 def test_one_entry_that_another_past_has_displaced_is_set_apart(committed):
-    testimony = witness.Testimony()
+    testimony = control_log.Testimony()
     testimony.add(Entry(1, 1, 1, {}, opened=1))
     testimony.add(Entry(1, 1, 2, {"revision": b""}, opened=1))
     testimony.add(Entry(10_001, 2, 2, {}, opened=2))
@@ -300,8 +300,8 @@ def test_one_entry_that_another_past_has_displaced_is_set_apart(committed):
 
 
 def test_the_version_of_one_displaced_entry_is_not_used_again(monkeypatch):
-    monkeypatch.setattr("beamloop.control.agent.testimony.highest_version_in", len)
-    testimony = witness.Testimony()
+    monkeypatch.setattr("beamloop.control.log.contents.highest_version_in", len)
+    testimony = control_log.Testimony()
     testimony.add(Entry(1, 1, 1, {"revision": b""}, opened=1))
     testimony.add(Entry(10_001, 1, 1, {}, opened=2))
     assert testimony.highest_version_apart == 1

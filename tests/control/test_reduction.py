@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from beamloop.control.reduction import Reduction
 from beamloop.edge import node as edge
-from beamloop.edge.detector_files import DetectorFiles
 from beamloop.edge.lane import Lane
+from beamloop.edge.settings.detector_files import DetectorFiles
 from beamloop.model.records import FRAME_INFO, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest

@@ -4,16 +4,16 @@ import asyncio
 
 import msgspec
 
-from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.lease import Lease
+from beamloop.control.log.control_log import ControlLog
 from beamloop.control.steering import command_key
 from beamloop.errors import Unreachable
 from tests.control.bench import RATE_HZ, Bench
 
 
 def test_a_commit_that_is_sent_again_does_not_take_the_watermark_back(monkeypatch):
-    bench, commit, save, frames, lost = Bench(), Lease.commit, Witness.save, [], []
+    bench, commit, save, frames, lost = Bench(), Lease.commit, ControlLog.save, [], []
 
     async def slow_witness(witness, entry):
         await asyncio.sleep(0.5 * (command_key("odd") in entry.writes))
@@ -31,7 +31,7 @@ def test_a_commit_that_is_sent_again_does_not_take_the_watermark_back(monkeypatc
 
     async def story():
         await asyncio.sleep(1)
-        monkeypatch.setattr(Witness, "save", slow_witness)
+        monkeypatch.setattr(ControlLog, "save", slow_witness)
         monkeypatch.setattr(Lease, "commit", lose_an_answer)
         await bench.send(id="odd", set={"no such knob": 1.0})
         await asyncio.sleep(2)

@@ -12,8 +12,8 @@ from beamloop.adapters.export.transitions import geometry_known
 from beamloop.config.instrument import KnobConfig
 from beamloop.control import epoch_map
 from beamloop.control.reduction import Reducers
-from beamloop.edge.in_force import InForce
-from beamloop.ledger.reading import reader_for
+from beamloop.edge.settings.in_force import InForce
+from beamloop.ledger.counting.frame_classifier import reader_for
 from beamloop.model.records import Author, Kind
 from beamloop.science.calibration import Calibration
 from beamloop.science.cell import Cell

@@ -5,13 +5,13 @@ from contextlib import closing
 
 import pytest
 
-from beamloop.control.agent.witness import Entry, as_records
 from beamloop.control.epoch_map import EpochMap
-from beamloop.control.keeping import Keeper
+from beamloop.control.log.control_log import Entry, as_records
+from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Caller, Done
 from beamloop.net.experiment import Membership
-from beamloop.net.ranks import Rank, least_rank
+from beamloop.net.trust.ranks import Trust, least_rank
 from beamloop.storage import writer
 from beamloop.storage.batch import Batch
 from beamloop.storage.endorsing import VOUCHING_FILE
@@ -33,7 +33,7 @@ class SigningBench(Bench):
     async def edge(self, host, cluster, node):
         host.membership = Membership("", "ours", self.secret)
         self.storages[node.name] = storage = Storage(host, node, cluster.nodes("edge"))
-        Keeper(host, storage.router)
+        WatermarkReplica(host, storage.router)
         await storage.run()
 
     async def restart(self, names, wiped=False):
@@ -49,7 +49,7 @@ class SigningBench(Bench):
 
 
 def test_only_the_hutch_can_copy_batches_past_the_check():
-    assert (least_rank(CopyBatches), least_rank(CopyFromArchive)) == (Rank.HUTCH, Rank.CENTRE)
+    assert (least_rank(CopyBatches), least_rank(CopyFromArchive)) == (Trust.HUTCH, Trust.CENTRE)
 
 
 @pytest.mark.parametrize(

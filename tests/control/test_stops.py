@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.state import Head
+from beamloop.control.agent.state import AgentState
 from beamloop.control.epics.record import Record
 from tests.control import test_unfenced
 from tests.control.bench import Bench
@@ -146,13 +146,13 @@ def test_a_target_that_a_record_shows_within_the_stall_time_is_carried_out(bench
 
 def test_an_agents_state_with_the_watched_targets_of_release_0_4_0_is_read():
     stored = b'{"order":7,"told_records":[7,false],"unshown_targets":[["x_mm",1.0,1799400000.5,false]]}'
-    head = msgspec.json.decode(stored, type=Head)
+    head = msgspec.json.decode(stored, type=AgentState)
     assert (head.order, head.told_records) == (7, (7, False))
 
 
 @pytest.mark.parametrize(("successor", "blockers"), [("agent1", ("agent0",)), ("agent0", ())])
 def test_a_block_that_release_0_4_0_stored_holds_for_other_agents(bench, successor, blockers):
-    head = msgspec.json.decode(b'{"agent":"agent1","blocked_by":"agent0"}', type=Head)
+    head = msgspec.json.decode(b'{"agent":"agent1","blocked_by":"agent0"}', type=AgentState)
     CommandLog(bench.cluster, head, successor, 0.0, float)
     assert (head.blockers, head.blocked_by) == (blockers, "")
 

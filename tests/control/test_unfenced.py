@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.evidence import Span
-from beamloop.control.agent.state import HEAD_KEY, Head
+from beamloop.control.agent.state import HEAD_KEY, AgentState
 from beamloop.control.epics.counter import ImageCount
 from beamloop.control.instrument import Series
 from beamloop.errors import Unreachable
@@ -94,7 +94,7 @@ async def lose_agent_just_before_the_write(bench, fault):
     sending = asyncio.create_task(bench.send(id="lost", set={"x_mm": 1.0}))
     async with aclosing(bench.store.watch(HEAD_KEY)) as updates:
         async for update in updates:
-            if msgspec.json.decode(update.entries[HEAD_KEY], type=Head).told_records[0]:
+            if msgspec.json.decode(update.entries[HEAD_KEY], type=AgentState).told_records[0]:
                 break
     fault(first)
     assert (await sending).status == "accepted"

@@ -16,7 +16,7 @@ from beamloop.control.epoch_map import PREFIX, RATE_KEY, EpochMap, map_writes
 from beamloop.control.instrument import Series
 from beamloop.control.readable import RUN_LIMIT, UNKNOWN_CELL, UNKNOWN_DISTANCE
 from beamloop.errors import InputError, Unreachable
-from beamloop.ledger.reading import distance_of
+from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.indexing import NO_CELL, Reindex
 from beamloop.science.cell import Cell, parse_cell

@@ -7,10 +7,10 @@ from contextlib import closing
 
 import pytest
 
-from beamloop.control.agent import witness
-from beamloop.control.agent.witness import Entry
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.lease import Deposed, acquire
+from beamloop.control.log import control_log
+from beamloop.control.log.control_log import Entry
 from beamloop.control.store.protocol import RESULTS_HEAD_KEY
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.errors import Corrupt, InputError, Unreachable
@@ -19,7 +19,7 @@ from tests.control.stores import patiently
 
 
 def chain(*entries, after=0):
-    testimony = witness.Testimony()
+    testimony = control_log.Testimony()
     for term, first, sequence in reversed(entries):
         testimony.add(Entry(term, first, sequence, {}))
     return [(entry.term, entry.sequence) for entry in testimony.after(after)]

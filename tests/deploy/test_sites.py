@@ -21,7 +21,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError
-from beamloop.net.credentials import make_credentials
+from beamloop.net.trust.credentials import make_credentials
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from tests.adapters.simplon import serving_time

@@ -12,10 +12,10 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.edge import node as edge
-from beamloop.edge import outbox
-from beamloop.edge.backlog import Backlog
-from beamloop.edge.block import Block
 from beamloop.edge.lane import Lane
+from beamloop.edge.sending import outbox
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.send_order import SendOrder
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, reducer_for_lane
 from beamloop.sim.virtual import World
@@ -186,7 +186,7 @@ def kept_of_rich_trains(times, hit_cost, hit_prob=0.1, seconds=60):
     """The hit rate of the frames that a lane keeps, over the true one. A train's first quarter is four times richer."""
     chance = np.where(np.arange(1000 * seconds) % 100 < 25, 4 * hit_prob, hit_prob)
     cost = 1 + (hit_cost - 1) * chance
-    backlog, kept, allowance = Backlog(5.0, 1000), np.zeros(len(chance), bool), 0.0
+    backlog, kept, allowance = SendOrder(5.0, 1000), np.zeros(len(chance), bool), 0.0
     for frame in range(len(chance)):
         now = frame / 1000
         backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, now))

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.reduction import NO_NEWS, Reducers, Reduction
-from beamloop.edge import in_force
 from beamloop.edge.lane import Lane
+from beamloop.edge.settings import in_force
 from beamloop.errors import Unreachable
 from beamloop.net.checked_file import decode_file, encode_line
 from tests.control.bench import read_decisions
@@ -176,7 +176,7 @@ def test_a_node_with_another_mask_keeps_every_frames_pixels_until_it_gets_the_st
     async def story():
         hutch.write_mask(64, ["edge0"])
         with monkeypatch.context() as outage:
-            outage.setattr("beamloop.edge.recall.fetch_file", trimmed)
+            outage.setattr("beamloop.edge.settings.earlier_reducers.fetch_file", trimmed)
             await hutch.restart("edge0")
             await connect(it, ["edge0"], 0)
             assert await it.reduced() == (False, 0)

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from beamloop.edge.backlog import Backlog
-from beamloop.edge.block import Block
-from beamloop.edge.outbox import Channel, Outbox
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.outbox import Channel, Outbox
+from beamloop.edge.sending.send_order import SendOrder
 from tests.edge.hutch import RUN_FRAMES, Hutch
 from tests.storage.site import info_for
 
@@ -28,7 +28,7 @@ def test_a_node_leaves_a_partner_whose_link_alone_is_narrow():
 
 def waits_after_a_surge(surge_s):
     """Five times the capacity, and then a fifth of it for 20 s. The waits of later blocks, and the longest of all."""
-    backlog, waits_s, credit = Backlog(60.0, 100), np.full(100 * (surge_s + 20), np.inf), 0
+    backlog, waits_s, credit = SendOrder(60.0, 100), np.full(100 * (surge_s + 20), np.inf), 0
     for frame in range(len(waits_s) + 6000):
         now = frame / 100
         if frame < len(waits_s):

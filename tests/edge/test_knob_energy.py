@@ -10,8 +10,8 @@ from beamloop.adapters.export.frame_fields import frame_fields
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.reduction import Reducers
 from beamloop.edge.lane import Lane
-from beamloop.ledger.counting_rules import disputed_frames, traits_of
-from beamloop.ledger.reading import reader_for
+from beamloop.ledger.counting.frame_classifier import reader_for
+from beamloop.ledger.counting.rules import disputed_frames, traits_of
 from beamloop.model.entries import Mark
 from beamloop.model.records import Kind
 from beamloop.science.calibration import Calibration

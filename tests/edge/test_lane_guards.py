@@ -10,11 +10,11 @@ import numpy as np
 import pytest
 
 from beamloop.edge import packing
-from beamloop.edge.block import Block
-from beamloop.edge.blocks import fingerprint
 from beamloop.edge.lane import Lane
-from beamloop.edge.outbox import Channel, Outbox
 from beamloop.edge.protocol import CompressedFrame, FrameBlock
+from beamloop.edge.reduce_block import fingerprint
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.net import wire
 from beamloop.sim.virtual.network import VirtualConnection
 from tests.edge.overload import Overload

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.reduction import LoadReduction
-from beamloop.edge.reduction import LiveReducer
+from beamloop.edge.settings.reduction import LiveReducer
 from tests.control.bench import read_decisions
 from tests.control.test_reduction import Hutch
 from tests.edge.test_edits import connect

@@ -2,9 +2,9 @@
 
 from collections import deque
 
-from beamloop.edge.away import AwayWindow
-from beamloop.edge.block import Block
-from beamloop.edge.outbox import Channel, Outbox
+from beamloop.edge.sending.away import AwayWindow
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.outbox import Channel, Outbox
 from tests.storage.site import info_for
 
 STEP_S, WINDOW_S, LATENCY_STEPS = 0.01, 5.0, 3

@@ -5,9 +5,9 @@ import pickle
 import numpy as np
 import pytest
 
-from beamloop.edge.backlog import Backlog
-from beamloop.edge.block import Block
-from beamloop.edge.outbox import Channel, Outbox
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.outbox import Channel, Outbox
+from beamloop.edge.sending.send_order import SendOrder
 from tests.edge.overload import BOTTLENECKS, RATE_HZ, Overload, kept_of_rich_trains, with_slow_syncs
 from tests.storage.site import info_for
 
@@ -36,7 +36,7 @@ def test_a_slowdown_nearly_as_long_as_the_window_loses_no_frame(bottleneck):
 
 
 def test_a_burst_that_oldest_first_would_only_just_save_loses_no_frame():
-    backlog, longest_s, offered = Backlog(5.0, 1000), 0.0, 0
+    backlog, longest_s, offered = SendOrder(5.0, 1000), 0.0, 0
     for step in range(3000):
         for _ in range(10 if step < 50 else int(step % 5 > 0)):
             backlog.add(Block(offered, 1, info_for(offered, 1), None, 0, step / 100))
@@ -47,7 +47,7 @@ def test_a_burst_that_oldest_first_would_only_just_save_loses_no_frame():
 
 
 def test_a_backlog_does_not_grow_with_the_blocks_that_have_passed_through_it():
-    backlog, sizes_bytes = Backlog(5.0, 1000), []
+    backlog, sizes_bytes = SendOrder(5.0, 1000), []
     for frame in range(1, 20_001):
         backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, frame / 1000))
         backlog.take(frame / 1000)
@@ -57,7 +57,7 @@ def test_a_backlog_does_not_grow_with_the_blocks_that_have_passed_through_it():
 
 
 def test_every_part_of_a_pulse_train_is_kept_equally_often():
-    backlog, kept = Backlog(1e9, 1000), np.zeros(100)
+    backlog, kept = SendOrder(1e9, 1000), np.zeros(100)
     for frame in range(60_000):
         backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, frame / 1000))
         if frame % 10 == 0:

@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from beamloop.edge import setup_transfer
 from beamloop.edge.intake import reduce_packet
 from beamloop.edge.lane import Lane
 from beamloop.edge.packing import pack, pack_records, unpack_records
-from beamloop.edge.reduction import LiveReducer
+from beamloop.edge.settings import setup_transfer
+from beamloop.edge.settings.reduction import LiveReducer
 from beamloop.errors import InputError
 from beamloop.model.records import Kind
 from beamloop.net.wire import Packet
@@ -93,7 +93,7 @@ def test_a_lane_reduces_by_itself_and_an_epoch_opens_only_once_it_uses_the_chang
         await asyncio.sleep(2)
         return await fetch(*arguments)
 
-    monkeypatch.setattr("beamloop.edge.lane_reducer.fetch_setup", slowly)
+    monkeypatch.setattr("beamloop.edge.sending.lane_reducer.fetch_setup", slowly)
 
     async def story():
         await it.start()

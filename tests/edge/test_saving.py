@@ -5,8 +5,8 @@ import asyncio
 import numpy as np
 import pytest
 
-from beamloop.edge.dialling import LINGER_S
 from beamloop.edge.lane import Lane
+from beamloop.edge.sending.dialling import LINGER_S
 from beamloop.errors import InputError
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest

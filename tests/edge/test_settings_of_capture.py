@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
-from beamloop.edge import trial_read
 from beamloop.edge.lane import Lane
+from beamloop.edge.settings import file_check
 from beamloop.model.records import RowFlag
 from beamloop.science import reducer
 from tests.control.test_reduction import LATER, Hutch, slow_down_loading
@@ -146,7 +146,7 @@ def test_a_frame_whose_settings_cannot_be_had_is_saved_with_its_pixels(it, monke
         await asyncio.sleep(0.5)
         new = await it.hutch.change(set={"min_peaks": 20})
         await asyncio.sleep(0.5)
-        monkeypatch.setattr("beamloop.edge.recall.build", lambda _: 1 / 0)
+        monkeypatch.setattr("beamloop.edge.settings.earlier_reducers.build", lambda _: 1 / 0)
         for name in EDGES:
             await it.hutch.restart(name)
         await it.start(threads=0)
@@ -261,7 +261,7 @@ def test_while_an_edit_is_unplaced_and_the_old_settings_cannot_be_had_blanks_kee
     async def story():
         await it.start(threads=0)
         await asyncio.sleep(0.5)
-        monkeypatch.setattr("beamloop.edge.recall.build", lambda _: 1 / 0)
+        monkeypatch.setattr("beamloop.edge.settings.earlier_reducers.build", lambda _: 1 / 0)
         await edit_without_agents(it, min_peaks=20)
         assert await it.reduced() == (False, 0)
         assert it.rows()[0]["pixel_bytes"]
@@ -289,7 +289,9 @@ def test_frames_of_another_detector_are_taken_before_an_agent_has_placed_its_geo
 def test_records_outlast_an_outage_from_which_the_nodes_return_with_other_settings(it, monkeypatch):
     async def story():
         await it.start(window_s=1.0)
-        monkeypatch.setattr("beamloop.edge.lane_reducer.fetch_setup", lambda *_: asyncio.Event().wait())
+        monkeypatch.setattr(
+            "beamloop.edge.sending.lane_reducer.fetch_setup", lambda *_: asyncio.Event().wait()
+        )
         for name in EDGES:
             it.hutch.world.kill(name)
             it.hutch.world.disks[name].sync_s = 0.01
@@ -345,7 +347,7 @@ def test_a_steered_file_that_cannot_be_read_fails_the_command_and_ends_no_node(t
         if damage == "crash":
             (python := tmp_path / "python").write_text("#!/bin/sh\nkill -KILL $$\n")
             python.chmod(0o755)
-            monkeypatch.setattr(trial_read.sys, "executable", str(python))
+            monkeypatch.setattr(file_check.sys, "executable", str(python))
         elif damage == "error":
             monkeypatch.setattr(reducer, "read_mask", lambda *_: 1 / 0)
         epoch = await hutch.change(id="bad", set={knob: name})
@@ -358,7 +360,7 @@ def test_a_steered_file_that_cannot_be_read_fails_the_command_and_ends_no_node(t
 def test_files_can_be_tried_although_a_knob_has_no_upper_limit(tmp_path):
     cluster = Hutch(tmp_path).cluster
     instrument = replace(cluster.instrument, knobs={"jet_um": KnobConfig((0, math.inf))})
-    trial_read.try_reading(replace(cluster, instrument=instrument, folder=str(tmp_path / "edge0")))
+    file_check.try_reading(replace(cluster, instrument=instrument, folder=str(tmp_path / "edge0")))
 
 
 @pytest.mark.parametrize("armed_again", [False, True])

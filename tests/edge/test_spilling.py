@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from beamloop.edge import outbox
-from beamloop.edge.block import Block
 from beamloop.edge.packing import Packed
+from beamloop.edge.sending import outbox
+from beamloop.edge.sending.block import Block
 from beamloop.net.real import RealHost
 from tests.edge.overload import Overload
 from tests.edge.test_reducing_lanes import Detector, spotted

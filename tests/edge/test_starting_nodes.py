@@ -2,7 +2,7 @@
 
 import asyncio
 
-from beamloop.edge.detector_files import DetectorFiles
+from beamloop.edge.settings.detector_files import DetectorFiles
 from tests.control import bench
 from tests.edge.test_knob_energy import EDGES, Beamline
 

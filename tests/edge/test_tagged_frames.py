@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 
 from beamloop.config.tags import TagsConfig
-from beamloop.edge.backlog import PERIOD_S, Backlog, period_for
-from beamloop.edge.block import Block
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.send_order import PERIOD_S, SendOrder, period_for
 from beamloop.errors import InputError
 from beamloop.model.records import NO_TAG, ROW, RowFlag, sent_tags
 from beamloop.model.tags import Tagging
@@ -68,7 +68,7 @@ def test_a_wrong_table_of_tags_says_what_is_wrong(table, words):
 
 def least_share_kept(pattern_frames, period_s):
     """At 10 kHz and ten times the capacity, of any block's place in the pattern."""
-    backlog, kept = Backlog(1e9, 10_000, period_s), np.zeros(pattern_frames // 3)
+    backlog, kept = SendOrder(1e9, 10_000, period_s), np.zeros(pattern_frames // 3)
     for block in range(40_000):
         backlog.add(Block(block, 1, info_for(3 * block, 3), None, 0, block * 3e-4))
         if block % 10 == 0:

@@ -21,7 +21,7 @@ from beamloop.control import epoch_map
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
 from beamloop.deploy.roles import program_of
-from beamloop.ledger.reading import Reader
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.model.commands import Command
 from beamloop.model.indexing import Reindex
 from beamloop.model.records import CRYSTAL, Status
@@ -162,7 +162,7 @@ class Shift(run._Run):
         final = await (self._quiet_story() if self._scripted else super()._story())
         with closing(open_store(host := self.world.host("scientist"), self.cluster)) as store:
             self.map.apply(await store.scan(epoch_map.PREFIX), None)
-        self._reader = Reader(GEOMETRY, CELL.text(), self.cluster.detector)
+        self._reader = FrameClassifier(GEOMETRY, CELL.text(), self.cluster.detector)
         self.audit = await audit_records(
             host, self.cluster.nodes("edge"), self._reader, self.map, await self.results()
         )

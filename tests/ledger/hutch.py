@@ -21,8 +21,8 @@ from beamloop.control.store import Update, open_store
 from beamloop.edge import node as edge
 from beamloop.errors import Unreachable
 from beamloop.ledger import node as ledger
-from beamloop.ledger.published import PREFIX, Published
-from beamloop.ledger.reading import Reader
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.publishing.published import PREFIX, Published
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Reason, Records, RowFlag
 from beamloop.net.calls import Caller, keep_trying, receive_within, session
@@ -37,7 +37,7 @@ RATE_HZ = 400
 BLOCK = 20
 GEOMETRY = tiled_geometry((256, 256), 0.4, 100.0, 9537.0)
 CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212").text()
-READER = Reader(GEOMETRY, CELL, DetectorConfig("", RATE_HZ))
+READER = FrameClassifier(GEOMETRY, CELL, DetectorConfig("", RATE_HZ))
 
 
 def is_hit(frames):

@@ -6,9 +6,9 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from beamloop.ledger import vectors
-from beamloop.ledger.backlog import Backlog
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.indexing import vectors
+from beamloop.ledger.indexing.stored_hits import StoredHits
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId
@@ -35,8 +35,8 @@ def calls(monkeypatch):
 
 async def shed_hits(hutch):
     """Batches of three, each on two neighbouring nodes, in the books of a ledger that has none of their vectors."""
-    tally, hutch.beam_on = Tally(Grid.at(RATE_HZ), READER), False
-    tally.chart([Epoch(0, "steady", 9, 0, HITS, {})], None)
+    tally, hutch.beam_on = EpochJoin(Grid.at(RATE_HZ), READER), False
+    tally.apply_map([Epoch(0, "steady", 9, 0, HITS, {})], None)
     callers = [Caller(hutch.host, f"edge{n}:1") for n in range(EDGES)]
     for number, frames in enumerate(np.arange(HITS).reshape(-1, 3)):
         sequence, place = divmod(number, EDGES)
@@ -46,7 +46,7 @@ async def shed_hits(hutch):
         tally.take(name, records)
     tally.fold()
     tally.vectors = vectors.RecentVectors()
-    return Backlog(tally, hutch.log)
+    return StoredHits(tally, hutch.log)
 
 
 @pytest.mark.parametrize("silent", [[], ["edge0"]])

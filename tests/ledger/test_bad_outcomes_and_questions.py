@@ -6,7 +6,7 @@ import pytest
 
 from beamloop.errors import Corrupt, Refused
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
-from beamloop.ledger.queries import FrameAnswer, FrameQuery
+from beamloop.ledger.queries.messages import FrameAnswer, FrameQuery
 from beamloop.refine import protocol
 from tests.ledger.hutch import Hutch, answer_for
 from tests.ledger.test_completeness import AIM
@@ -21,7 +21,7 @@ def test_an_outcome_of_unknown_status_or_reason_is_refused(field, value):
 
 
 def test_a_fault_in_answering_a_question_is_a_refusal(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.answers.story", lambda *_, **__: 1 / 0)
+    monkeypatch.setattr("beamloop.ledger.queries.answers.story", lambda *_, **__: 1 / 0)
     hutch = Hutch(ledgers=1)
 
     async def story():

@@ -2,7 +2,7 @@ import math
 
 import pytest
 
-from beamloop.ledger.capture_clock import CaptureClock
+from beamloop.ledger.counting.capture_clock import CaptureClock
 from beamloop.model.epochs import Watermark
 
 

@@ -27,7 +27,7 @@ def test_clock_times_survive_the_loss_of_the_ledger_and_its_disk():
 
 def test_a_step_of_the_jet_has_the_clock_time_of_its_frame(monkeypatch):
     step = JetStep("yield", 3 * RATE_HZ, Interval(0.5, 0.4, 0.6))
-    monkeypatch.setattr("beamloop.refine.review.Review.jet_steps", lambda *_: (step,))
+    monkeypatch.setattr("beamloop.ledger.judging.verdict_state.VerdictState.jet_steps", lambda *_: (step,))
     hutch = Hutch(ledgers=1)
     hutch.epochs[0] = replace(hutch.epochs[0], frame_times=((0, 1000.0), (2 * RATE_HZ, 1060.0)))
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from beamloop.api.timeline import rates
-from beamloop.ledger.publisher import Publisher
-from beamloop.ledger.summary import beam_time_needed_s
+from beamloop.ledger.publishing.publisher import Publisher
+from beamloop.ledger.queries.summary import beam_time_needed_s
 from beamloop.model.records import RowFlag
 from tests.ledger.hutch import frame_records, outcome_records
 from tests.ledger.test_insights import counted

@@ -9,21 +9,21 @@ import msgspec
 import numpy as np
 import pytest
 
-from beamloop.api.completeness_wording import worded
+from beamloop.api.wording.completeness_wording import worded
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import BeamloopError
-from beamloop.ledger.best_setting import of_same_sample
 from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.data_sets import data_set_of
-from beamloop.ledger.queries import SummaryAnswer, SummaryQuery
+from beamloop.ledger.judging.best_setting import of_same_sample
+from beamloop.ledger.queries.messages import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
 from beamloop.model.epochs import Epoch
 from beamloop.net.background import Background
 from beamloop.net.calls import Caller
 from beamloop.refine.predicting import ORIENTED, Job
 from beamloop.sim.seeded.standins import CELL
-from beamloop.verdicts.likeness import Indexed
+from beamloop.verdicts.comparability import Indexed
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 
 AIM = Aim(resolution_a=8.0, half_width=0.005, completeness=0.01, multiplicity=1e4)

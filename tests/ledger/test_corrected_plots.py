@@ -6,8 +6,8 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from beamloop.ledger import redrawing
-from beamloop.ledger.queries import PlotsAnswer, PlotsQuery
+from beamloop.ledger.counting import redrawing
+from beamloop.ledger.queries.messages import PlotsAnswer, PlotsQuery
 from beamloop.net.calls import Caller
 from beamloop.science.geometry.shifting import shifted
 from beamloop.sim.seeded.standins import GEOMETRY, PEAKS

@@ -4,23 +4,23 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from beamloop.ledger.capture_clock import Place
-from beamloop.ledger.expiry import pledge_due
-from beamloop.ledger.pledge import Pledge
-from beamloop.refine.review import Review
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.expiry import pledge_due
+from beamloop.ledger.counting.expiry_record import ExpiryRecord
+from beamloop.ledger.judging.verdict_state import VerdictState
+from tests.ledger.books import GRID, Hand, flags
 from tests.ledger.hutch import frame_records, is_hit, outcome_records
 from tests.ledger.test_tally import epoch, mark, records_of, take, tally_of
-from tests.refine.books import GRID, Hand, flags
 
 
 def test_with_nothing_indexed_remote_coverage_is_zero_however_few_the_hits():
-    hand = Hand(Review(GRID))
+    hand = Hand(VerdictState(GRID))
     hand.capture(flags(0.02, 1))
     assert hand.book.totals["covered"] == 0
 
 
 def test_coverage_follows_the_sample_without_its_unanswered_hits_and_ends_at_every_frame():
-    hand = Hand(Review(GRID))
+    hand = Hand(VerdictState(GRID))
     hand.capture(np.r_[flags(0.6, 0.05), False])
     order = hand.sample.take(0, 500)
     hand.answer(order[1:150])
@@ -34,7 +34,7 @@ def test_coverage_follows_the_sample_without_its_unanswered_hits_and_ends_at_eve
 
 FRAMES = st.integers(0, 11)
 EVENTS = st.tuples(st.sampled_from(["row", "row", "outcome"]), FRAMES, st.booleans(), st.integers(0, 2))
-PLEDGES = st.integers(0, 2).map(lambda index: Pledge(Place(-1, 0), [(0, index, index + 1)]).records())
+PLEDGES = st.integers(0, 2).map(lambda index: ExpiryRecord(Place(-1, 0), [(0, index, index + 1)]).records())
 
 
 @settings(deadline=None, max_examples=100)
@@ -57,7 +57,7 @@ def test_an_epoch_that_lacks_frames_is_final_only_by_a_pledge_and_a_whole_one_ne
     assert [book.final for book in tally.books] == [True, False]
     assert pledge_due(tally, Place(1, 48)) is None
     pledge = pledge_due(tally, Place(1, 100))
-    assert pledge == Pledge(Place(1, 100), [(1, 0, 1)], starts={1: Place(1, 48)})
+    assert pledge == ExpiryRecord(Place(1, 100), [(1, 0, 1)], starts={1: Place(1, 48)})
     take(tally, pledge.records())
     tally.expire(tally.expired)
     assert (tally.books[1].final, tally.books[1].missing) == (True, 1)
@@ -65,9 +65,9 @@ def test_an_epoch_that_lacks_frames_is_final_only_by_a_pledge_and_a_whole_one_ne
 
 
 def test_a_pledge_waits_for_the_map():
-    tally = tally_of([epoch(0, 0)], mark(3), Pledge(Place(1, 0), [(1, 0, 1)]).records())
+    tally = tally_of([epoch(0, 0)], mark(3), ExpiryRecord(Place(1, 0), [(1, 0, 1)]).records())
     assert tally.unfolded()
-    tally.chart([epoch(0, 0, 5), epoch(1, 5)], mark(10))
+    tally.apply_map([epoch(0, 0, 5), epoch(1, 5)], mark(10))
     take(tally, frame_records([5, 6], hit=False))
     assert (tally.books[1].totals["covered"], bool(tally.unfolded())) == (2, False)
 

@@ -10,11 +10,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from beamloop.ledger import pages
-from beamloop.ledger.counting_rules import disputed_frames, traits_of
-from beamloop.ledger.queries import FrameAnswer, FrameQuery
-from beamloop.ledger.recount import Recount
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting import page_cache
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.recount import Recount
+from beamloop.ledger.counting.rules import disputed_frames, traits_of
+from beamloop.ledger.queries.messages import FrameAnswer, FrameQuery
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId
@@ -159,15 +159,17 @@ def test_stray_hits_that_were_published_and_indexed_are_taken_back(monkeypatch, 
 
 
 def test_frames_that_are_scattered_over_a_leap_are_counted_within_bounded_memory():
-    tally = Tally(Grid.at(10_000), READER)
-    tally.chart([Epoch(0, "transition", 1, 0, 10**12, {}, leap=True)], None)
+    tally = EpochJoin(Grid.at(10_000), READER)
+    tally.apply_map([Epoch(0, "transition", 1, 0, 10**12, {}, leap=True)], None)
     take(tally, frame_records(np.arange(400) * 10**7, hit=False))
     for _ in range(10):
-        assert tally.pages.resident_bytes < 3 * pages.SAVE_AT_BYTES
+        assert tally.pages.resident_bytes < 3 * page_cache.SAVE_AT_BYTES
         tally.pages.begin_saving()
         tally.pages.end_saving(saved=True)
         tally.pages.evict()
-        tally.pages.stored.discard(pages.BatchId(0, pages.PLOTS_PAGE))  # No keeper is here to load it.
+        tally.pages.stored.discard(
+            page_cache.BatchId(0, page_cache.PLOTS_PAGE)
+        )  # No keeper is here to load it.
         tally.pages.evict()
         tally.fold()
     assert tally.books[0].included == 400

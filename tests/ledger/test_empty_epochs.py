@@ -3,12 +3,12 @@
 import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.ledger.judging import Judge
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.indexing.scheduler import Scheduler
+from beamloop.ledger.judging.judge import Judge
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import BatchId
-from beamloop.refine.scheduler import Scheduler
 from tests.ledger.hutch import RATE_HZ, READER, frame_records, is_hit, outcome_records
 
 SIZE = 10 * RATE_HZ
@@ -17,9 +17,9 @@ FRAMES = {0: np.arange(SIZE), 2: np.arange(SIZE, 2 * SIZE)}
 
 def judged():
     """Two epochs whose hits are all shed, with an empty one between them."""
-    tally = Tally(Grid.at(RATE_HZ), READER)
+    tally = EpochJoin(Grid.at(RATE_HZ), READER)
     bounds = (0, SIZE), (SIZE, SIZE), (SIZE, None)
-    tally.chart(
+    tally.apply_map(
         [Epoch(n, "steady", 1, *ends, {}) for n, ends in enumerate(bounds)],
         Watermark(1, 2 * SIZE, 2 * SIZE, 0.0, 0),
     )

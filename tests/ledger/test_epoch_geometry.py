@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from beamloop.control.epoch_map import geometry_writes
-from beamloop.ledger.queries import LatestHitAnswer, LatestHitQuery, PlotsAnswer, PlotsQuery
+from beamloop.ledger.queries.messages import LatestHitAnswer, LatestHitQuery, PlotsAnswer, PlotsQuery
 from beamloop.model.results import UnitCell
 from beamloop.model.setups import Setup
 from beamloop.science.cell import Cell

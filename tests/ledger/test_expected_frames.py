@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from beamloop.ledger.summary import indexed_and_expected
+from beamloop.ledger.queries.summary import indexed_and_expected
 from beamloop.model.records import BatchId
 from tests.ledger.hutch import is_hit, is_indexable, outcome_records
 from tests.ledger.test_empty_epochs import FRAMES, count, judged

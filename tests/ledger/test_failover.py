@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.ledger.final_results import FinalResults
-from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
-from beamloop.ledger.shelf import MANIFEST
-from beamloop.ledger.survey import Survey, of_kind
+from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind
+from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
+from beamloop.ledger.recovery.checkpoint_files import MANIFEST
+from beamloop.ledger.recovery.final_results import FinalResults
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind
 from beamloop.model.results import Coverage
@@ -399,7 +399,7 @@ def test_a_lost_hit_that_is_found_again_is_indexed_again_if_its_outcome_is_gone(
 
 @pytest.mark.parametrize("all_of_them", [False, True])
 def test_a_lost_hit_that_is_saved_again_during_the_survey_is_indexed_again(monkeypatch, all_of_them):
-    hutch, find_duplicates = Hutch(ledgers=1), Survey.find_duplicates
+    hutch, find_duplicates = Hutch(ledgers=1), LossRescan.find_duplicates
 
     def frames():
         return np.arange(hutch.captured) if all_of_them else np.arange(100, 150)
@@ -415,7 +415,7 @@ def test_a_lost_hit_that_is_saved_again_during_the_survey_is_indexed_again(monke
         await asyncio.sleep(30)
         assert await stored_outcomes(hutch) == set(filter(is_hit, frames()))
 
-    monkeypatch.setattr(Survey, "find_duplicates", save_then_find)
+    monkeypatch.setattr(LossRescan, "find_duplicates", save_then_find)
     hutch.run(story)
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from beamloop.control.epoch_map import revision_writes
-from beamloop.ledger.final_results import FinalResults
+from beamloop.ledger.recovery.final_results import FinalResults
 from beamloop.model.indexing import Indexing, Revision
 from tests.ledger.hutch import Hutch
 from tests.ledger.test_lost_store import lose_store_and_ledger

@@ -3,17 +3,17 @@
 import numpy as np
 import pytest
 
-from beamloop.ledger.capture_clock import CaptureClock
-from beamloop.ledger.indexing_watch import RemoteAge
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.capture_clock import CaptureClock
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.indexing.indexing_watch import RemoteAge
 from beamloop.model.entries import Grid
 from tests.ledger.hutch import READER, frame_records, is_hit
 from tests.ledger.test_tally import epoch, mark, take
 
 
 def book_with(frames, captured=900):
-    tally = Tally(Grid.at(1000), READER)
-    tally.chart([epoch(0, 0)], mark(captured))
+    tally = EpochJoin(Grid.at(1000), READER)
+    tally.apply_map([epoch(0, 0)], mark(captured))
     take(tally, frame_records(frames))
     return tally, tally.books[0]
 
@@ -30,7 +30,7 @@ def test_a_trickle_of_newer_frames_does_not_make_a_result_fresh():
 
 def test_a_slice_that_was_full_when_it_began_is_no_fresher_for_frames_that_never_came():
     tally, book = book_with(np.arange(105), captured=105)
-    tally.chart([epoch(0, 0)], mark(900))
+    tally.apply_map([epoch(0, 0)], mark(900))
     tally.fold()
     assert book.full_until == 105
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.errors import Refused
-from beamloop.ledger import queries
+from beamloop.ledger.queries import messages
 from beamloop.model.records import Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
@@ -32,11 +32,11 @@ def slow_reading(monkeypatch):
         return batches
 
     monkeypatch.setattr(Log, "read", slowly)
-    monkeypatch.setattr("beamloop.ledger.history.TAIL_S", 3.0)
-    monkeypatch.setattr("beamloop.ledger.history.LEAST_BATCHES", 50)
-    monkeypatch.setattr("beamloop.ledger.history.BATCHES_A_FOLD", 16)
-    monkeypatch.setattr("beamloop.ledger.history_merge.ROWS_A_FETCH", 60)
-    monkeypatch.setattr("beamloop.ledger.history_merge.PIECE_BATCHES", 4)
+    monkeypatch.setattr("beamloop.ledger.recovery.catch_up.TAIL_S", 3.0)
+    monkeypatch.setattr("beamloop.ledger.recovery.catch_up.LEAST_BATCHES", 50)
+    monkeypatch.setattr("beamloop.ledger.recovery.catch_up.BATCHES_A_FOLD", 16)
+    monkeypatch.setattr("beamloop.ledger.recovery.batch_merge.ROWS_A_FETCH", 60)
+    monkeypatch.setattr("beamloop.ledger.recovery.batch_merge.PIECE_BATCHES", 4)
 
 
 async def run_epochs(hutch, *lengths_s):
@@ -93,13 +93,13 @@ def test_the_current_epoch_is_fresh_at_once_and_old_results_never_change(store_t
         assert await wipe_ledger(hutch, store_too=store_too) < 2.5
         fresh_at = hutch.world.now()
         with pytest.raises(Refused, match="still reading"):
-            await hutch.ask(queries.FrameListQuery(3, "missing"), queries.FrameListAnswer)
+            await hutch.ask(messages.FrameListQuery(3, "missing"), messages.FrameListAnswer)
         while await is_reading(hutch):
             assert {n: findings(hutch.seen.results[n]) for n in before} == before
             await asyncio.sleep(0.05)
         assert hutch.world.now() - fresh_at > 3
         assert hutch.longest_stale_s(since=fresh_at) == 0
-        missing = await hutch.ask(queries.FrameListQuery(3, "missing"), queries.FrameListAnswer)
+        missing = await hutch.ask(messages.FrameListQuery(3, "missing"), messages.FrameListAnswer)
         assert len(missing.frames.ranges) == before[3].edge.missing > 0
         await hutch.finish()
         assert {n: findings(hutch.seen.results[n]) for n in before} == before

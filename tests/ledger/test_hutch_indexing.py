@@ -7,8 +7,8 @@ import pytest
 import uvloop
 
 from beamloop.errors import InputError
-from beamloop.ledger.hutch_indexing import BUSY_SHARE, builtin_in_a_child
-from beamloop.ledger.queries import CompareAnswer, CompareQuery
+from beamloop.ledger.indexing.hutch_indexing import BUSY_SHARE, builtin_in_a_child
+from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.refine.engine import IndexerCrashed

@@ -8,13 +8,14 @@ import pytest
 
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.ledger import plots, queries
-from beamloop.ledger.capture_clock import Place
-from beamloop.ledger.judging import Judge
-from beamloop.ledger.pages import PLOTS_PAGE
-from beamloop.ledger.summary import beam_time_needed_s, summary_of
-from beamloop.ledger.tally import Tally
-from beamloop.ledger.warnings import warnings_of
+from beamloop.ledger.counting import plots
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.page_cache import PLOTS_PAGE
+from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.publishing.warnings import warnings_of
+from beamloop.ledger.queries import messages
+from beamloop.ledger.queries.summary import beam_time_needed_s, summary_of
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import PEAK, BatchId, Reason, RowFlag
@@ -26,9 +27,9 @@ INSTRUMENT = InstrumentConfig("counter:1")
 
 
 def counted(*batches, frames=4000, closed=True):
-    tally = Tally(Grid.at(1000), READER)
+    tally = EpochJoin(Grid.at(1000), READER)
     judge = Judge(tally, VerdictConfig())
-    tally.chart(
+    tally.apply_map(
         [Epoch(0, "steady", 1, 0, frames if closed else None, {})], Watermark(1, frames, frames, 0, 0)
     )
     for sequence, records in enumerate(batches):
@@ -168,7 +169,7 @@ def test_the_ledger_serves_plots_and_the_latest_hit():
         await hutch.finish()
         result = hutch.seen.results[0]
         hits = np.flatnonzero(is_hit(np.arange(result.end_frame)))
-        drawn = (await hutch.ask(queries.PlotsQuery(0), queries.PlotsAnswer)).plots
+        drawn = (await hutch.ask(messages.PlotsQuery(0), messages.PlotsAnswer)).plots
         peaks = frame_records(hits).details
         assert drawn.frames_drawn == len(hits)
         assert np.sum(drawn.powder.counts) == np.sum(drawn.peakogram.counts) == len(peaks)
@@ -176,7 +177,7 @@ def test_the_ledger_serves_plots_and_the_latest_hit():
         wanted = np.histogram(inverse_d, len(drawn.radial.counts), (drawn.radial.low, drawn.radial.high))[0]
         assert drawn.radial.counts == wanted.tolist()
         assert sum(drawn.cell["a"].counts) == result.remote.indexed
-        hit = (await hutch.ask(queries.LatestHitQuery(0), queries.LatestHitAnswer)).hit
+        hit = (await hutch.ask(messages.LatestHitQuery(0), messages.LatestHitAnswer)).hit
         assert (hit.frame, len(hit.bases)) == (hits[is_indexable(hits)][-1], 1)
         assert (await hutch.log.fetch(BatchId(*hit.batch), [hit.row])).rows["frame"] == [hit.frame]
 

@@ -18,7 +18,7 @@ def enlarge_results(monkeypatch):
     def enlarged(advice, result, *_):
         return replace(result, cause="x" * 20_000)
 
-    monkeypatch.setattr("beamloop.ledger.advice_shown.AdviceShown.added_to", enlarged)
+    monkeypatch.setattr("beamloop.ledger.publishing.advice_shown.AdviceShown.added_to", enlarged)
 
 
 def test_they_are_written_again_after_the_store_is_restored(monkeypatch):

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
-from beamloop.ledger.recount import Recount
+from beamloop.ledger.counting.recount import Recount
+from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId
 from tests.ledger.hutch import READER, Hutch, frame_records, is_hit, is_indexable, outcome_records
@@ -19,9 +19,9 @@ SIZES = [10**9, 2**32, 2**60]
 @pytest.mark.parametrize("size", SIZES)
 def test_an_unmarked_leap_in_the_map_of_an_older_release_takes_no_room(size):
     tally = tally_of([epoch(0, 0)], mark(130), frame_records(np.arange(150)))
-    tally.chart([], mark(size + 30))
+    tally.apply_map([], mark(size + 30))
     take(tally, frame_records(np.arange(size, size + 50)))
-    tally.chart([], mark(size + 50))
+    tally.apply_map([], mark(size + 50))
     tally.fold()
     (book,) = tally.books
     assert (book.included, book.totals["captured"]) == (200, size + 50)

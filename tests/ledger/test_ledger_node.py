@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from beamloop.errors import Refused
-from beamloop.ledger.queries import (
+from beamloop.ledger.queries.messages import (
     CompareAnswer,
     CompareQuery,
     FrameAnswer,

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from beamloop.ledger import lending
-from beamloop.ledger.queries import FrameAnswer, FrameQuery
+from beamloop.ledger.queries.messages import FrameAnswer, FrameQuery
+from beamloop.ledger.recovery import checkpoint_transfer
 from beamloop.net.disk import FolderDisk
 from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch
@@ -89,7 +89,7 @@ def test_a_copy_that_proves_damaged_is_not_taken_again():
 
 
 def test_a_lender_that_dies_half_way_costs_only_time(monkeypatch):
-    hutch, write = Hutch(), lending._write
+    hutch, write = Hutch(), checkpoint_transfer._write
     world, killed = hutch.world, []
 
     def write_and_lose_the_lender(*arguments):
@@ -111,15 +111,15 @@ def test_a_lender_that_dies_half_way_costs_only_time(monkeypatch):
         assert not await read_little(hutch, standby)
         await hutch.finish()
 
-    monkeypatch.setattr(lending, "PACKET_BYTES", 500)
-    monkeypatch.setattr(lending, "_write", write_and_lose_the_lender)
+    monkeypatch.setattr(checkpoint_transfer, "PACKET_BYTES", 500)
+    monkeypatch.setattr(checkpoint_transfer, "_write", write_and_lose_the_lender)
     hutch.run(story)
 
 
 def test_copying_many_files_holds_few_descriptors(tmp_path):
     pieces = [(f"pages-{number:x}.ledger", 0, 1) for number in range(250)]
     disk, before = FolderDisk(tmp_path), len(list(Path("/proc/self/fd").iterdir()))
-    lending._write(disk, pieces, memoryview(bytes(len(pieces))), unsynced := set())
-    assert len(list(Path("/proc/self/fd").iterdir())) - before <= lending.MAX_UNSYNCED_FILES
-    lending._sync(disk, unsynced)
+    checkpoint_transfer._write(disk, pieces, memoryview(bytes(len(pieces))), unsynced := set())
+    assert len(list(Path("/proc/self/fd").iterdir())) - before <= checkpoint_transfer.MAX_UNSYNCED_FILES
+    checkpoint_transfer._sync(disk, unsynced)
     assert len(disk.sizes()) == len(pieces)

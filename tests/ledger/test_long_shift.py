@@ -2,13 +2,13 @@
 
 import asyncio
 
-from beamloop.ledger.judging import Judge
+from beamloop.ledger.judging.judge import Judge
 from tests.ledger.hutch import Hutch
 
 
 def test_epochs_rest_until_backfill_comes_near_also_across_a_restart(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.judging.LEAST_AWAKE", 1)
-    monkeypatch.setattr("beamloop.ledger.judging.AWAKE_HITS", 1)
+    monkeypatch.setattr("beamloop.ledger.judging.judge.LEAST_AWAKE", 1)
+    monkeypatch.setattr("beamloop.ledger.judging.judge.AWAKE_HITS", 1)
     judges, note = {}, Judge.note
     monkeypatch.setattr(
         Judge, "note", lambda judge, changes: note(judges.setdefault(id(judge), judge), changes)

@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import PREFIX, EpochMap, revision_writes
-from beamloop.ledger import final_results
-from beamloop.ledger.floor import Floor
-from beamloop.ledger.history import History
-from beamloop.ledger.saved_results import recall, results_in
-from beamloop.ledger.survey import of_kind
+from beamloop.ledger.ingest.loss_rescan import of_kind
+from beamloop.ledger.publishing.published_high_water import PublishedHighWater
+from beamloop.ledger.recovery import final_results
+from beamloop.ledger.recovery.catch_up import CatchUp
+from beamloop.ledger.recovery.saved_results import recall, results_in
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import Kind
 from beamloop.model.tags import Tagging
@@ -97,7 +97,7 @@ def test_the_current_result_does_not_wait_for_the_whole_history():
 
 @pytest.mark.parametrize("piece_bytes", [1000, 1 << 18])
 def test_old_results_never_change_while_the_history_is_read(monkeypatch, piece_bytes):
-    monkeypatch.setattr("beamloop.ledger.saved_results.PIECE_BYTES", piece_bytes)
+    monkeypatch.setattr("beamloop.ledger.recovery.saved_results.PIECE_BYTES", piece_bytes)
     hutch = Hutch(ledgers=1)
     hutch.unsent = lambda frames: frames % 397 == 0
 
@@ -121,7 +121,7 @@ def test_a_late_frame_that_was_shown_after_the_last_copy_is_not_taken_back(monke
 
     async def story():
         await run_epochs(hutch, *[2] * 6)
-        monkeypatch.setattr("beamloop.ledger.saved_results.ResultSaver.note_commit", lambda *_: None)
+        monkeypatch.setattr("beamloop.ledger.recovery.saved_results.ResultSaver.note_commit", lambda *_: None)
         await hutch.save(np.array([1000]))
         await hutch.until(lambda: hutch.seen.results[1].edge.missing == 0)
         shown = hutch.seen.results[1].edge.coverage
@@ -168,7 +168,7 @@ def test_a_copy_from_before_a_reindexing_is_not_used():
 
 
 def stop_copying(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.saved_results.ResultSaver.note_commit", lambda *_: None)
+    monkeypatch.setattr("beamloop.ledger.recovery.saved_results.ResultSaver.note_commit", lambda *_: None)
 
 
 def finals_of(hutch):
@@ -212,7 +212,9 @@ def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epo
 
         async def recalled(held, **changes):
             known.epochs[1] = replace(ours, **changes)
-            await final_results.recall(hutch.host, nodes, held, known, floor := Floor(), lambda _: False)
+            await final_results.recall(
+                hutch.host, nodes, held, known, floor := PublishedHighWater(), lambda _: False
+            )
             return floor.result(1)
 
         assert (await recalled(held)).state == "final"
@@ -238,7 +240,7 @@ def test_the_current_result_does_not_wait_for_an_old_epoch_that_was_just_backfil
 
 
 def test_results_are_copied_though_every_tenure_is_shorter_than_the_time_between_copies(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.history.TAIL_S", 15.0)
+    monkeypatch.setattr("beamloop.ledger.recovery.catch_up.TAIL_S", 15.0)
     hutch = Hutch(ledgers=2)
 
     async def story():
@@ -280,7 +282,7 @@ def test_very_late_batches_do_not_hide_a_window_that_has_changed_since_the_copy(
 
 def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_unread(monkeypatch):
     """The epoch is read, but for that frame, before the first result. It has shed hits, so no final result is saved."""
-    hutch, covers = Hutch(ledgers=1), History.covers_forgotten
+    hutch, covers = Hutch(ledgers=1), CatchUp.covers_forgotten
     hutch.unsent, hutch.indexing = lambda frames: np.isin(frames, [101, 501, 502]), False
 
     async def story():
@@ -293,7 +295,7 @@ def test_frames_that_the_copy_lacks_do_not_stand_in_for_a_very_late_one_that_is_
         shown = hutch.seen.results[0].edge.coverage
         until = hutch.world.now() + 18
         monkeypatch.setattr(
-            History, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it)
+            CatchUp, "covers_forgotten", lambda *it: hutch.world.now() > until and covers(*it)
         )
         await lose_store_and_ledger(hutch)
         assert hutch.seen.results[0].edge.coverage == shown
@@ -323,7 +325,7 @@ def test_an_epoch_that_is_not_final_keeps_its_figures(lost_after_s):
 
 @pytest.mark.parametrize("tagged", [False, True])
 def test_a_superseded_version_is_counted_again_with_its_windows_tags_and_yield(monkeypatch, tagged):
-    monkeypatch.setattr("beamloop.ledger.superseded.FRAMES_AT_ONCE", RATE_HZ)
+    monkeypatch.setattr("beamloop.ledger.counting.superseded.FRAMES_AT_ONCE", RATE_HZ)
     hutch = Hutch(ledgers=1)
     if tagged:
         hutch.epochs[0] = replace(hutch.epochs[0], tagging=Tagging(("dark", "light"), "frame", (0, 1)))

@@ -6,10 +6,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from beamloop.ledger.judging import Judge
-from beamloop.ledger.tenure import Tenure
+from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.publishing.ledger_leader import LedgerLeader
 from beamloop.model.epochs import Epoch
-from beamloop.verdicts.history import History
+from beamloop.verdicts.shift_evidence import ShiftEvidence
 from tests.ledger.hutch import Hutch
 
 
@@ -17,7 +17,7 @@ from tests.ledger.hutch import Hutch
 def test_ledgers_that_are_silent_while_they_take_over_do_not_depose_each_other_for_ever(
     monkeypatch, silent_s
 ):
-    hutch, serve, terms = Hutch(ledgers=2), Tenure.serve, []
+    hutch, serve, terms = Hutch(ledgers=2), LedgerLeader.serve, []
 
     async def pause(name):
         await asyncio.sleep(0.3)
@@ -31,7 +31,7 @@ def test_ledgers_that_are_silent_while_they_take_over_do_not_depose_each_other_f
             hutch.host.spawn(pause(tenure._host.name))
         await serve(tenure, lease)
 
-    monkeypatch.setattr(Tenure, "serve", serve_slowly)
+    monkeypatch.setattr(LedgerLeader, "serve", serve_slowly)
 
     async def story():
         await asyncio.sleep(3)
@@ -54,7 +54,7 @@ async def many_short_series(hutch):
 
 
 def test_the_comparisons_of_a_second_do_not_grow_with_the_epochs(monkeypatch):
-    hutch, verdict, pairs = Hutch(ledgers=1), History.verdict, set()
+    hutch, verdict, pairs = Hutch(ledgers=1), ShiftEvidence.verdict, set()
 
     def noting(history, number, against, *more):
         pairs.add((number, against))
@@ -63,7 +63,7 @@ def test_the_comparisons_of_a_second_do_not_grow_with_the_epochs(monkeypatch):
     async def story():
         await many_short_series(hutch)
         await asyncio.sleep(4)
-        monkeypatch.setattr(History, "verdict", noting)
+        monkeypatch.setattr(ShiftEvidence, "verdict", noting)
         await asyncio.sleep(1)
         assert len(pairs) < 50
 

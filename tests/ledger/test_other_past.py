@@ -8,11 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import revision_writes
-from beamloop.ledger import final_results
-from beamloop.ledger.capture_clock import Place
-from beamloop.ledger.expiry import pledge_due
-from beamloop.ledger.pledge import own_records
-from beamloop.ledger.published import windows_key
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.expiry import pledge_due
+from beamloop.ledger.counting.expiry_record import own_records
+from beamloop.ledger.publishing.published import windows_key
+from beamloop.ledger.recovery import final_results
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import VERSION_SHIFT, Records
 from beamloop.storage.batchset import BatchSet

@@ -19,9 +19,9 @@ from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.epoch_map import INHERITED, EpochMap, basis_of
 from beamloop.control.readable import readable_epoch
 from beamloop.errors import InputError
-from beamloop.ledger.reading import reader_for
-from beamloop.ledger.sent_energies import SentEnergies
-from beamloop.ledger.warnings import warnings_of
+from beamloop.ledger.counting.frame_classifier import reader_for
+from beamloop.ledger.counting.sent_energies import SentEnergies
+from beamloop.ledger.publishing.warnings import warnings_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL, Indexing
@@ -29,7 +29,7 @@ from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Records
 from beamloop.model.setups import Setup
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import parse_geometry
-from beamloop.verdicts.likeness import Screened
+from beamloop.verdicts.comparability import Screened
 from tests.api.support import make_cluster
 from tests.control.test_corrections import Shift
 from tests.control.test_headers import GEOMETRY, checked

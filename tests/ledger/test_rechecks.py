@@ -8,21 +8,21 @@ from msgspec.structs import replace
 
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import revision_writes
-from beamloop.ledger.reading import Reader
-from beamloop.ledger.recount import Counts, Recount
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.counting.recount import Counts, Recount
+from beamloop.ledger.indexing.scheduler import Scheduler
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import SCREENING, Epoch
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import PEAK, ROW, BatchId, Kind, Reason, Records, RowFlag
 from beamloop.refine import protocol
 from beamloop.refine.protocol import Priority
-from beamloop.refine.review import Review
-from beamloop.refine.scheduler import Scheduler
 from beamloop.science.cell import Cell
-from beamloop.science.history import Artefacts
 from beamloop.science.indexing import Indexer
-from beamloop.science.screening import Finding, Screener
+from beamloop.science.reduction.history import Artefacts
+from beamloop.science.screening.screening import Finding, Screener
 from tests.ledger.hutch import Hutch, is_hit, is_indexable
 from tests.ledger.test_audit import audit
 from tests.ledger.test_history import run_epochs, wipe_ledger
@@ -47,9 +47,9 @@ def counted(patterns, rules=SCREENING):
     """The totals of an epoch of these frames, once the real indexer has answered all that the scheduler gives out."""
     records, grid, indexer = records_of(patterns), Grid.at(200), Indexer(CELL)
     epoch = Epoch(0, "steady", 1, 0, len(patterns), {}, screening=rules)
-    reader = Reader(LARGE, CELL.text(), DetectorConfig("", grid.rate_hz))
-    tally, review, recount = Tally(grid, reader), Review(grid), Recount(reader, [epoch])
-    tally.chart([epoch], None)
+    reader = FrameClassifier(LARGE, CELL.text(), DetectorConfig("", grid.rate_hz))
+    tally, review, recount = EpochJoin(grid, reader), VerdictState(grid), Recount(reader, [epoch])
+    tally.apply_map([epoch], None)
     book, scheduler, urgent, sequence = tally.books[0], Scheduler(review), 0, 0
     while len(records.rows):
         tally.take(batch := BatchId(1, sequence := sequence + 1), records)

@@ -7,7 +7,7 @@ import pytest
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.sim.seeded.run import HARSH_FROM, TROUBLE_S
-from beamloop.verdicts.likeness import NOT_COMPARABLE
+from beamloop.verdicts.comparability import NOT_COMPARABLE
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 
 # Both indexers then give another resolution, and the centre's indexes fewer hits.
@@ -144,7 +144,7 @@ async def correct_the_cell_too(shift):
 def test_every_epoch_ends_under_the_corrected_geometry(fault, behind, monkeypatch):
     """The first epochs are final by then, and their pages are on disk. `behind`: ledgers read their history behind."""
     if behind:
-        monkeypatch.setattr("beamloop.ledger.history.LEAST_BATCHES", 50)
+        monkeypatch.setattr("beamloop.ledger.recovery.catch_up.LEAST_BATCHES", 50)
 
     async def story(shift):
         shift.early_store = shift.world.disks["store0"].snapshot()

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from beamloop.adapters.winners import Winners
-from beamloop.ledger import queries
-from beamloop.ledger.recount import Counts, Recount
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.recount import Counts, Recount
+from beamloop.ledger.queries import messages
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId, Kind
@@ -38,8 +38,8 @@ def record(kind, hit, checksum):
 def test_every_reader_prefers_a_hit_and_then_a_whole_record_and_sees_no_dispute(records, winner):
     epoch, alone = Epoch(0, "steady", 1, 0, 10, {}), int(records[winner].kind == Kind.ROWS)
     for order in permutations(enumerate(records)):
-        tally, recount, winners = Tally(Grid.at(RATE_HZ), READER), Recount(READER, [epoch]), Winners()
-        tally.chart([epoch], None)
+        tally, recount, winners = EpochJoin(Grid.at(RATE_HZ), READER), Recount(READER, [epoch]), Winners()
+        tally.apply_map([epoch], None)
         for number, its in order:
             tally.take(BatchId(7, number), its)
             tally.fold()
@@ -99,9 +99,9 @@ def test_pixels_that_never_come_are_listed_as_lost_also_by_a_new_ledger_until_th
             )
             assert result.warnings[0].startswith(f"lost pixels: {len(AHEAD_HITS)} hits")
             assert await listed(hutch, 0, "without-pixels") == set(AHEAD_HITS)
-            summary = (await hutch.ask(queries.SummaryQuery(0), queries.SummaryAnswer)).summary
+            summary = (await hutch.ask(messages.SummaryQuery(0), messages.SummaryAnswer)).summary
             assert summary.indexed_so_far == summary.indexed_expected == is_indexable(whole).sum()
-            assert (await hutch.ask(queries.LatestHitQuery(0), queries.LatestHitAnswer)).hit.frame in whole
+            assert (await hutch.ask(messages.LatestHitQuery(0), messages.LatestHitAnswer)).hit.frame in whole
             hutch.world.wipe("ledger0")
             hutch.world.start("ledger0")
             await asyncio.sleep(10)

@@ -6,7 +6,7 @@ from contextlib import suppress
 import numpy as np
 
 from beamloop.model.records import CRYSTAL, PEAK, Records
-from beamloop.science.screening import ICE_RINGS_A
+from beamloop.science.screening.screening import ICE_RINGS_A
 from beamloop.sim.seeded import standins
 from tests.ledger.corrections import Shift, Telltale, shifted
 

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from beamloop.ledger.stays import stay_of, with_outcomes
+from beamloop.ledger.judging.hash_order import sample_keys
+from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status
 from beamloop.model.trials import Stay
-from beamloop.refine.hash_order import sample_keys
 from beamloop.verdicts.tally import TALLY
 
 

@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
-from beamloop.ledger import aside, tally
+from beamloop.ledger.counting import epoch_join, strays
 from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
@@ -15,8 +15,8 @@ from tests.ledger.test_tally import epoch, mark, tally_of
 
 @pytest.fixture(autouse=True)
 def little_memory(monkeypatch):
-    monkeypatch.setattr(tally, "MAX_WAITING_BYTES", 400_000)
-    monkeypatch.setattr(aside, "MAX_AHEAD_BYTES", 100_000)
+    monkeypatch.setattr(epoch_join, "MAX_WAITING_BYTES", 400_000)
+    monkeypatch.setattr(strays, "MAX_AHEAD_BYTES", 100_000)
 
 
 def from_lane(lane, frames, run=1, hit=None):
@@ -74,8 +74,8 @@ def test_frames_that_were_set_aside_count_when_the_map_reaches_them(restart):
 
 
 def test_made_up_numbers_cost_a_bounded_amount(monkeypatch):
-    monkeypatch.setattr(aside, "MAX_AHEAD_PARCELS", 8)
-    monkeypatch.setattr(aside, "MAX_RANGES", 4)
+    monkeypatch.setattr(strays, "MAX_AHEAD_PARCELS", 8)
+    monkeypatch.setattr(strays, "MAX_RANGES", 4)
     counted, random = tally_of([epoch(0, 0)], mark(10)), np.random.default_rng(0)
     for sequence in range(0, 4000, 2):
         run = int(random.choice([1, random.integers(2, 2**31)]))

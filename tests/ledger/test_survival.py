@@ -7,10 +7,10 @@ import pytest
 
 from beamloop.control.handover import Fitness
 from beamloop.errors import Refused
-from beamloop.ledger import queries
-from beamloop.ledger.floor import Floor
-from beamloop.ledger.published import windows_key
-from beamloop.ledger.rivals import Rivals
+from beamloop.ledger.publishing.ledger_peers import LedgerPeers
+from beamloop.ledger.publishing.published import windows_key
+from beamloop.ledger.publishing.published_high_water import PublishedHighWater
+from beamloop.ledger.queries import messages
 from beamloop.net.calls import Caller, Router
 from beamloop.net.wire import MAX_BODY_BYTES
 from beamloop.sim.virtual import World
@@ -19,7 +19,10 @@ from tests.ledger.hutch import Hutch
 
 @pytest.mark.parametrize(
     ("query", "answer"),
-    [(queries.SummaryQuery(1), queries.SummaryAnswer), (queries.CompareQuery(1, 0), queries.CompareAnswer)],
+    [
+        (messages.SummaryQuery(1), messages.SummaryAnswer),
+        (messages.CompareQuery(1, 0), messages.CompareAnswer),
+    ],
 )
 def test_an_epoch_can_be_asked_about_the_moment_that_the_ledger_hears_of_it(query, answer):
     hutch = Hutch()
@@ -38,14 +41,16 @@ def test_an_epoch_can_be_asked_about_the_moment_that_the_ledger_hears_of_it(quer
 
 
 def test_the_results_of_days_can_be_passed_to_another_ledger():
-    world, ours, theirs = World(), Floor(), Floor()
+    world, ours, theirs = World(), PublishedHighWater(), PublishedHighWater()
     theirs.values = {windows_key(0, page): bytes(4096) for page in range(MAX_BODY_BYTES // 4000)}
 
     async def story():
         router = Router()
-        Rivals(world.host("ledger1"), [], 1, theirs, lambda: Fitness(1, 0.0)).register(router)
+        LedgerPeers(world.host("ledger1"), [], 1, theirs, lambda: Fitness(1, 0.0)).register(router)
         async with world.host("ledger1").listen("ledger1:1", router):
-            await Rivals(world.host("ledger0"), ["ledger1:1"], 1, ours, lambda: Fitness(1, 0.0)).hear_floors()
+            await LedgerPeers(
+                world.host("ledger0"), ["ledger1:1"], 1, ours, lambda: Fitness(1, 0.0)
+            ).hear_floors()
 
     world.run(story())
     assert ours.values == theirs.values

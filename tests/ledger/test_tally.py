@@ -6,10 +6,10 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from beamloop.ledger.book import CHUNK_SLICES, Book
-from beamloop.ledger.capture_clock import Place
-from beamloop.ledger.counting_rules import row_rank
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.epoch_entries import CHUNK_SLICES, EpochEntries
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.rules import row_rank
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import OUTCOME, BatchId, Kind, Status, outcome_rank
@@ -27,8 +27,8 @@ def mark(frame, run=1):
 
 
 def tally_of(epochs, watermark, *batches):
-    tally = Tally(GRID, READER)
-    tally.chart(epochs, watermark)
+    tally = EpochJoin(GRID, READER)
+    tally.apply_map(epochs, watermark)
     take(tally, *batches)
     return tally
 
@@ -47,7 +47,7 @@ def test_a_row_waits_for_the_watermark_and_joins_by_frame_number():
     tally = tally_of([epoch(0, 0)], mark(30), frame_records(np.arange(100)))
     assert included(tally) == [30]
     assert BatchId(7, 0) in tally.unfolded()
-    tally.chart([epoch(0, 0, 42), epoch(1, 42)], mark(100))
+    tally.apply_map([epoch(0, 0, 42), epoch(1, 42)], mark(100))
     tally.fold()
     assert included(tally) == [42, 58]
     assert not tally.unfolded()
@@ -118,9 +118,9 @@ def test_the_winner_is_the_lowest_rank_whatever_the_order_repeats_and_pace_of_th
     random.shuffle(shuffled)
     for event in shuffled:
         watermark = min(250, watermark + random.randrange(30))
-        tally.chart([], mark(watermark))
+        tally.apply_map([], mark(watermark))
         take(tally, records_of(*event))
-    tally.chart([], mark(250))
+    tally.apply_map([], mark(250))
     tally.fold()
     book, hits, indexed = tally.books[0], 0, 0
     for frame in range(0, 250, 19):
@@ -152,9 +152,9 @@ def test_a_checkpoint_of_a_long_epoch_renews_only_the_slices_that_changed():
     tally = tally_of([epoch(0, 0)], mark(end - 70), frame_records(np.arange(1, 50)))
     (book,) = tally.books
     first = book.saved()
-    tally.chart([], mark(end + 130))
+    tally.apply_map([], mark(end + 130))
     take(tally, frame_records([0]), frame_records(np.arange(end, end + 100)))
     second = book.saved()
     assert [old is new for old, new in zip(first.slices, second.slices, strict=False)] == [False, True, False]
-    restored = Book.restored(second, GRID, tally.pages)
+    restored = EpochEntries.restored(second, GRID, tally.pages)
     assert (restored.slices == book.slices).all() and restored.totals == book.totals

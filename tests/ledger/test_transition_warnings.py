@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.ledger.pages import PLOTS_PAGE
-from beamloop.ledger.summary import summary_of
-from beamloop.ledger.warnings import warnings_of
+from beamloop.ledger.counting.page_cache import PLOTS_PAGE
+from beamloop.ledger.publishing.warnings import warnings_of
+from beamloop.ledger.queries.summary import summary_of
 from beamloop.model.records import Reason, RowFlag
 from tests.ledger.hutch import frame_records, outcome_records
 from tests.ledger.test_insights import FRAMES, HITS, INSTRUMENT, counted, crystals

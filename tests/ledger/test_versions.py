@@ -8,8 +8,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import revision_writes
-from beamloop.ledger.recount import Counts, Recount
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.recount import Counts, Recount
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import BatchId, Reason
 from beamloop.refine import protocol
@@ -40,11 +40,11 @@ BATCHES = [frame_records(FRAMES), outcomes(HITS[:30], 0), outcomes(HITS[30:], 0)
 @settings(deadline=None, max_examples=60)
 @given(st.permutations([*range(len(BATCHES)), 1, 3, "map"]))
 def test_the_ledger_and_the_recount_agree_in_any_order_and_coverage_never_falls(order):
-    tally, recount, covered = Tally(GRID, READER), Recount(READER, [REVISED]), 0
-    tally.chart([OPENED], None)
+    tally, recount, covered = EpochJoin(GRID, READER), Recount(READER, [REVISED]), 0
+    tally.apply_map([OPENED], None)
     for sequence, step in enumerate(order):
         if step == "map":
-            tally.chart([REVISED], None)
+            tally.apply_map([REVISED], None)
         else:
             tally.take(BatchId(7, sequence), BATCHES[step])
             recount.add(BatchId(7, sequence), BATCHES[step])

@@ -12,15 +12,15 @@ from beamloop.archive import node as archive
 from beamloop.config.cluster import Node
 from beamloop.config.members import Stage
 from beamloop.control import store_node
-from beamloop.control.agent.witness import Entry, Witness
-from beamloop.control.keeping import Keepers
+from beamloop.control.log.control_log import ControlLog, Entry
+from beamloop.control.log.watermarks import WatermarkQuorum
 from beamloop.control.members.client import begin, discover, finish
+from beamloop.control.members.membership_driver import MembershipDriver
 from beamloop.control.members.protocol import AddNode, RetireNode, hear_members
-from beamloop.control.members.steward import Steward
 from beamloop.edge import node as edge
 from beamloop.errors import Refused
-from beamloop.ledger.following import Following
-from beamloop.ledger.reports import Reports
+from beamloop.ledger.ingest.log_follower import LogFollower
+from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
@@ -89,8 +89,8 @@ class ChangingSite(Site):
             cluster = self.cluster if self.sealed else replace(self.cluster, node=(node,))
             await store_node.run(host, cluster, node, file=VirtualFile(host.disk))
         else:
-            self.witnesses[node.name] = witness = Witness(host, self.cluster.nodes("edge"))
-            steward, router = Steward(host, self.cluster, ExitStack(), witness), Router()
+            self.witnesses[node.name] = witness = ControlLog(host, self.cluster.nodes("edge"))
+            steward, router = MembershipDriver(host, self.cluster, ExitStack(), witness), Router()
             self.stewards[node.name] = steward
             steward.register(router)
             hear_members(router, host)
@@ -232,25 +232,25 @@ def test_readers_that_missed_the_changes_find_what_only_new_nodes_hold():
 
     async def story():
         await site.start(lanes=4)
-        with closing(Keepers(site.world.host("writer"), site.edges)) as keepers:
+        with closing(WatermarkQuorum(site.world.host("writer"), site.edges)) as keepers:
             await keepers.keep(mark)
         await site.add("edge2")
         await site.add("edge3")
         await site.retire("edge0")
         site.world.kill("edge1")
         await discover(writer := site.world.host("writer"), replace(site.cluster, node=(node_of("edge2"),)))
-        await Witness(writer, site.edges).save(Entry(1, 1, 1, {}))
+        await ControlLog(writer, site.edges).save(Entry(1, 1, 1, {}))
         await site.beam(1)
         await site.flush()
         site.world.start("edge0")
-        testimony, _ = await Witness(site.world.host("late agent"), site.edges).gather()
+        testimony, _ = await ControlLog(site.world.host("late agent"), site.edges).gather()
         assert (testimony.watermark, len(testimony.after(0))) == (mark, 1)
 
         def take(lot):
             taken.update(lot.records.rows["frame"].tolist() if lot.records.rows.dtype.names else ())
 
-        following = Following(
-            host := site.world.host("late ledger"), site.edges, Reports(BatchSet()), take, bool
+        following = LogFollower(
+            host := site.world.host("late ledger"), site.edges, TwoCopyQuorum(BatchSet()), take, bool
         )
         host.spawn(following.run())
         while not following.caught_up():

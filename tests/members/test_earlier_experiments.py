@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.members import Member, MemberList, Stage
-from beamloop.control import keeping
+from beamloop.control.earlier.folders import RealEarlierFolders
+from beamloop.control.log import watermarks
 from beamloop.control.members.client import begin
-from beamloop.control.members.earlier_folders import RealEarlierFolders
 from beamloop.control.members.protocol import AddNode, RetireNode
 from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
 from beamloop.deploy.members import earlier_experiments
@@ -150,7 +150,7 @@ def test_a_taker_with_the_name_of_a_retired_node_is_read_at_its_own_address(tmp_
 
 def test_an_earlier_experiment_outlasts_the_replacement_of_all_its_edge_nodes_at_once(tmp_path, monkeypatch):
     site = SecondBeamTime(tmp_path, monkeypatch, edges=2)
-    (site.folder("edge0") / keeping.FILE).write_bytes(b"its watermark\n")
+    (site.folder("edge0") / watermarks.FILE).write_bytes(b"its watermark\n")
 
     async def story():
         await site.start()
@@ -162,7 +162,7 @@ def test_an_earlier_experiment_outlasts_the_replacement_of_all_its_edge_nodes_at
     assert site.copies_of_the_first("edge2", "edge3") == 2
     assert site.nodes_of_the_first("edge2", "edge") == site.nodes_of_the_first("agent0", "edge")
     assert site.nodes_of_the_first("edge2", "edge") == ["edge2", "edge3"]
-    assert (site.folder("edge3") / keeping.FILE).read_bytes().count(b"its watermark") == 1
+    assert (site.folder("edge3") / watermarks.FILE).read_bytes().count(b"its watermark") == 1
 
 
 def test_a_hand_over_that_waits_for_a_quota_says_so_and_goes_on_once_that_is_raised(tmp_path, monkeypatch):

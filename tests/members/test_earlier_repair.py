@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster
 from beamloop.config.members import Member, MemberList, Stage
-from beamloop.control.members import earlier
+from beamloop.control.earlier import service
 from beamloop.control.members.protocol import RetireNode
 from beamloop.deploy.experiments import delete
 from beamloop.errors import NotListening
@@ -145,7 +145,7 @@ def stored_bytes(folder):
 
 
 def test_the_copies_of_an_earlier_experiment_keep_to_the_quota(tmp_path, monkeypatch):
-    monkeypatch.setattr(earlier, "CHUNK_BYTES", 4096)
+    monkeypatch.setattr(service, "CHUNK_BYTES", 4096)
     site, names = SecondBeamTime(tmp_path, monkeypatch, edges=2, hit_bytes=4000), ["edge0", "edge1"]
     quota_bytes = stored_bytes(site.folder("edge0")) // 2
     nodes = (
@@ -164,7 +164,7 @@ def test_the_copies_of_an_earlier_experiment_keep_to_the_quota(tmp_path, monkeyp
 
 
 def test_half_of_the_free_space_stays_however_often_repair_begins_again(tmp_path, monkeypatch):
-    monkeypatch.setattr(earlier, "CHUNK_BYTES", 4096)
+    monkeypatch.setattr(service, "CHUNK_BYTES", 4096)
     site = SecondBeamTime(tmp_path, monkeypatch, edges=2, hit_bytes=4000)
     disk_bytes = stored_bytes(site.folder("edge0"))
     monkeypatch.setattr(FolderDisk, "free_bytes", lambda it: disk_bytes - stored_bytes(it.folder))

@@ -12,7 +12,7 @@ from beamloop.config.members import Member, Stage
 from beamloop.control.members import rules
 from beamloop.control.members.client import begin
 from beamloop.control.members.protocol import AddNode, ChangeBegun, MembersTold, RetireNode, Room
-from beamloop.edge.reduction import LiveReducer
+from beamloop.edge.settings.reduction import LiveReducer
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.net.real import RealHost
 from beamloop.storage.batchset import BatchSet

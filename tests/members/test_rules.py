@@ -14,7 +14,7 @@ from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.members import to_run
 from beamloop.deploy.starter import Machines, starter_file
 from beamloop.deploy.supervisor import Supervisor
-from beamloop.edge.ranking import ranked
+from beamloop.edge.sending.ranking import ranked
 from beamloop.errors import InputError, Refused
 from tests.storage.site import cluster_of
 

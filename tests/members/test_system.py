@@ -23,7 +23,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.errors import BeamloopError
 from beamloop.model.records import Kind
-from beamloop.net.credentials import make_credentials
+from beamloop.net.trust.credentials import make_credentials
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from beamloop.storage.offline import read_folder

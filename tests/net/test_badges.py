@@ -10,9 +10,9 @@ import uvloop
 from beamloop.deploy.layout import free_addresses
 from beamloop.net import wire
 from beamloop.net.calls import Done
-from beamloop.net.credentials import make_credentials
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.real import RealHost
+from beamloop.net.trust.credentials import make_credentials
 
 
 @pytest.mark.parametrize("tls", [False, True])

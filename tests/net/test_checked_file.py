@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from beamloop.control.keeping import AskKept, FenceAgents, Keeper, Kept
+from beamloop.control.log.watermarks import AskKept, FenceAgents, Kept, WatermarkReplica
 from beamloop.errors import InputError
 from beamloop.net import checked_file
 from beamloop.net.calls import Caller, Router
@@ -15,7 +15,7 @@ def test_the_fencing_term_outlasts_a_raised_format(monkeypatch):
     world = World(seed=1)
 
     async def edge(host):
-        Keeper(host, router := Router())
+        WatermarkReplica(host, router := Router())
         async with host.listen("edge:1", router):
             await asyncio.Future()
 

@@ -11,11 +11,11 @@ import pytest
 import uvloop
 
 from beamloop.errors import InputError, Refused, Unreachable
-from beamloop.net import pumps
 from beamloop.net.calls import Caller, Done, Router, expect, session
-from beamloop.net.credentials import make_credentials
-from beamloop.net.digesting import DigestingConnection
 from beamloop.net.real import RealHost
+from beamloop.net.transport import pumps
+from beamloop.net.transport.threaded_receiver import DigestingConnection
+from beamloop.net.trust.credentials import make_credentials
 from beamloop.net.wire import Message, Packet
 from beamloop.sim.virtual import World
 

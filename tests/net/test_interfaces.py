@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from beamloop.net.sockets import listening_socket
+from beamloop.net.transport.sockets import listening_socket
 
 
 @pytest.mark.parametrize(

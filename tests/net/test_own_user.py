@@ -6,8 +6,8 @@ import pytest
 import uvloop
 
 from beamloop.errors import Unreachable
-from beamloop.net import handshake, local_user
 from beamloop.net.real import RealHost
+from beamloop.net.trust import handshake, local_user
 
 
 @pytest.mark.skipif(not local_user.kernel_tells_users(), reason="this kernel does not tell")

@@ -12,17 +12,17 @@ import uvloop
 
 import beamloop
 from beamloop.control.instrument import MoveKnobs
-from beamloop.control.keeping import Keepers, KeepWatermark
+from beamloop.control.log.watermarks import KeepWatermark, WatermarkQuorum
 from beamloop.control.steering import SubmitCommand
 from beamloop.control.store.protocol import StoreCommit
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Command
-from beamloop.net import local_user
 from beamloop.net.calls import Caller, Done, Router
-from beamloop.net.credentials import Credentials, make_credentials
-from beamloop.net.ranks import Rank, least_rank
 from beamloop.net.real import RealHost
+from beamloop.net.trust import local_user
+from beamloop.net.trust.credentials import Credentials, make_credentials
+from beamloop.net.trust.ranks import Trust, least_rank
 from beamloop.net.wire import _TYPES
 from beamloop.refine.protocol import OfferSlots
 from beamloop.storage.protocol import Probe, SaveBatch
@@ -99,11 +99,11 @@ def test_only_the_listed_messages_may_be_sent_without_the_hutchs_secret():
     ranks = {
         name: least_rank(kind) for name, kind in _TYPES.items() if kind.__module__.startswith("beamloop.")
     }
-    listed = dict.fromkeys(FROM_WORKERS.split(), Rank.WORKER) | dict.fromkeys(
-        FROM_THE_CENTRE.split(), Rank.CENTRE
+    listed = dict.fromkeys(FROM_WORKERS.split(), Trust.WORKER) | dict.fromkeys(
+        FROM_THE_CENTRE.split(), Trust.CENTRE
     )
-    assert {name: rank for name, rank in ranks.items() if rank != Rank.HUTCH} == listed
-    assert {least_rank(kind) for kind in (MoveKnobs, StoreCommit, SubmitCommand)} == {Rank.HUTCH}
+    assert {name: rank for name, rank in ranks.items() if rank != Trust.HUTCH} == listed
+    assert {least_rank(kind) for kind in (MoveKnobs, StoreCommit, SubmitCommand)} == {Trust.HUTCH}
 
 
 needs_users = pytest.mark.skipif(not local_user.kernel_tells_users(), reason="this kernel does not tell")
@@ -136,5 +136,5 @@ def test_the_centre_may_ask_for_the_watermark_but_not_raise_it():
     async def call(_, request):
         asked.append(type(request))
 
-    uvloop.run(Keepers.ask(SimpleNamespace(_call=call), "edge0"))
-    assert [least_rank(kind) for kind in (*asked, KeepWatermark)] == [Rank.CENTRE, Rank.HUTCH]
+    uvloop.run(WatermarkQuorum.ask(SimpleNamespace(_call=call), "edge0"))
+    assert [least_rank(kind) for kind in (*asked, KeepWatermark)] == [Trust.CENTRE, Trust.HUTCH]

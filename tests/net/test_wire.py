@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from beamloop.errors import Corrupt
 from beamloop.net import wire
 from beamloop.net.calls import Refusal
-from beamloop.net.stream import StreamConnection
+from beamloop.net.transport.stream import StreamConnection
 
 
 def packed(reason, payload=b""):

@@ -11,8 +11,8 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.model.records import Reason
 from beamloop.refine import broker_node, worker_node
 from beamloop.refine.time_limit import LAST_TRY_FACTOR, MEAN_COSTS
-from tests.refine.books import Hand, flags
-from tests.refine.test_dispatch import Scene
+from tests.ledger.books import Hand, flags
+from tests.ledger.test_dispatch import Scene
 from tests.refine.test_undoable_work import NONE
 
 COST_S, HANGS_ONE_IN, EPOCH_FRAMES = 1.0, 23, 1_000_000

@@ -4,16 +4,16 @@ import asyncio
 
 import numpy as np
 
+from beamloop.ledger.indexing.dispatch import Dispatcher
+from beamloop.ledger.judging import sample as sample_module
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.records import CRYSTAL, Reason
 from beamloop.net.calls import Router, session
 from beamloop.refine import protocol
-from beamloop.refine import sample as sample_module
 from beamloop.refine.broker import Broker
-from beamloop.refine.dispatch import Dispatcher
-from beamloop.refine.review import Review
-from tests.refine import test_dispatch
-from tests.refine.books import GRID, Hand, flags
-from tests.refine.test_dispatch import CREDIT, Scene
+from tests.ledger import test_dispatch
+from tests.ledger.books import GRID, Hand, flags
+from tests.ledger.test_dispatch import CREDIT, Scene
 
 
 class WatchedScene(Scene):
@@ -88,7 +88,7 @@ def test_one_broker_has_credit_for_all_the_slots_of_a_centre():
 
 def test_slow_hits_that_the_front_leaves_behind_still_widen_the_interval(monkeypatch):
     monkeypatch.setattr(sample_module, "MAX_SENT", 50)
-    hand = Hand(Review(GRID))
+    hand = Hand(VerdictState(GRID))
     hand.capture(flags(0.6, 1))
     sent = [frame for index in range(20) for frame in hand.sample.take(index, 100)]
     hand.answer([frame for place, frame in enumerate(sent) if place % 5], indexed=True)

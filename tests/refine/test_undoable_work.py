@@ -13,15 +13,15 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.model.indexing import Indexer, Indexing
 from beamloop.model.records import CRYSTAL, Reason
 from beamloop.refine import broker_node, worker_node
-from beamloop.refine.backlog import Backlog
 from beamloop.refine.broker import Broker
 from beamloop.refine.engine import IndexerCrashed
+from beamloop.refine.job_queue import JobQueue
 from beamloop.refine.plugin_engine import CellRefused
 from beamloop.refine.protocol import Answer, Hit, Priority, WorkCredit
 from beamloop.refine.slots import Slots
+from tests.ledger.books import Hand, finished, flags
+from tests.ledger.test_dispatch import Scene
 from tests.refine import test_plugins
-from tests.refine.books import Hand, finished, flags
-from tests.refine.test_dispatch import Scene
 
 NONE = np.zeros(0, CRYSTAL)
 
@@ -130,7 +130,7 @@ def test_a_worker_that_lacks_the_indexer_uses_up_no_try():
 
 @pytest.mark.parametrize(("start_s", "stopped"), [(0.1, 1), (10.0, 0)])
 def test_no_try_is_stopped_for_an_urgent_hit_if_the_indexer_takes_longer_to_start_again(start_s, stopped):
-    slots = Slots(backlog := Backlog(), 1, 60.0)
+    slots = Slots(backlog := JobQueue(), 1, 60.0)
     backlog.add("broker", [Hit(1, 0, "cell", NONE)], Priority.BACKFILL)
     slots.fill(0.0)
     backlog.add("broker", [Hit(1, 1, "cell", NONE)], Priority.URGENT)
@@ -156,7 +156,7 @@ def test_a_cell_that_the_plugin_refuses_leaves_the_engine_working_for_others(tmp
 
 
 def test_a_hit_that_hangs_reaches_its_limit_however_often_urgent_hits_come():
-    slots, starts = Slots(backlog := Backlog(), 1, 600.0), []
+    slots, starts = Slots(backlog := JobQueue(), 1, 600.0), []
     backlog.add("broker", [Hit(1, 0, "cell", NONE)], Priority.BACKFILL)
     for second in range(1, 20):
         starts += [job.key for job in slots.fill(second)]

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from beamloop.errors import InputError
-from beamloop.science.chunks import expand
+from beamloop.science.formats.bslz4 import expand
 
 
 def compressed(frame, encoding):

@@ -7,10 +7,10 @@ import pytest
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO
 from beamloop.science.calibration import Calibration, read_calibration
-from beamloop.science.darks import pedestals_from_darks
 from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
+from beamloop.science.reduction.darks import pedestals_from_darks
 from tests.adapters.test_calibrate import calibrate  # noqa: F401
 from tests.science.frames import add_spots
 

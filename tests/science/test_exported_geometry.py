@@ -10,8 +10,8 @@ from beamloop.adapters.export.cxi import CxiWriter
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import PEAK
 from beamloop.science.cell import parse_cell
+from beamloop.science.formats.crystfel_stream import Chunk, StreamCrystal, StreamWriter
 from beamloop.science.geometry import parse_geometry
-from beamloop.science.stream import Chunk, StreamCrystal, StreamWriter
 
 TOP = "clen = 0.1\nphoton_energy = 9500\nres = 5000\nadu_per_photon = 1\nfs = x\nss = y\n"
 

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from beamloop.model.records import PEAK, ROW, RowFlag
-from beamloop.science.history import Artefacts
 from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
-from beamloop.science.screening import Finding, Screener
+from beamloop.science.reduction.history import Artefacts
+from beamloop.science.screening.screening import Finding, Screener
 from tests.science.frames import add_spots, detector, numbered, scattered, water
 
 SMALL, GEOMETRY = detector(128), detector()

@@ -10,8 +10,8 @@ import beamloop
 from beamloop.config.detector import Thresholds
 from beamloop.model.records import RowFlag
 from beamloop.science.geometry import tiled_geometry
-from beamloop.science.peaks.finder import MAX_PEAKS
 from beamloop.science.pixels import decompress
+from beamloop.science.reduction.peaks.finder import MAX_PEAKS
 from tests.science.frames import add_spots, detector, match, numbered, scattered, water
 
 GEOMETRY = detector(1024)

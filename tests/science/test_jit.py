@@ -4,7 +4,7 @@ import sys
 
 PROGRAM = """
 from numba.core.event import install_recorder
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 
 @kernel()
 def inner(x):
@@ -36,7 +36,7 @@ def test_of_processes_that_start_together_only_one_compiles(tmp_path):
 
 
 CALLEE = """
-from beamloop.science.jit import step
+from beamloop.science.compile.jit import step
 
 @step()
 def inner(x, factor):
@@ -45,7 +45,7 @@ def inner(x, factor):
 CALLER = """
 import numba
 from numba.core.event import install_recorder
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from callee import inner
 from ordinary import OFFSET, helper
 

@@ -7,8 +7,8 @@ import pytest
 
 from beamloop.errors import InputError
 from beamloop.science.cell import parse_cell
+from beamloop.science.formats.crystfel_stream import StreamReader, StreamWriter
 from beamloop.science.geometry import parse_geometry, tiled_geometry
-from beamloop.science.stream import StreamReader, StreamWriter
 from tests.science.test_stream import CELL, written
 
 

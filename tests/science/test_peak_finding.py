@@ -7,7 +7,7 @@ import beamloop
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import tiled_geometry
-from beamloop.science.peaks.finder import MAX_PEAKS
+from beamloop.science.reduction.peaks.finder import MAX_PEAKS
 from tests.science.frames import add_spots, detector, jungfrau, jungfrau_words, match, scattered, water
 
 GEOMETRY = detector()

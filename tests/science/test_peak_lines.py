@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from beamloop.science.peak_lines import peak_lists
+from beamloop.science.formats.peak_lines import peak_lists
 
 
 @pytest.mark.parametrize("last", [1.0, -9.9e11, 1e30, np.nan, -np.inf])

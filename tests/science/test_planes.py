@@ -8,13 +8,13 @@ import hdf5plugin
 import numpy as np
 import pytest
 
-from beamloop.edge.blocks import reduce_block
 from beamloop.edge.protocol import CompressedFrame
+from beamloop.edge.reduce_block import reduce_block
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
-from beamloop.science.chunks import expand, read_planes
+from beamloop.science.formats.bslz4 import expand, read_planes
+from beamloop.science.formats.planes import Planes
 from beamloop.science.geometry import tiled_geometry
-from beamloop.science.planes import Planes
 from beamloop.science.reducer import Reducer
 from tests.science.frames import PHOTON_EV, add_spots, numbered, scattered, water
 

@@ -9,12 +9,12 @@ from scipy.spatial.transform import Rotation
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import PEAK, ROW, RowFlag, reduction_version
 from beamloop.science.calibration import Calibration, Jungfrau, read_calibration
-from beamloop.science.darks import pedestals_from_darks
 from beamloop.science.geometry import tiled_geometry
-from beamloop.science.history import Artefacts
 from beamloop.science.pixels import MASKED, decompress
 from beamloop.science.reducer import Reducer
-from beamloop.science.screening import Finding, Screener, warnings_for
+from beamloop.science.reduction.darks import pedestals_from_darks
+from beamloop.science.reduction.history import Artefacts
+from beamloop.science.screening.screening import Finding, Screener, warnings_for
 from tests.science.frames import (
     PHOTON_EV,
     add_spots,

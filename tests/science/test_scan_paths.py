@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 import beamloop
-from beamloop.science import simd
+from beamloop.science.compile import simd
 from beamloop.science.geometry import tiled_geometry
 from tests.science.frames import add_spots, detector, jungfrau, jungfrau_words, match, scattered, water
 

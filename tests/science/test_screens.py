@@ -9,16 +9,16 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from beamloop.config.detector import DetectorConfig, Thresholds
-from beamloop.ledger.reading import Reader
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
-from beamloop.science.history import Artefacts
 from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
-from beamloop.science.screening import Finding, Screener
+from beamloop.science.reduction.history import Artefacts
+from beamloop.science.screening.screening import Finding, Screener
 from tests.control.bench import Bench
 from tests.science.frames import PHOTON_EV, add_spots, detector, numbered, scattered, water
 
@@ -202,7 +202,10 @@ def test_an_epoch_that_was_stored_before_the_rules_changed_keeps_its_hits(rng, s
     rows["n_peaks"], rows["monitor"] = [*map(len, patterns)], 1
     rows["flags"] = RowFlag.HIT | RowFlag.ARTEFACTS | RowFlag.FULL_TRIAL | RowFlag.KNOWN_RINGS * salted
     peaks["fs"], peaks["ss"] = np.concatenate(patterns).T
-    records, reader = Records(Kind.FRAMES, 1, rows, peaks), Reader(geometry, "", DetectorConfig("g", 100.0))
+    records, reader = (
+        Records(Kind.FRAMES, 1, rows, peaks),
+        FrameClassifier(geometry, "", DetectorConfig("g", 100.0)),
+    )
 
     def hits(epoch):
         return np.count_nonzero(reader.marks(records, epoch, reader.vectors(records, epoch)) & Mark.HIT.value)

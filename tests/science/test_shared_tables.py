@@ -10,12 +10,12 @@ import numpy as np
 import pytest
 import xxhash
 
-from beamloop.science.shared_tables import shared
+from beamloop.science.reduction.shared_tables import shared
 
 OWNER = """
 import sys
 import numpy as np
-from beamloop.science.shared_tables import shared
+from beamloop.science.reduction.shared_tables import shared
 table = shared(np.load(sys.argv[1]))
 print("mapped", flush=True)
 input()

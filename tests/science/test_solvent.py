@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from beamloop.model.records import ROW, RowFlag
-from beamloop.science.solvent import SolventRing
+from beamloop.science.reduction.solvent import SolventRing
 
 
 def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0):

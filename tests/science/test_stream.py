@@ -9,8 +9,14 @@ from beamloop.cli.main import main
 from beamloop.errors import InputError
 from beamloop.model.records import PEAK
 from beamloop.science.cell import Cell
+from beamloop.science.formats.crystfel_stream import (
+    Chunk,
+    StreamCrystal,
+    StreamReader,
+    StreamWriter,
+    read_stream,
+)
 from beamloop.science.geometry import parse_geometry, tiled_geometry
-from beamloop.science.stream import Chunk, StreamCrystal, StreamReader, StreamWriter, read_stream
 from tests.science.patterns import is_correct
 
 CELL = Cell(40, 55, 70, 80, 95, 105)

@@ -4,8 +4,8 @@ import fcntl
 import threading
 import time
 
-from beamloop.science import kernel_cache
-from beamloop.science.kernel_cache import turn_to_compile
+from beamloop.science.compile import kernel_cache
+from beamloop.science.compile.kernel_cache import turn_to_compile
 
 
 def test_a_compilation_that_outlasts_the_patience_is_waited_for(tmp_path, monkeypatch):

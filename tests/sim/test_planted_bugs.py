@@ -10,11 +10,12 @@ import numpy as np
 import pytest
 
 from beamloop.api.feed import Feed
-from beamloop.control import instrument, keeping, lease
+from beamloop.control import instrument, lease
 from beamloop.control.agent import rules
+from beamloop.control.log import watermarks
 from beamloop.control.store import Update
-from beamloop.ledger.publisher import Publisher
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.publishing.publisher import Publisher
 from beamloop.model.records import Kind
 from beamloop.net.experiment import Badge
 from beamloop.sim.seeded import run
@@ -44,7 +45,7 @@ def one_copy(patch):
 
 
 def no_deduplication(patch):
-    take, result = Tally.take_lot, Publisher._result
+    take, result = EpochJoin.take_lot, Publisher._result
 
     def counting_every_row(self, lot):
         if (records := lot.records).kind == Kind.FRAMES:
@@ -62,12 +63,12 @@ def no_deduplication(patch):
         coverage = msgspec.structs.replace(true.edge.coverage, included=true.edge.coverage.included + repeats)
         return msgspec.structs.replace(true, edge=msgspec.structs.replace(true.edge, coverage=coverage))
 
-    patch.setattr(Tally, "take_lot", counting_every_row)
+    patch.setattr(EpochJoin, "take_lot", counting_every_row)
     patch.setattr(Publisher, "_result", with_repeats)
 
 
 def epoch_by_arrival_time(patch):
-    take = Tally.take_lot
+    take = EpochJoin.take_lot
 
     def numbered_as_they_come(self, lot):
         if (records := lot.records).kind == Kind.FRAMES:
@@ -77,7 +78,7 @@ def epoch_by_arrival_time(patch):
             lot = lot._replace(records=dataclasses.replace(records, rows=rows))
         take(self, lot)
 
-    patch.setattr(Tally, "take_lot", numbered_as_they_come)
+    patch.setattr(EpochJoin, "take_lot", numbered_as_they_come)
 
 
 def publish_before_commit(patch):
@@ -117,7 +118,7 @@ def no_fencing(patch):
     answer = instrument.Router.call
 
     def deaf_to_terms(self, kind, handler):
-        fenced = kind in (instrument.ReadKnobs, instrument.MoveKnobs, keeping.KeepWatermark)
+        fenced = kind in (instrument.ReadKnobs, instrument.MoveKnobs, watermarks.KeepWatermark)
         answer(
             self,
             kind,

@@ -2,14 +2,14 @@
 
 import logging
 
-from beamloop.ledger.reading import Reader
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.sim.seeded import run
 from beamloop.sim.seeded.faults import Focus
 
 
 def test_a_ledger_that_follows_the_file_is_caught(monkeypatch, caplog):
     caplog.set_level(logging.CRITICAL)
-    monkeypatch.setattr(Reader, "geometry_text", lambda *_: "")
+    monkeypatch.setattr(FrameClassifier, "geometry_text", lambda *_: "")
     reports = (run.run_seed(seed, Focus(("kill",), ("worker",)))[0] for seed in range(10))
     assert any(
         (check.name, check.status) == ("An epoch keeps its geometry", "failed")

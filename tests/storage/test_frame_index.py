@@ -8,12 +8,12 @@ import pytest
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import CRYSTAL, OUTCOME, BatchId, Kind, Records
-from beamloop.storage import frame_index
 from beamloop.storage.batch import Batch, parse_lots
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
 from beamloop.storage.segment import segment_name, write
+from beamloop.storage.segments import frame_index
 from tests.storage.site import Site, records_for
 
 FRAMES, OUTCOMES, FRAMES_A_BATCH, N_BATCHES = 5, 6, 300, 640

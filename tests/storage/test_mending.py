@@ -10,13 +10,13 @@ import pytest
 from beamloop.model.records import BatchId
 from beamloop.net.disk import FolderDisk
 from beamloop.sim.virtual import World
-from beamloop.storage import scrub
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.log import Log
 from beamloop.storage.offline import read_folder
-from beamloop.storage.parity import PAGE_BYTES, covers
 from beamloop.storage.segment import PARITY_SUFFIX, SEGMENT_SUFFIX
+from beamloop.storage.segments.parity import PAGE_BYTES, covers
+from beamloop.storage.upkeep import scrub
 from tests.storage.site import Site, records_for
 
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from beamloop.edge.backlog import Backlog
+from beamloop.edge.sending.send_order import SendOrder
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.log import Log
@@ -29,7 +29,7 @@ def test_a_repair_goes_before_new_frames_only_while_frames_are_being_lost_anyway
         await site.start()
         await site.beam(3)
         monkeypatch.setattr(Log, "choose", choose_one)
-        monkeypatch.setattr(Backlog, "overloaded", lambda *_: overloaded)
+        monkeypatch.setattr(SendOrder, "overloaded", lambda *_: overloaded)
         site.world.wipe("edge1")
         site.world.disks["edge1"].sync_s = 0.02
         site.world.start("edge1")

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from beamloop.storage.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes
+from beamloop.storage.segments.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes
 
 SIZES = [1, 300, PAGE_BYTES, 100_000, 1 << 20, 3_333_333]
 

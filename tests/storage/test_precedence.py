@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from beamloop.edge.backlog import Backlog
+from beamloop.edge.sending.send_order import SendOrder
 from beamloop.storage.client import LogClient
 from beamloop.storage.log import Log
 from tests.storage.site import Site
@@ -23,7 +23,7 @@ def test_the_archive_readers_and_the_scrub_slow_down_and_then_catch_up(monkeypat
         return await choose_in(log, segment, wanted, pixels=pixels, max_bytes=max_bytes)
 
     def set_short(short):
-        monkeypatch.setattr(Backlog, "overloaded", lambda *_: short and short_of == "processor")
+        monkeypatch.setattr(SendOrder, "overloaded", lambda *_: short and short_of == "processor")
         for node in site.edges:
             site.world.disks[node.name].sync_s = 0.3 if short and short_of == "disk" else 0.001
 
@@ -56,7 +56,7 @@ def test_the_archive_readers_and_the_scrub_slow_down_and_then_catch_up(monkeypat
 
 def test_a_lasting_shortage_does_not_let_the_edge_disks_fill(monkeypatch):
     site = Site(edges=2, archives=2, disk_gib=8 / 1024, hit_bytes=16_000)
-    monkeypatch.setattr(Backlog, "overloaded", lambda *_: True)
+    monkeypatch.setattr(SendOrder, "overloaded", lambda *_: True)
 
     async def story():
         await site.start()

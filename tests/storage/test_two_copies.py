@@ -13,8 +13,8 @@ from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
-from beamloop.storage.parity import PAGE_BYTES, covers
 from beamloop.storage.placement import in_order_of_preference
+from beamloop.storage.segments.parity import PAGE_BYTES, covers
 from beamloop.storage.service import Storage
 from tests.archive.test_trimming import health_of
 from tests.storage.site import Site, records_for

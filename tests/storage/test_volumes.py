@@ -10,14 +10,15 @@ from beamloop.model.records import BatchId
 from beamloop.net.disk import FolderDisk
 from beamloop.net.real import RealHost
 from beamloop.sim.virtual import World
-from beamloop.storage import scrub, summary, volumes
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.log import Log
 from beamloop.storage.offline import read_folder
-from beamloop.storage.upkeep import Upkeep
+from beamloop.storage.segments import summary, volumes
+from beamloop.storage.upkeep import scrub
+from beamloop.storage.upkeep.chores import Upkeep
 from tests.storage import test_repair
 from tests.storage.site import Site, records_for
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.api.trial_wording import with_report
+from beamloop.api.wording.trial_wording import with_report
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.ledger.best_setting import never_best
+from beamloop.ledger.judging.best_setting import never_best
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Verdict
 from beamloop.model.trials import Stay, Trial, TrialRequest

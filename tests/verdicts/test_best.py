@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.verdicts.history import History, Span
-from tests.refine.books import calm_review, finished
+from beamloop.verdicts.shift_evidence import ShiftEvidence, Span
+from tests.ledger.books import calm_review, finished
 
 STAY_S = 15.0
 
@@ -29,7 +29,7 @@ def kinds():
     return found
 
 
-class Counting(History):
+class Counting(ShiftEvidence):
     comparisons = 0
 
     def verdict(self, number, against):

@@ -11,14 +11,14 @@ from scipy.signal import lfilter
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
+from beamloop.ledger.judging import hash_order, sample
+from beamloop.ledger.judging import verdict_state as review_module
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import Mark
 from beamloop.model.results import Verdict
-from beamloop.refine import hash_order, sample
-from beamloop.refine import review as review_module
-from beamloop.refine.review import Review
 from beamloop.verdicts import estimate, mixture, outcomes, rates, steps, strata, wander
 from beamloop.verdicts.upset import UNSETTLED_S
-from tests.refine.books import GRID, Hand, calm_review, finished, flags
+from tests.ledger.books import GRID, Hand, calm_review, finished, flags
 
 
 def calls(verdict):
@@ -215,7 +215,7 @@ def test_a_successor_does_not_take_what_had_finished_for_a_fair_sample(first_to_
 
 def test_the_margin_for_same_can_be_set():
     def call(margin):
-        review = Review(GRID, VerdictConfig(rate_margin=margin))
+        review = VerdictState(GRID, VerdictConfig(rate_margin=margin))
         finished(review, 0, 0.2, seconds=20)
         return finished(review, 1, 0.25, seconds=20).report().verdict.hit_rate
 

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.judging import sample
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.tags import Tagging
-from beamloop.refine import sample
-from beamloop.refine.review import Review
 from beamloop.verdicts.contrast import contrast, tag_ratios
 from beamloop.verdicts.tally import TALLY
 from benchmarks.verdicts.centre import BUILT_IN
@@ -58,7 +58,7 @@ def test_a_successor_has_each_tags_tallies_without_reading_the_entries(monkeypat
     shift.tagging = Tagging(("off", "on"), "frame", (0, 1))
     for _ in shift.run(Setting(0.3, seconds=3, slot_factors=(1, 0.2))):
         saved = shift.review.checkpoint(0)
-    own, successor = shift.review.samples[0], Review(shift.grid)
+    own, successor = shift.review.samples[0], VerdictState(shift.grid)
     successor.restore(0, saved)
     monkeypatch.setattr(own.book, "entries", lambda index: None)
     successor.update(own.book, [])

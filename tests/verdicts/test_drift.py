@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 from scipy.signal import lfilter
 
-from beamloop.refine.review import Review
-from tests.refine.books import GRID, Hand, calm_review, finished, flags
+from beamloop.ledger.judging.verdict_state import VerdictState
+from tests.ledger.books import GRID, Hand, calm_review, finished, flags
 
 
 def stay(review, number, shares, kind="steady"):
@@ -221,14 +221,14 @@ def test_a_change_on_which_both_routes_agree_is_called_across_many_moves():
 
 
 def test_a_threefold_change_is_called_after_a_lag_of_a_minute_on_a_steady_jet():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     stay(review, 0, level(0.01, 30))
     stay(review, 1, level(0.01, 60), "transition")
     assert stay(review, 2, level(0.03, 30)).report().verdict.yield_ == "better"
 
 
 def test_nobody_is_told_that_waiting_will_not_help_while_a_steady_jet_can_still_bring_a_call():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     stay(review, 0, level(0.01, 10))
     stay(review, 1, level(0.01, 30), "transition")
     hand = stay(review, 2, level(0.0175, 1))
@@ -238,7 +238,7 @@ def test_nobody_is_told_that_waiting_will_not_help_while_a_steady_jet_can_still_
 
 
 def test_a_verdict_says_how_long_it_must_wait_and_how_long_it_has_held():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     stay(review, 0, level(0.1, 15))
     hand = stay(review, 1, level(0.2, 2))
     early = hand.report().verdict

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import SLICE, Mark
-from beamloop.refine.review import Review
 from beamloop.verdicts.dropouts import Dropouts, dropouts_in, dropouts_of_stay, surely_differ
-from tests.refine.books import GRID, Hand, finished, flags
+from tests.ledger.books import GRID, Hand, finished, flags
 
 
 def sputtering(period_s, share=0.7):
@@ -29,7 +29,7 @@ def stay(review, number, hit_share, is_off, seconds=20):
 
 @pytest.mark.parametrize("period_s", [0.03, 0.1, 0.4, 1.0])
 def test_twice_the_hits_for_under_a_third_of_the_time_is_worse_and_never_the_best(period_s):
-    review = Review(GRID)
+    review = VerdictState(GRID)
     finished(review, 0, 0.1, seconds=20)
     verdicts = stay(review, 1, 0.2, sputtering(period_s))
     assert not any("better" in (it.hit_rate, it.yield_) for it in verdicts)
@@ -42,7 +42,7 @@ def test_twice_the_hits_for_under_a_third_of_the_time_is_worse_and_never_the_bes
 
 @pytest.mark.parametrize("period_s", [0.003, 0.4, 5.0])
 def test_an_epochs_figures_count_its_recurring_dropouts(period_s):
-    stay(review := Review(GRID), 0, 0.2, sputtering(period_s))
+    stay(review := VerdictState(GRID), 0, 0.2, sputtering(period_s))
     report, runs = review.report(0), ~sputtering(period_s)(np.arange(20 * GRID.rate_hz) / GRID.rate_hz)
     hit_rate = 0.2 * runs.mean()
     for figure, truth in (
@@ -55,7 +55,7 @@ def test_an_epochs_figures_count_its_recurring_dropouts(period_s):
 
 @pytest.mark.parametrize("calm_s", [10, 62])
 def test_a_clog_that_begins_late_withdraws_the_call_and_the_best_setting(calm_s):
-    review = Review(GRID)
+    review = VerdictState(GRID)
     finished(review, 0, 0.1, seconds=20)
     clogged = sputtering(0.4, share=0.9)
     verdicts = stay(review, 1, 0.2, lambda times_s: (times_s > calm_s) & clogged(times_s), 3 * calm_s)
@@ -64,20 +64,20 @@ def test_a_clog_that_begins_late_withdraws_the_call_and_the_best_setting(calm_s)
 
 
 def test_two_long_dropouts_withhold_the_call_that_they_could_overturn():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     finished(review, 0, 0.1, seconds=20)
     assert stay(review, 1, 0.2, sputtering(10))[-1].yield_ == "undecided"
     assert review.best([0, 1]) == 0
 
 
 def test_a_gain_that_outweighs_the_dropouts_is_better():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     finished(review, 0, 0.1, seconds=20)
     assert stay(review, 1, 0.4, sputtering(0.4, share=0.3))[-1].yield_ == "better"
 
 
 def test_a_lone_dropout_changes_nothing_however_long_it_is():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     finished(review, 0, 0.1, seconds=20)
     verdict = stay(review, 1, 0.2, lambda times_s: abs(times_s - 15.01) < 11, seconds=34)[-1]
     assert (verdict.yield_, review.best([0, 1])) == ("better", 1)

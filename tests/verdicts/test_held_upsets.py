@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from scipy.signal import lfilter
 
-from beamloop.refine.review import Review
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.verdicts.knob_memory import NO_KNOB
-from tests.refine.books import GRID, Hand, calm_review
+from tests.ledger.books import GRID, Hand, calm_review
 
 
 class Look(NamedTuple):
@@ -93,7 +93,7 @@ def test_crystals_that_only_wander_make_nobody_wait():
 
 def test_the_first_upset_that_holds_for_under_two_seconds_gets_no_verdict():
     for seed in range(4):
-        review, calm = Review(GRID), Look(hit_rate=0.2)
+        review, calm = VerdictState(GRID), Look(hit_rate=0.2)
         first_call_s(review, 0, calm, 0, 15, calm, seed)
         assert first_call_s(review, 1, Look(hit_rate=0.1), 1.8, 3, calm, seed, every_s=0.1) == np.inf
 

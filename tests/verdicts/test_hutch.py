@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from beamloop.ledger.judging.hutch_review import HutchReview
+from beamloop.ledger.judging.hutch_sample import FIRST_HITS, LATER_HITS
 from beamloop.model.results import Verdict
-from beamloop.refine.hutch_review import HutchReview
-from beamloop.refine.hutch_sample import FIRST_HITS, LATER_HITS
-from tests.refine.books import BLANK, HIT, Hand, calm_review, flags
+from tests.ledger.books import BLANK, HIT, Hand, calm_review, flags
 
 
 def share_of(share):

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from beamloop.config.instrument import KnobConfig
-from beamloop.refine.review import Review
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.verdicts.knob_memory import MOVES_TO_TRUST, KnobMemory
-from tests.refine.books import GRID, Hand
+from tests.ledger.books import GRID, Hand
 from tests.verdicts.test_drift import go_on, level
 
 USUAL = 0.04
@@ -18,7 +18,7 @@ class Shift:
     def __init__(self, **declared_s):
         self.knobs = {name: KnobConfig(upset_s=declared_s.get(name)) for name in ("jet_um", "valve")}
         self.review, self.setting = (
-            Review(GRID, memory=KnobMemory(self.knobs)),
+            VerdictState(GRID, memory=KnobMemory(self.knobs)),
             dict.fromkeys(self.knobs, 0.0),
         )
         self.move("", level(USUAL, 15))
@@ -111,7 +111,7 @@ def test_a_successor_knows_the_upsets_from_a_checkpoint():
     shift = Shift()
     shift.move("valve", halved_for(8))
     shift.move("jet_um", level(USUAL, 10))
-    successor = Review(GRID, memory=KnobMemory(shift.knobs))
+    successor = VerdictState(GRID, memory=KnobMemory(shift.knobs))
     for number in range(3):
         shift.review.retire(number)
         successor.restore(number, shift.review.checkpoint(number))

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.refine.books import GRID, Hand, calm_review, finished, flags
+from tests.ledger.books import GRID, Hand, calm_review, finished, flags
 
 TOO_FEW = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="The least wait for a verdict counts only slices with frames."

@@ -4,12 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from beamloop.refine.review import Review
-from tests.refine.books import GRID, finished
+from beamloop.ledger.judging.verdict_state import VerdictState
+from tests.ledger.books import GRID, finished
 
 
 def test_an_epoch_from_a_checkpoint_of_0_3_0_is_the_reference_of_the_next():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     review.restore(0, (Path(__file__).parent / "checkpoint-0.3.0.bin").read_bytes())
     assert review.evidence(0).interval("hit_rate").value == pytest.approx(0.1, rel=0.03)
     verdict = finished(review, 1, 0.2, seconds=8).report().verdict

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from scipy.signal import lfilter
 
-from beamloop.refine.review import Review
+from beamloop.ledger.judging.verdict_state import VerdictState
 from benchmarks.verdicts.cases import ODD_SPEED, Case, twofold_hits
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID, Hand, calm_review, finished, flags
+from tests.ledger.books import GRID, Hand, calm_review, finished, flags
 from tests.verdicts.test_calls import seconds_to_call
 from tests.verdicts.test_drift import level, stay
 
@@ -20,7 +20,7 @@ def times_s(case, runs):
 
 
 def test_the_first_upset_that_holds_for_three_seconds_gets_no_verdict():
-    review = Review(GRID)
+    review = VerdictState(GRID)
     stay(review, 0, level(0.2, 15))
     assert stay(review, 1, level(0.1, 3)).report().verdict.hit_rate == "undecided"
 

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.refine.review import Review
-from tests.refine.books import GRID, Hand
+from beamloop.ledger.judging.verdict_state import VerdictState
+from tests.ledger.books import GRID, Hand
 
 
 def called_after_s(factor, halved_for_s):
     """When a hit rate that halves for so long after a move is first called worse, at `factor` times the grid's rate."""
-    review, random, rate_hz = Review(GRID), np.random.default_rng(0), factor * GRID.rate_hz
+    review, random, rate_hz = VerdictState(GRID), np.random.default_rng(0), factor * GRID.rate_hz
     for number, stay_s in enumerate([10, 7]):
         hand = Hand(review, number, number * 10_000_000)
         hand.book.epoch = replace(hand.book.epoch, rate_hz=rate_hz)

@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks.verdicts.cases import ODD_TRUST
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID, calm_review
+from tests.ledger.books import GRID, calm_review
 from tests.verdicts.test_drift import drifting, go_on, level, stay
 
 AGES_S = np.arange(240) * GRID.slice_s

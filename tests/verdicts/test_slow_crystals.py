@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy.signal import lfilter
 
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import Grid
-from beamloop.refine.review import Review
-from tests.refine import books
+from tests.ledger import books
 
 STAY_S, MOVES, LOOKS_S = 20, 14, (1.3, 1.6, 2, 2.5, 3, 4, 5, 6, 8, 10, 13, 16, 20)
 
@@ -27,7 +27,7 @@ def two_sizes(random, frames, rate_hz):
 
 
 def called_moves(crystals, rate_hz, seed):
-    review, called, at = Review(books.GRID), set(), 0
+    review, called, at = VerdictState(books.GRID), set(), 0
     is_hit, indexable, limits_a = crystals(
         np.random.default_rng(seed), rate_hz * STAY_S * (MOVES + 1), rate_hz
     )

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.refine.books import Hand, calm_review
+from tests.ledger.books import Hand, calm_review
 
 FRAMES = np.arange(100_000)
 RANDOM_LANES = np.random.default_rng(0).integers(4, size=len(FRAMES))

@@ -20,8 +20,8 @@ from beamloop.adapters.snapshot import Snapshot, unreached
 from beamloop.adapters.unplaced import find_unplaced
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap, geometry_name
-from beamloop.ledger.reading import Reader, reader_for
-from beamloop.ledger.recount import Counts, Recount, differences, total
+from beamloop.ledger.counting.frame_classifier import FrameClassifier, reader_for
+from beamloop.ledger.counting.recount import Counts, Recount, differences, total
 from beamloop.model.epochs import Watermark
 from beamloop.model.records import BatchId
 from beamloop.model.results import Result
@@ -91,7 +91,7 @@ async def audit_cluster(snapshot: Snapshot, progress: Callable[[str], None]) -> 
 async def audit_records(
     host: Host,
     nodes: Sequence[Node],
-    reader: Reader,
+    reader: FrameClassifier,
     epoch_map: EpochMap,
     results: dict[int, Result],
     progress: Callable[[str], None] = lambda _: None,
@@ -163,7 +163,7 @@ async def audit_records(
 
 
 async def _recount(
-    host: Host, nodes: Sequence[Node], reader: Reader, part: Part, silent: frozenset[str]
+    host: Host, nodes: Sequence[Node], reader: FrameClassifier, part: Part, silent: frozenset[str]
 ) -> Recounted:
     """Two copies of each batch are read and checked. An id has one content, so the second is not counted again."""
     span = replace(part.epoch, first_frame=part.first_frame, end_frame=part.end_frame)

@@ -22,7 +22,7 @@ import numpy as np
 from beamloop.errors import BeamloopError, InputError, require
 from beamloop.refine.plugin import FindBases
 from beamloop.science.cell import Cell, Matrix
-from beamloop.science.stream import Chunk, StreamReader
+from beamloop.science.formats.crystfel_stream import Chunk, StreamReader
 
 # CrystFEL allocates every pixel of every frame, so they are few and large. Positions keep their fractions.
 _HALF_WIDTH, _DISTANCE_PIXELS = 200, 100

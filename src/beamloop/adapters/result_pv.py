@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from beamloop.api.client import Client
-from beamloop.api.wording import METRIC_NAMES, headline, intervals, yield_is_stale
+from beamloop.api.client.client import Client
+from beamloop.api.wording.wording import METRIC_NAMES, headline, intervals, yield_is_stale
 from beamloop.errors import InputError, require
 from beamloop.model.results import Interval, Result
 

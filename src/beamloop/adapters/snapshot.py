@@ -11,15 +11,15 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.file import read_cluster
 from beamloop.control import epoch_map
-from beamloop.control.agent.testimony import OPENED_KEY, SEQUENCE_KEY
-from beamloop.control.agent.witness import Witness
+from beamloop.control.log.contents import OPENED_KEY, SEQUENCE_KEY
+from beamloop.control.log.control_log import ControlLog
 from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.members import present_members
 from beamloop.deploy.waking import can_wake, keepers_of, moved, reading_address, stores_gone, survey, woken
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
-from beamloop.ledger.published import RESULTS_PREFIX, decode_result
+from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.results import Result
 from beamloop.net.access import host_in
@@ -131,7 +131,7 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
     entries = max(await asyncio.gather(*map(scan, cluster.nodes("store"))), key=progress, default={})
     snapshot = _decoded(host, cluster, entries)
     # The store's disk may be an old one. Without the witness, frames beyond its watermark lie in no epoch.
-    with closing(Witness(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):
+    with closing(ControlLog(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):
         testimony, silent = await witness.gather(_STORED_PATIENCE_S)
         sequence, opened = (int(entries.get(key, 0)) for key in (SEQUENCE_KEY, OPENED_KEY))
         testimony.require_own_past(sequence, opened)

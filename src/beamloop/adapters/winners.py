@@ -5,7 +5,7 @@ from typing import IO
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.ledger.counting_rules import row_rank, winning_places
+from beamloop.ledger.counting.rules import row_rank, winning_places
 from beamloop.model.records import (
     CRYSTAL,
     OUTCOME,

@@ -5,7 +5,7 @@ It has a move's epoch as soon as that move has settled. It needs no ledger, and 
 
 import msgspec
 
-from beamloop.control.agent.state import HEAD_KEY, Head, decode_head
+from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.epoch_map import WATERMARK_KEY, epoch_key
 from beamloop.control.old_reasons import coded_epoch
 from beamloop.control.store import Store
@@ -14,7 +14,7 @@ from beamloop.model.epochs import Epoch
 EPOCHS_A_READ = 16
 
 
-async def read_head(store: Store) -> Head:
+async def read_head(store: Store) -> AgentState:
     return decode_head(await store.get(HEAD_KEY))
 
 
@@ -23,7 +23,7 @@ class AgentRecord:
         self._store, self._first = store, first_epoch
         self._watermark: bytes | None = None
         self.epochs: list[Epoch] = []
-        self.head = Head()
+        self.head = AgentState()
         self.is_live = False  # An agent has written between the last two reads.
 
     async def read(self) -> None:

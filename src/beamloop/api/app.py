@@ -15,7 +15,7 @@ from beamloop.api.metrics import add_metrics
 from beamloop.api.routes import add_command_routes, add_result_routes
 from beamloop.api.schema import Routes, as_json, problem
 from beamloop.api.services import Services
-from beamloop.api.trials import Trials, add_trial_routes
+from beamloop.api.trials.trials import Trials, add_trial_routes
 from beamloop.api.user_metrics import add_user_metric_routes
 from beamloop.control.reasons import Rejected
 from beamloop.errors import BeamloopError, InputError, WrongRequest

@@ -5,11 +5,11 @@ from functools import partial
 import msgspec
 from fastapi import Response
 
-from beamloop.api.completeness_wording import Worded, worded
 from beamloop.api.recent import Recent
 from beamloop.api.routes import Number, known_epoch
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
+from beamloop.api.wording.completeness_wording import Worded, worded
 from beamloop.errors import InputError
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.model.completeness import Aim

@@ -15,10 +15,10 @@ from beamloop.api.routes import Count, Number, compared, known_epoch
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.api.timeline import timeline
-from beamloop.api.trial_wording import headline_in, mark_of
-from beamloop.api.wording import is_of_a_trial, step_words
+from beamloop.api.wording.trial_wording import headline_in, mark_of
+from beamloop.api.wording.wording import is_of_a_trial, step_words
 from beamloop.errors import InputError
-from beamloop.ledger.queries import PlotsAnswer, PlotsQuery, SummaryAnswer, SummaryQuery
+from beamloop.ledger.queries.messages import PlotsAnswer, PlotsQuery, SummaryAnswer, SummaryQuery
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.insights import Plots, Summary
 from beamloop.model.results import Result

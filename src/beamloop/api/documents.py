@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from beamloop.api.wording import Headline
+from beamloop.api.wording.wording import Headline
 from beamloop.model.commands import RejectionCode
 from beamloop.model.results import Interval, Result
 from beamloop.net.restarts import Restart

@@ -16,8 +16,8 @@ from beamloop.api.coalesce import Coalescer
 from beamloop.api.held import Held
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
-from beamloop.ledger.age_bound import AgeBound
-from beamloop.ledger.published import HEAD_KEY, PREFIX, WINDOWS_A_KEY, Published
+from beamloop.ledger.publishing.age_bound import AgeBound
+from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, WINDOWS_A_KEY, Published
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host
 

@@ -22,7 +22,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from beamloop.api.schema import problem
 from beamloop.config.api import names_loopback
-from beamloop.net.local_user import is_own_user
+from beamloop.net.trust.local_user import is_own_user
 
 T = TypeVar("T")
 

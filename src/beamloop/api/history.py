@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from beamloop.api.documents import Point
 from beamloop.api.timeline import rates
-from beamloop.ledger.published import WINDOWS_A_KEY
+from beamloop.ledger.publishing.published import WINDOWS_A_KEY
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.results import Result, Window

@@ -8,7 +8,7 @@ from beamloop.api.documents import HitPicture
 from beamloop.api.services import Services
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError, Unreachable
-from beamloop.ledger.queries import LatestHitAnswer, LatestHitQuery
+from beamloop.ledger.queries.messages import LatestHitAnswer, LatestHitQuery
 from beamloop.model.records import BatchId
 from beamloop.storage.client import LogClient
 

@@ -11,7 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from beamloop.api.documents import NodeReport
 from beamloop.api.services import Services
-from beamloop.api.wording import intervals
+from beamloop.api.wording.wording import intervals
 from beamloop.model.results import Result
 
 _NODE_HELP = {

@@ -11,7 +11,7 @@ from beamloop.api.documents import NodeReport, NodeState
 from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster
 from beamloop.config.members import Member, Stage
-from beamloop.control.members.earlier_folders import handed_over_folders
+from beamloop.control.earlier.folders import handed_over_folders
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.experiment import OtherExperiment

@@ -7,17 +7,17 @@ from beamloop.api.app import make_app
 from beamloop.api.guard import Guard, Tokens
 from beamloop.api.server import serve
 from beamloop.api.services import Services
-from beamloop.api.trials import Trials
+from beamloop.api.trials.trials import Trials
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import InputError
 from beamloop.net.access import credentials_of
 from beamloop.net.calls import Router
-from beamloop.net.credentials import Credentials
 from beamloop.net.health import answer_health
 from beamloop.net.host import Host
-from beamloop.net.local_user import kernel_tells_users
-from beamloop.net.sockets import is_loopback, listening_socket
-from beamloop.net.tokens import renew_tokens
+from beamloop.net.transport.sockets import is_loopback, listening_socket
+from beamloop.net.trust.credentials import Credentials
+from beamloop.net.trust.local_user import kernel_tells_users
+from beamloop.net.trust.tokens import renew_tokens
 
 log = logging.getLogger(__name__)
 

@@ -18,7 +18,7 @@ from beamloop.api.services import Services
 from beamloop.api.workers import summarised
 from beamloop.control.steering import read_decision
 from beamloop.errors import InputError, Unreachable
-from beamloop.ledger import queries
+from beamloop.ledger.queries import messages
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import WITHOUT_A_MOVE
 from beamloop.model.results import FrameList, FrameStory, Result, Window
@@ -47,7 +47,7 @@ async def known_epoch(services: Services, number: int) -> Result:
 async def compared(services: Services, number: int, against: int) -> Result:
     for epoch in (number, against):
         await known_epoch(services, epoch)
-    answer = await services.ask_ledger(queries.CompareQuery(number, against), queries.CompareAnswer)
+    answer = await services.ask_ledger(messages.CompareQuery(number, against), messages.CompareAnswer)
     result = await known_epoch(services, number)  # An age holds at the moment of sending.
     return msgspec.structs.replace(result, verdict=answer.verdict, indexer=answer.verdict.indexer)
 
@@ -97,13 +97,15 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     ) -> Response:
         """The epoch's missing frames, shed hits, hits that broke an indexer, lost frames, or hits without pixels."""
         await known_epoch(services, n)
-        query = queries.FrameListQuery(n, which, from_frame)
-        return as_json((await services.ask_ledger(query, queries.FrameListAnswer)).frames)
+        query = messages.FrameListQuery(n, which, from_frame)
+        return as_json((await services.ask_ledger(query, messages.FrameListAnswer)).frames)
 
     @routes.get("/frames/{run}/{frame}", FrameStory)
     async def frame(run: Number, frame: Number) -> Response:
         """Where one frame is, and what became of it."""
-        return as_json((await services.ask_ledger(queries.FrameQuery(run, frame), queries.FrameAnswer)).story)
+        return as_json(
+            (await services.ask_ledger(messages.FrameQuery(run, frame), messages.FrameAnswer)).story
+        )
 
     @routes.get("/nodes", list[NodeReport])
     async def nodes(every_worker: bool = False) -> Response:

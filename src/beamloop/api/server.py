@@ -12,7 +12,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from beamloop.api.schema import problem
-from beamloop.net.credentials import Credentials
+from beamloop.net.trust.credentials import Credentials
 
 MAX_UNSENT_BYTES = 16 << 10  # In the kernel, for one connection. uvicorn adds at most 64 KiB.
 STALLED_FOR_S = 60  # A peer that takes nothing for this long is disconnected.

@@ -7,7 +7,7 @@ from typing import NoReturn, TypeVar
 from beamloop.api.feed import Feed
 from beamloop.api.monitor import Monitor
 from beamloop.api.stream import Broadcast
-from beamloop.api.trial_store import TrialStore
+from beamloop.api.trials.trial_store import TrialStore
 from beamloop.config.cluster import Cluster
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store

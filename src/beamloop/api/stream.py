@@ -16,8 +16,8 @@ from starlette.types import Receive, Scope, Send
 
 from beamloop.api.feed import Feed
 from beamloop.api.server import OUTLET, Outlet, chunk
-from beamloop.api.trial_store import TrialStore
-from beamloop.api.trial_wording import headline_in
+from beamloop.api.trials.trial_store import TrialStore
+from beamloop.api.wording.trial_wording import headline_in
 from beamloop.errors import Unreachable
 from beamloop.model.results import Result
 from beamloop.net.host import Host

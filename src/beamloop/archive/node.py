@@ -16,7 +16,7 @@ from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
-from beamloop.control.members.earlier import HandOver, OpenEarlier
+from beamloop.control.earlier.service import HandOver, OpenEarlier
 from beamloop.control.members.protocol import TellEarlierArchive, hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import BatchId
@@ -24,10 +24,9 @@ from beamloop.net.calls import Caller, Done, expect, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
-from beamloop.net.ranks import Rank
+from beamloop.net.trust.ranks import Trust
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.census import Census
 from beamloop.storage.copies import ask_holdings, by_rack
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, poll_period_s
 from beamloop.storage.placement import archive_racks
@@ -42,6 +41,7 @@ from beamloop.storage.protocol import (
     Pulled,
 )
 from beamloop.storage.service import Storage
+from beamloop.storage.upkeep.census import Census
 
 ASK_TIMEOUT_S = 2.0
 BUSY_PROBE_S = 0.01
@@ -57,7 +57,7 @@ MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, not
 class OpenEarlierArchive(OpenEarlier, frozen=True):
     """The centre's secret is enough for this one, which only archive nodes answer."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 @dataclass(eq=False, slots=True)

@@ -11,7 +11,7 @@ from pathlib import Path
 import uvloop
 from rich.console import Console
 
-from beamloop.api.client import Client, connect
+from beamloop.api.client.client import Client, connect
 from beamloop.cli._live import LiveView
 from beamloop.cli._options import cluster_folder
 from beamloop.errors import Unreachable

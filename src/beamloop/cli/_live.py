@@ -8,8 +8,8 @@ from threading import Event, Thread
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 
-from beamloop.api.client import Client
-from beamloop.api.wording import headline, yield_is_stale
+from beamloop.api.client.client import Client
+from beamloop.api.wording.wording import headline, yield_is_stale
 from beamloop.cli._render import EpochTable, is_stale, plain, result_line, result_view
 from beamloop.cli._user_metrics import fetch, lines
 from beamloop.errors import Unreachable

@@ -12,7 +12,7 @@ from rich.segment import Segment
 from rich.table import Column, Table
 from rich.text import Text
 
-from beamloop.api.wording import (
+from beamloop.api.wording.wording import (
     SYMBOLS,
     basis_text,
     centre_is_silent,

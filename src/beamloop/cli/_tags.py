@@ -8,8 +8,8 @@ from rich.console import Group, RenderableType
 from rich.table import Column, Table
 from rich.text import Text
 
-from beamloop.api.tag_wording import tag_counts_text, tag_metrics
-from beamloop.api.wording import METRIC_NAMES, SYMBOLS, Metric
+from beamloop.api.wording.tag_wording import tag_counts_text, tag_metrics
+from beamloop.api.wording.wording import METRIC_NAMES, SYMBOLS, Metric
 from beamloop.errors import InputError
 from beamloop.model.results import Result, TagResult
 

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
-from beamloop.api.client import Client
+from beamloop.api.client.client import Client
 from beamloop.errors import BeamloopError
 from beamloop.model.results import Result
 from beamloop.model.user_metrics import Mean, UserMetric

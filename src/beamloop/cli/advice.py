@@ -32,7 +32,7 @@ def advice(
     as_json: Json = False,
 ) -> None:
     """Show the measured beam centre and distance, and any cell that was found. Apply the correction."""
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
 
     with connect(url) as client:
         found = client.advice(epoch, timeout_s=WAIT_FOR_ADVICE_S)

@@ -48,9 +48,9 @@ def calibrate(
     from beamloop.cli.replay import show_notes
     from beamloop.errors import InputError
     from beamloop.science.calibration import Calibration, Jungfrau
-    from beamloop.science.darks import pedestals_from_darks, unlike_darks
     from beamloop.science.geometry import read_geometry
-    from beamloop.science.masks import require_enough
+    from beamloop.science.reduction.darks import pedestals_from_darks, unlike_darks
+    from beamloop.science.reduction.masks import require_enough
 
     if bool(darks) == bool(pedestal) or bool(gain) == bool(adu_per_photon) or (pedestal and not gain):
         raise InputError("Give dark frames or --pedestal, with --gain; or dark frames with --adu-per-photon.")

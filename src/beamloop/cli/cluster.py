@@ -66,7 +66,7 @@ def retire(
     """Give a node nothing new, and copy all that it holds until two other nodes have it."""
     from beamloop.cli._nodes import handed_over_line
     from beamloop.config.file import read_cluster
-    from beamloop.control.members.earlier_folders import handed_over_folders
+    from beamloop.control.earlier.folders import handed_over_folders
     from beamloop.control.members.protocol import RetireNode
 
     begun = _change(cluster_file, RetireNode(name, dead, powered_off, one_rack, keep_disk), wait)
@@ -110,11 +110,11 @@ def _change(cluster_file: Path, request: "AddNode | RetireNode", wait: bool) -> 
     from beamloop.deploy.process import run_to_end
     from beamloop.errors import InputError
     from beamloop.net.access import host_in
-    from beamloop.net.ranks import Rank
+    from beamloop.net.trust.ranks import Trust
 
     listed = read_cluster(cluster_file)
     host, said = host_in(listed, "cluster"), ("", -_SAY_EVERY_S)
-    if host.credentials and host.credentials.rank < Rank.HUTCH:
+    if host.credentials and host.credentials.rank < Trust.HUTCH:
         raise InputError("Changing the nodes takes the hutch's secret. Run this on a machine of the hutch.")
 
     def say(reason: str) -> None:

@@ -14,7 +14,7 @@ def compare(
     as_json: Json = False,
 ) -> None:
     """Say whether going from epoch A to epoch B helps."""
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
 
     with connect(url) as client:
         result = client.compare(a, b)

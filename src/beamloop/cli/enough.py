@@ -7,7 +7,7 @@ import typer
 from beamloop.cli._options import Json, Url, print_json
 
 if TYPE_CHECKING:
-    from beamloop.api.completeness_wording import Worded
+    from beamloop.api.wording.completeness_wording import Worded
 
 
 def enough(
@@ -35,7 +35,7 @@ def enough(
     as_json: Json = False,
 ) -> None:
     """Predict a data set's completeness and multiplicity, and the beam time still needed."""
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
 
     with connect(url) as client:
         number, tags = client.current().epoch if epoch is None else epoch, [tag or ""]
@@ -61,7 +61,7 @@ def _show(answer: "Worded") -> None:
     from rich import box
     from rich.table import Column, Table
 
-    from beamloop.api.wording import setting_text
+    from beamloop.api.wording.wording import setting_text
     from beamloop.cli._render import plain, show
 
     sample = "This sample" if answer.sample is None else f"Sample {answer.sample}"

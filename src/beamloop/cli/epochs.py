@@ -18,7 +18,7 @@ def epochs(
     ] = None,
 ) -> None:
     """List the epochs, with their settings, yields and verdicts."""
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
     from beamloop.cli._user_metrics import fetch
 
     with connect(url) as client:

@@ -18,8 +18,8 @@ def index(
 
     from beamloop.errors import InputError
     from beamloop.science.cell import read_cell
+    from beamloop.science.formats.crystfel_stream import StreamCrystal, StreamWriter, read_stream
     from beamloop.science.indexing import Indexer
-    from beamloop.science.stream import StreamCrystal, StreamWriter, read_stream
 
     indexer = Indexer(read_cell(cell))
     frames = indexed = crystals = 0

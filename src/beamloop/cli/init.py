@@ -39,7 +39,7 @@ def init(
     from beamloop.config.file import read_cluster
     from beamloop.deploy.starter import Machines, starter_file
     from beamloop.errors import InputError
-    from beamloop.net.credentials import make_credentials
+    from beamloop.net.trust.credentials import make_credentials
     from beamloop.science.cell import read_cell
     from beamloop.science.geometry import read_geometry
 

@@ -28,7 +28,7 @@ def node(
     from beamloop.config.cluster import REMOTE_ROLES, Node
     from beamloop.config.file import read_cluster
     from beamloop.config.members import Stage
-    from beamloop.control.members.earlier_folders import RealEarlierFolders
+    from beamloop.control.earlier.folders import RealEarlierFolders
     from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of

@@ -17,7 +17,7 @@ def pv(
 ) -> None:
     """Serve the current result as one read-only pvAccess structure, until Ctrl-C."""
     from beamloop.adapters.result_pv import ResultPv
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
 
     with connect(url) as client, suppress(KeyboardInterrupt):
         result_pv = ResultPv(client)

@@ -17,7 +17,7 @@ from beamloop.cli.steer import (
 from beamloop.errors import InputError
 
 if TYPE_CHECKING:
-    from beamloop.api.client import Client
+    from beamloop.api.client.client import Client
     from beamloop.model.commands import Reply
 
 _MOST_EPOCHS = 10_000
@@ -41,7 +41,7 @@ def reindex(
 
     With neither, earlier epochs get the indexer, geometry and cell that are in force now.
     """
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
     from beamloop.science.cell import read_cell
     from beamloop.science.geometry import read_geometry
 
@@ -66,7 +66,7 @@ def reindex(
 def report_reindexing(
     client: "Client", reply: "Reply", wait: float, as_json: bool, undone: str = "changed"
 ) -> NoReturn:
-    from beamloop.api.wording import epochs_text
+    from beamloop.api.wording.wording import epochs_text
 
     if as_json:
         print_json(reply)

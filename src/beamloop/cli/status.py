@@ -6,7 +6,7 @@ from beamloop.errors import Unreachable
 
 def status(url: Url = None, as_json: Json = False) -> None:
     """Show whether the last change helped, and how complete and fresh that answer is."""
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
 
     with connect(url) as client:
         if as_json:

@@ -18,7 +18,7 @@ import typer
 import xxhash
 
 from beamloop.api.documents import Instrument
-from beamloop.api.wording import setting_text
+from beamloop.api.wording.wording import setting_text
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.errors import InputError, Refused, Unreachable
@@ -26,7 +26,7 @@ from beamloop.model.commands import Decision, Reply
 from beamloop.model.indexing import NO_CELL
 
 if TYPE_CHECKING:
-    from beamloop.api.client import Client
+    from beamloop.api.client.client import Client
     from beamloop.model.results import Result
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
@@ -63,7 +63,7 @@ def steer(
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
 ) -> None:
     """Move one or more knobs. Exits with 0 if accepted, 1 if rejected or failed, and 3 if the outcome is unknown."""
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
 
     targets, steps = parse_moves(moves or [])
     if bool(targets or confirm) + bool(steps) + stop != 1:

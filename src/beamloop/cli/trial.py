@@ -38,8 +38,8 @@ def trial(
     """
     from rich.console import Console
 
-    from beamloop.api.client import connect
-    from beamloop.api.trial_client import ENDS_BY_ITSELF
+    from beamloop.api.client.client import connect
+    from beamloop.api.client.trial_client import ENDS_BY_ITSELF
     from beamloop.cli._render import plain
 
     targets, steps = parse_moves(moves or [])

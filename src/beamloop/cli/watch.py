@@ -15,7 +15,7 @@ def watch(
     seconds: Annotated[float | None, typer.Option(min=0, help="Stop after this long.")] = None,
 ) -> None:
     """Follow the current epoch live, until Ctrl-C."""
-    from beamloop.api.client import connect
+    from beamloop.api.client.client import connect
 
     seconds = math.inf if seconds is None else seconds
     with connect(url) as client, suppress(KeyboardInterrupt):

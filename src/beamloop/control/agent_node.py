@@ -6,21 +6,21 @@ from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.agent.agent_leader import AgentLeader, resume
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.mover import Mover
-from beamloop.control.agent.other_pasts import caught_up_with_archive
 from beamloop.control.agent.paths import Paths
 from beamloop.control.agent.readings import require_energy_in_ev, require_iocs, require_numeric_distance
-from beamloop.control.agent.restoring import Restorer
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.agent.tenure import Tenure, resume
-from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import RATE_KEY, require_rate
 from beamloop.control.handover import Fitness, Handover
 from beamloop.control.lease import Lease, lead
+from beamloop.control.log.control_log import ControlLog
+from beamloop.control.log.other_pasts import caught_up_with_archive
+from beamloop.control.log.restoring import Restorer
+from beamloop.control.members.membership_driver import MembershipDriver
 from beamloop.control.members.protocol import hear_members
-from beamloop.control.members.steward import Steward
 from beamloop.control.readable import storable_cell
 from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
@@ -58,8 +58,8 @@ class Agent:
         self._cluster = cluster
         self._store = stack.enter_context(closing(open_store(host, cluster)))
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
-        self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
-        self._steward = Steward(host, cluster, stack, self._witness)
+        self._witness = stack.enter_context(closing(ControlLog(host, cluster.nodes("edge"))))
+        self._steward = MembershipDriver(host, cluster, stack, self._witness)
         self._devices = Devices(host, cluster.instrument, cluster.detector.rate_hz)
         self._paths = Paths(host, cluster, self._devices)
         self._rivals = [node.address for node in cluster.nodes("agent") if node.name != host.name]
@@ -69,7 +69,7 @@ class Agent:
         if cluster.indexing.cell is not None:
             cell_file = cluster.path(cluster.indexing.cell)
             self._cell = storable_cell(read_cell(cell_file).text()) if cell_file.is_file() else ""
-        self._tenure: Tenure | None = None
+        self._tenure: AgentLeader | None = None
         self._seal_trouble: str | None = None
         self._set_apart = 0
 
@@ -104,7 +104,7 @@ class Agent:
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
         committer = Committer(host, lease, self._witness, sequencer, sequence, opened)
-        self._tenure = Tenure(host, self._store, lease.term, self._devices, sequencer, committer)
+        self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer)
         mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
         try:
             async with asyncio.TaskGroup() as tasks:

@@ -11,7 +11,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control.epoch_map import PREFIX, WATERMARK_KEY, EpochMap
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError
-from beamloop.ledger.published import HEAD_KEY, Published
+from beamloop.ledger.publishing.published import HEAD_KEY, Published
 from beamloop.net.host import Host
 
 PATIENCE_S = 15.0  # For each of the two waits, on a machine that is slow but works.

@@ -16,7 +16,7 @@ from contextlib import closing, suppress
 from typing import NoReturn
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, machine_of
-from beamloop.control import keeping
+from beamloop.control.log import watermarks
 from beamloop.deploy.roles import Run
 from beamloop.errors import Unreachable
 from beamloop.net.access import folder_of, hutch_experiments_here
@@ -64,7 +64,7 @@ def _note_start(host: Host) -> None:
     name, files = host.membership.experiment + FOUNDED_SUFFIX, host.disk.sizes()
     if (
         name in files
-        and keeping.FILE not in files
+        and watermarks.FILE not in files
         and restarted_since(starts := host.disk.read(name)) is None
     ):
         host.disk.replace(name, starts, b"%d\n" % host.unix_time())

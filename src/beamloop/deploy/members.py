@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
+from beamloop.control.earlier.folders import folders_of_earlier
 from beamloop.control.members.client import discover
-from beamloop.control.members.earlier_folders import folders_of_earlier
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.stamps import files_in
 

@@ -34,12 +34,12 @@ async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
 
     It repairs nothing, since a peer that is served later is not lost, and the disk may be the next experiment's too.
     """
-    from beamloop.control.keeping import Keeper
+    from beamloop.control.log.watermarks import WatermarkReplica
     from beamloop.storage.service import Storage
 
     storage = Storage(host, node, cluster.nodes(node.role))
     if node.role == "edge":
-        Keeper(host, storage.router)
+        WatermarkReplica(host, storage.router)
     answer_health(storage.router, lambda: Health(members=host.membership.members.known))
     await storage.run(tend=False)
 

@@ -5,7 +5,6 @@ import traceback
 from pathlib import Path
 from typing import Any
 
-from beamloop.edge.blocks import HUNG_AFTER_S
 from beamloop.edge.packing import unpack, unpack_records, unpack_tags
 from beamloop.edge.protocol import (
     REDUCER_FAILED,
@@ -15,9 +14,10 @@ from beamloop.edge.protocol import (
     RecordBlock,
     SealedFrameBlock,
 )
-from beamloop.edge.recall import NotRecalled
-from beamloop.edge.reduction import LiveReducer
-from beamloop.edge.succession import Position
+from beamloop.edge.reduce_block import HUNG_AFTER_S
+from beamloop.edge.settings.earlier_reducers import NotRecalled
+from beamloop.edge.settings.reduction import LiveReducer
+from beamloop.edge.settings.succession import Position
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import Records
 from beamloop.net.computing import compute

@@ -22,12 +22,6 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.edge import setup_transfer
-from beamloop.edge.block import Block
-from beamloop.edge.blocks import HUNG_AFTER_S, fingerprint, reduce_block
-from beamloop.edge.dialling import Dialling
-from beamloop.edge.lane_reducer import Build, LaneReducer
-from beamloop.edge.outbox import Channel, Outbox
 from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
@@ -36,7 +30,13 @@ from beamloop.edge.protocol import (
     DamagedOnTheWay,
     LaneState,
 )
-from beamloop.edge.ranking import ranked
+from beamloop.edge.reduce_block import HUNG_AFTER_S, fingerprint, reduce_block
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.dialling import Dialling
+from beamloop.edge.sending.lane_reducer import Build, LaneReducer
+from beamloop.edge.sending.outbox import Channel, Outbox
+from beamloop.edge.sending.ranking import ranked
+from beamloop.edge.settings import setup_transfer
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within

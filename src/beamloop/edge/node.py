@@ -14,14 +14,11 @@ from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList
-from beamloop.control.keeping import Keeper
-from beamloop.control.members.earlier import HandOver
-from beamloop.control.members.earlier_spares import archived_twice
+from beamloop.control.earlier.service import HandOver
+from beamloop.control.earlier.spares import archived_twice
+from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
-from beamloop.edge.blocks import Reduces
-from beamloop.edge.detector_files import DetectorFiles, Load
-from beamloop.edge.in_force import AskInForce
 from beamloop.edge.intake import ReducedBlock, reduce_packet
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
@@ -31,10 +28,13 @@ from beamloop.edge.protocol import (
     BlockAnswers,
     LaneState,
 )
-from beamloop.edge.reduction import LiveReducer
-from beamloop.edge.setup_transfer import SetupServer
-from beamloop.edge.setups import SetupSaver, require_storable
-from beamloop.edge.trial_read import try_reading
+from beamloop.edge.reduce_block import Reduces
+from beamloop.edge.settings.detector_files import DetectorFiles, Load
+from beamloop.edge.settings.file_check import try_reading
+from beamloop.edge.settings.in_force import AskInForce
+from beamloop.edge.settings.reduction import LiveReducer
+from beamloop.edge.settings.setup_transfer import SetupServer
+from beamloop.edge.settings.setups import SetupSaver, require_storable
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.net.calls import expect
 from beamloop.net.health import Health, answer_health
@@ -283,7 +283,7 @@ async def run(
     storage.router.call(AskSetup, setups.answer_setup)
     storage.router.call(AskSetupFile, setups.answer_file)
     digest = partial(reduce_packet, live, threading.Semaphore(node.threads))
-    Keeper(host, storage.router)
+    WatermarkReplica(host, storage.router)
     hand_over = HandOver(host, node, storage, spare=partial(archived_twice, host, cluster))
     hear_members(storage.router, host, storage.log, lambda: edge.listening, hand_over.progress)
     async with asyncio.TaskGroup() as tasks:

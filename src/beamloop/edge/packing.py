@@ -160,7 +160,7 @@ def _check_run(run: int) -> None:
 
 def _expand(encoding: Encoding, block: FrameBlock, payload: memoryview) -> npt.NDArray[Any]:
     # Importing numba takes a while, and a lane that sends raw frames has no use for it.
-    from beamloop.science.chunks import expand
+    from beamloop.science.formats.bslz4 import expand
 
     if len(block.chunk_bytes) != block.count:
         raise InputError(f"{block.count} compressed frames came with {len(block.chunk_bytes)} lengths.")

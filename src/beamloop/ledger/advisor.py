@@ -17,14 +17,14 @@ from beamloop.advice.reach import Earlier, with_reach
 from beamloop.advice.wording import with_words
 from beamloop.control.epoch_map import basis_of
 from beamloop.errors import BeamloopError
-from beamloop.ledger.book import Book
-from beamloop.ledger.reading import distance_of
-from beamloop.ledger.tally import Tally
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.frame_classifier import distance_of
+from beamloop.ledger.indexing.dispatch import HitSource
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.results import Advice
 from beamloop.net.host import Host
-from beamloop.refine.dispatch import Backlog
-from beamloop.science.screening import Finding
+from beamloop.science.screening.screening import Finding
 
 log = logging.getLogger(__name__)
 
@@ -68,7 +68,7 @@ class _Search(NamedTuple):
 class Advisor:
     """Chooses the next epoch and its sample, within a budget of CPU time."""
 
-    def __init__(self, host: Host, tally: Tally, backlog: Backlog, analyse: Analyse) -> None:
+    def __init__(self, host: Host, tally: EpochJoin, backlog: HitSource, analyse: Analyse) -> None:
         self._host = host
         self._tally = tally
         self._backlog = backlog
@@ -103,7 +103,7 @@ class Advisor:
                 own = own if own and own.basis == basis else None
                 yield Earlier(epoch.number, basis, own, totals["refined"], totals["indexed"])
 
-    def _due(self, now: float) -> tuple[Book, _Watch] | None:
+    def _due(self, now: float) -> tuple[EpochEntries, _Watch] | None:
         """The newest epoch that has enough new hits."""
         watches, self._watches, due = self._watches, {}, None
         for book in self._tally.books[-RECENT_EPOCHS:]:
@@ -117,7 +117,7 @@ class Advisor:
                 due = book, watch
         return due
 
-    async def _advice(self, book: Book, of_hits: int) -> Advice:
+    async def _advice(self, book: EpochEntries, of_hits: int) -> Advice:
         epoch, reader = book.epoch, self._tally.reader
         if not (frames := await _newest_crystals(book)):
             return with_words(Advice(epoch.number, basis_of(epoch), 0, of_hits), has_cell=epoch.has_cell)
@@ -158,7 +158,7 @@ def _is_due(watch: _Watch, hits: int, now: float) -> bool:
     return has_stopped or hits >= min(max(FIRST_SAMPLE, 3 * watch.asked_hits), FULL_SAMPLE)
 
 
-async def _newest_crystals(book: Book) -> list[int]:
+async def _newest_crystals(book: EpochEntries) -> list[int]:
     """The frames of the newest hits that show neither ice nor salt."""
     frames: list[int] = []
     windows = np.unique(np.flatnonzero(book.slices["usable_hits"]) // book.grid.window_slices)

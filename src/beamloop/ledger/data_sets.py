@@ -8,14 +8,14 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_position
-from beamloop.ledger.best_setting import of_same_sample, sample_of
-from beamloop.ledger.book import Book
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.judging.best_setting import of_same_sample, sample_of
 
 
 class DataSet(NamedTuple):
     sample: tuple[object, str]  # Its name, and that of its cell.
     knobs: dict[str, float | str]  # The other knobs that separate data sets, as its first epoch had them.
-    books: list[Book]  # Its steady epochs, oldest first. There may be none yet.
+    books: list[EpochEntries]  # Its steady epochs, oldest first. There may be none yet.
 
     @property
     def key(self) -> tuple[object, ...]:
@@ -23,12 +23,12 @@ class DataSet(NamedTuple):
         return *self.sample, *sorted(self.knobs.items())
 
 
-def data_set_of(book: Book, books: Sequence[Book], instrument: InstrumentConfig) -> DataSet:
+def data_set_of(book: EpochEntries, books: Sequence[EpochEntries], instrument: InstrumentConfig) -> DataSet:
     """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
     ignored = instrument.alignment_knobs | {"sample", *REDUCTION_KNOBS}
     tolerances = {name: knob.tolerance for name, knob in instrument.knobs.items()}
 
-    def knobs_of(each: Book) -> dict[str, float | str]:
+    def knobs_of(each: EpochEntries) -> dict[str, float | str]:
         return {knob: value for knob, value in each.epoch.setting.items() if knob not in ignored}
 
     def is_alike(knobs: dict[str, float | str]) -> bool:

@@ -1,6 +1,6 @@
 """The `ledger` role. Every ledger folds every record; the one that holds the lease also publishes and schedules.
 
-A ledger asks for the lease only once it has read all that the edge nodes hold, or has left it to `history`. It gives
+A ledger asks for the lease only once it has read all that the edge nodes hold, or has left it to `CatchUp`. It gives
 the lease up when another ledger is fitter. One whose checkpoint proves wrong starts again, from another ledger's or
 from the logs.
 """
@@ -24,27 +24,29 @@ from beamloop.control.lease import lead
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
-from beamloop.ledger import published
-from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.advisor import Advisor
-from beamloop.ledger.backlog import Backlog
 from beamloop.ledger.completeness.service import CompletenessService
-from beamloop.ledger.desk import Desk
-from beamloop.ledger.expiry import keep_expiring
-from beamloop.ledger.floor import PROGRESS_KEY, Floor
-from beamloop.ledger.history import History
-from beamloop.ledger.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
-from beamloop.ledger.indexing_watch import IndexingWatch, unavailable_alarm
-from beamloop.ledger.keeper import Keeper, Overtaken
-from beamloop.ledger.kept_moves import MOVES_KEY, KeptMoves
-from beamloop.ledger.lending import Lending
-from beamloop.ledger.losses import watch_for_losses
-from beamloop.ledger.reading import Reader, reader_for
-from beamloop.ledger.rivals import Rivals
-from beamloop.ledger.shelf import Shelf
-from beamloop.ledger.survey import Survey
-from beamloop.ledger.tally import Tally
-from beamloop.ledger.tenure import Tenure
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.expiry import keep_expiring
+from beamloop.ledger.counting.frame_classifier import FrameClassifier, reader_for
+from beamloop.ledger.indexing.dispatch import Dispatcher
+from beamloop.ledger.indexing.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
+from beamloop.ledger.indexing.indexing_watch import IndexingWatch, unavailable_alarm
+from beamloop.ledger.indexing.stored_hits import StoredHits
+from beamloop.ledger.ingest.loss_rescan import LossRescan
+from beamloop.ledger.ingest.losses import watch_for_losses
+from beamloop.ledger.judging import hutch_sample, verdict_state
+from beamloop.ledger.judging.kept_moves import MOVES_KEY, KeptMoves
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.publishing import published
+from beamloop.ledger.publishing.ledger_leader import LedgerLeader
+from beamloop.ledger.publishing.ledger_peers import LedgerPeers
+from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
+from beamloop.ledger.queries.query_server import QueryServer
+from beamloop.ledger.recovery.catch_up import CatchUp
+from beamloop.ledger.recovery.checkpoint_files import CheckpointFiles
+from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
+from beamloop.ledger.recovery.checkpointer import Checkpointer, Overtaken
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
@@ -54,8 +56,6 @@ from beamloop.net.background import Background
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
-from beamloop.refine import hutch_sample, review
-from beamloop.refine.dispatch import Dispatcher
 from beamloop.refine.engine import Engine
 from beamloop.refine.protocol import OfferSlots
 from beamloop.science.first_cell import ANY_CELL
@@ -90,8 +90,8 @@ async def run(
     # Stand-ins for the files or the indexer come with made-up peaks, on which there is nothing to advise.
     advises = not (geometry or cell or engine)
     await host.offload(_warm_up, cluster.detector)
-    shelf, floor = Shelf(host.disk, reader.meaning), Floor()
-    lending = Lending(host, _others(cluster, node), cluster.detector.rate_hz)
+    shelf, floor = CheckpointFiles(host.disk, reader.meaning), PublishedHighWater()
+    lending = CheckpointTransfer(host, _others(cluster, node), cluster.detector.rate_hz)
     with (
         closing(open_store(host, cluster)) as store,
         closing(LogClient(host, cluster.nodes("edge"))) as edges,
@@ -102,11 +102,11 @@ async def run(
                     host, cluster, node, reader, store, edges, shelf, lending, floor, open_engine
                 ).run(advises=advises)
             except* Overtaken:
-                shelf = Shelf(host.disk, reader.meaning)
+                shelf = CheckpointFiles(host.disk, reader.meaning)
             except* Corrupt as errors:
                 log.error("starting again without the checkpoint: %r", errors.exceptions)
                 # A save may still be under way in its thread, so the old shelf is not used again.
-                shelf = Shelf(host.disk, reader.meaning, restorable=False)
+                shelf = CheckpointFiles(host.disk, reader.meaning, restorable=False)
 
 
 def _others(cluster: Cluster, node: Node) -> list[str]:
@@ -117,8 +117,8 @@ def _warm_up(detector: DetectorConfig) -> None:
     """Compile the kernels now, so that the first frames do not wait for them. Any geometry will do for that."""
     epoch = Epoch(0, "steady", 0, 0, 1, {}, tagging=Tagging(("any",)))
     geometry = tiled_geometry((8, 8), 1.0, 100.0, 9500.0)
-    tally = Tally(Grid.at(1), Reader(geometry, ANY_CELL.text(), detector))
-    tally.chart([epoch], None)
+    tally = EpochJoin(Grid.at(1), FrameClassifier(geometry, ANY_CELL.text(), detector))
+    tally.apply_map([epoch], None)
     for kind in (Kind.FRAMES, Kind.OUTCOMES):
         rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(1, DETAIL_TYPE[kind])
         if kind == Kind.FRAMES:
@@ -132,7 +132,7 @@ def _warm_up(detector: DetectorConfig) -> None:
 
 @cache
 def _warm_up_once() -> None:
-    review.warm_up()
+    verdict_state.warm_up()
     hutch_sample.compile_kernels()
     # Loading the kernels leaves many objects, and each full collection would walk them for 20 ms.
     gc.freeze()
@@ -144,12 +144,12 @@ class Ledger:
         host: Host,
         cluster: Cluster,
         node: Node,
-        reader: Reader,
+        reader: FrameClassifier,
         store: Store,
         edge_log: LogClient,
-        shelf: Shelf,
-        lending: Lending,
-        floor: Floor,
+        shelf: CheckpointFiles,
+        lending: CheckpointTransfer,
+        floor: PublishedHighWater,
         open_engine: OpenEngine,
     ) -> None:
         self._host = host
@@ -159,17 +159,19 @@ class Ledger:
         self._store = store
         self._edge_log = edge_log
         self._floor = floor
-        self._accounts = accounts = Accounts(host, cluster, reader)
-        self._survey = Survey(host, cluster.nodes("edge"), accounts)
-        self._keeper = Keeper(host, shelf, lending, accounts)
-        self._dispatcher = Dispatcher(host, accounts.judge.review, Backlog(accounts.tally, edge_log))
+        self._accounts = accounts = LedgerState(host, cluster, reader)
+        self._survey = LossRescan(host, cluster.nodes("edge"), accounts)
+        self._keeper = Checkpointer(host, shelf, lending, accounts)
+        self._dispatcher = Dispatcher(host, accounts.judge.review, StoredHits(accounts.tally, edge_log))
         self._hutch = accounts.judge.hutch and HutchIndexing(
-            host, accounts.judge.hutch, Backlog(accounts.tally, edge_log), open_engine
+            host, accounts.judge.hutch, StoredHits(accounts.tally, edge_log), open_engine
         )
-        self._rivals = Rivals(host, _others(cluster, node), accounts.following.nodes, floor, self._fitness)
-        self._history = History(host, cluster, accounts, edge_log, floor)
+        self._rivals = LedgerPeers(
+            host, _others(cluster, node), accounts.following.nodes, floor, self._fitness
+        )
+        self._history = CatchUp(host, cluster, accounts, edge_log, floor)
         self._moves = KeptMoves(host, cluster, accounts.judge.review.memory)
-        self._tenure = tenure = Tenure(
+        self._tenure = tenure = LedgerLeader(
             host,
             store,
             node.address,
@@ -180,7 +182,7 @@ class Ledger:
             self._dispatcher,
             edge_log,
         )
-        self._desk = Desk(accounts, edge_log, lambda: tenure.active)
+        self._desk = QueryServer(accounts, edge_log, lambda: tenure.active)
         self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
         self._indexing = IndexingWatch()
         self._ready = False  # It has caught up with the edge logs at some time.
@@ -204,7 +206,7 @@ class Ledger:
             for work in (
                 self._history.run(),
                 accounts.following.run(),
-                accounts.map.follow(host, self._store, accounts.chart),
+                accounts.map.follow(host, self._store, accounts.apply_map),
                 watch_for_losses(accounts, self._edge_log, self._survey),
                 keep_expiring(accounts, self._edge_log, lambda: self._tenure.active),
                 self._keeper.run(self._frames_to_beat),
@@ -236,7 +238,7 @@ class Ledger:
 
         accounts.advice.is_expected = True
         async with Background() as background:
-            backlog, analyse = Backlog(accounts.tally, self._edge_log), partial(background.run, answer)
+            backlog, analyse = StoredHits(accounts.tally, self._edge_log), partial(background.run, answer)
             await Advisor(self._host, accounts.tally, backlog, analyse).run(lambda: self._tenure.active, give)
 
     async def _keep_folding(self) -> NoReturn:

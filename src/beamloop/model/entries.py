@@ -34,7 +34,7 @@ ENTRY = np.dtype(
         ("n_crystals", "u1"),
         ("facts", "u1"),  # Fact.
         ("version", "u1"),  # The indexing version of its outcome.
-        ("peaks_code", "u1"),  # With `stamp`: see `ledger.counting_rules.traits_of`.
+        ("peaks_code", "u1"),  # With `stamp`: see `ledger.counting.rules.traits_of`.
     ],
     align=True,
 )

@@ -6,13 +6,13 @@ from pathlib import Path
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster
 from beamloop.config.members import MemberList
-from beamloop.net.credentials import Credentials
 from beamloop.net.experiment import Membership
 from beamloop.net.members import Members
 from beamloop.net.members_file import members_in
-from beamloop.net.ranks import Rank
 from beamloop.net.real import RealHost
 from beamloop.net.stamps import experiments_of, files_in, prevailing, upgraded_identity
+from beamloop.net.trust.credentials import Credentials
+from beamloop.net.trust.ranks import Trust
 
 
 class Across:
@@ -44,7 +44,7 @@ def members_here(cluster: Cluster) -> MemberList:
 def experiments_here(cluster: Cluster) -> dict[Path, str]:
     """Of each node that has a folder with a stamp or data on this machine."""
     credentials = credentials_of(cluster)
-    shared = credentials.secrets[Rank.WORKER] if credentials else b""
+    shared = credentials.secrets[Trust.WORKER] if credentials else b""
     digest = hmac.digest(shared, b"upgraded " + cluster.experiment_path.encode(), "sha256")
     folders = (folder_of(cluster, node.name) for node in members_here(cluster).with_all(cluster).node)
     return experiments_of(folders, upgraded_identity(cluster.experiment_path, digest))
@@ -80,6 +80,6 @@ def addresses_across(cluster: Cluster, remote: bool) -> frozenset[str]:
 def host_in(cluster: Cluster, name: str, remote: bool = False) -> RealHost:
     membership = membership_of(cluster, name)
     credentials = credentials_of(cluster, membership.members)
-    remote = remote or (credentials is not None and credentials.rank < Rank.HUTCH)
+    remote = remote or (credentials is not None and credentials.rank < Trust.HUTCH)
     far = Across(cluster, membership.members, remote)
     return RealHost(name, folder_of(cluster, name), credentials, far, membership)

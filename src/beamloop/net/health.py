@@ -8,15 +8,15 @@ import msgspec
 from beamloop.config.members import MemberList
 from beamloop.net.calls import Router
 from beamloop.net.corruption import corruption_alarms
-from beamloop.net.ranks import Rank
 from beamloop.net.restarts import Restart, recent_restarts
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
 
 JOINING_GAUGE = "joining_s"  # Reported only by a node that has yet to learn its experiment.
 
 
 class HealthRequest(Message, frozen=True):
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
 
 class WorkerHealth(msgspec.Struct, frozen=True):
@@ -37,7 +37,7 @@ class Progress(msgspec.Struct, frozen=True):
 
 
 class Health(Message, frozen=True):
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     ready: bool = True  # It has caught up, and can do its job.
     active: bool = True  # False for a standby.

@@ -16,18 +16,18 @@ from typing import Any, TypeVar, cast
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import is_host, split_address
-from beamloop.net import handshake
-from beamloop.net.bulk import Attach, open_bulk
 from beamloop.net.computing import compute
 from beamloop.net.corruption import note_corruption
-from beamloop.net.credentials import Credentials
-from beamloop.net.digesting import DigestingConnection
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, Handler
-from beamloop.net.ranks import Rank, Restricted
-from beamloop.net.sockets import is_loopback, is_own, listening_socket, tune, tune_for_frames
-from beamloop.net.stream import StreamConnection
+from beamloop.net.transport.bulk import Attach, open_bulk
+from beamloop.net.transport.sockets import is_loopback, is_own, listening_socket, tune, tune_for_frames
+from beamloop.net.transport.stream import StreamConnection
+from beamloop.net.transport.threaded_receiver import DigestingConnection
+from beamloop.net.trust import handshake
+from beamloop.net.trust.credentials import Credentials
+from beamloop.net.trust.ranks import Restricted, Trust
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -93,7 +93,11 @@ class RealHost:
         tls = self.credentials.dialling_tls if self.credentials and address in self._far else None
         transport = handshake.Transport(tls is not None, bulk)
         # Only lanes need it, and it takes a while to import.
-        sending = await self.offload(import_module, "beamloop.net.sending") if threaded and not tls else None
+        sending = (
+            await self.offload(import_module, "beamloop.net.transport.threaded_sender")
+            if threaded and not tls
+            else None
+        )
         try:
             # Whatever serves the connection takes a duplicate, so this descriptor is closed on every path.
             with socket.socket() as sock:
@@ -173,7 +177,7 @@ class RealHost:
 
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
         tune(sock)
-        least = Rank.WORKER if digest is None else Rank.HUTCH
+        least = Trust.WORKER if digest is None else Trust.HUTCH
         transport, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
         self.membership.meet(peer, badge, self.now())
         if digest is not None:
@@ -185,7 +189,7 @@ class RealHost:
             await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, own, ssl=tls)
 
         connection = await _open(peer, transport, attach)
-        return connection if rank == Rank.HUTCH else Restricted(connection, rank)
+        return connection if rank == Trust.HUTCH else Restricted(connection, rank)
 
     def _complain(self, peer: str, error: OSError) -> None:
         refused = (

@@ -1,1 +1,1 @@
-"""Remote indexing: the scheduler, brokers and workers."""
+"""The compute centre: brokers, and the workers that index hits."""

@@ -13,7 +13,7 @@ from typing import Any
 
 from beamloop.model.records import Reason
 from beamloop.net.host import Connection
-from beamloop.refine.backlog import MAX_JOBS, Backlog, Job, Key
+from beamloop.refine.job_queue import MAX_JOBS, Job, JobQueue, Key
 from beamloop.refine.protocol import (
     MAX_VECTOR_BYTES,
     MISHAPS,
@@ -73,7 +73,7 @@ class Broker:
     """The leases of one broker's workers."""
 
     def __init__(self) -> None:
-        self.backlog = Backlog()
+        self.backlog = JobQueue()
         self.outbox: list[
             tuple[Connection, tuple[Any, ...]]
         ] = []  # The arguments of `send`, for each worker.

@@ -14,7 +14,7 @@ from beamloop.errors import Corrupt, Refused
 from beamloop.net.calls import Refusal, receive_within, session
 from beamloop.net.host import Connection, Host
 from beamloop.net.restarts import recent_restarts
-from beamloop.refine.backlog import Backlog, Job, Key
+from beamloop.refine.job_queue import Job, JobQueue, Key
 from beamloop.refine.protocol import (
     CREDIT_EVERY_S,
     SILENCE_S,
@@ -41,7 +41,7 @@ _NEWS_FACTOR, _NEWS_COST_S = 1.3, 0.002  # A larger change of the hits or the co
 
 
 class Taker(Protocol):
-    backlog: Backlog
+    backlog: JobQueue
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit: ...
 

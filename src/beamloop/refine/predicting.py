@@ -17,7 +17,7 @@ from beamloop.model.records import CRYSTAL
 from beamloop.net.background import BackgroundFailed
 from beamloop.net.calls import Caller, Done, expect
 from beamloop.net.host import Host
-from beamloop.net.ranks import Rank
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
 
 ASK_EVERY_S = 0.5
@@ -53,13 +53,13 @@ class Job(msgspec.Struct, frozen=True):
 class AskPredictionJob(Message, frozen=True):
     """The answer is a `PredictionJob`. With `holding`, it only says that this broker is still at work on that job."""
 
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     holding: int = 0
 
 
 class PredictionJob(Message, frozen=True):
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     number: int = 0  # 0: there is none.
     size: int = 0
@@ -68,14 +68,14 @@ class PredictionJob(Message, frozen=True):
 class AskJobPiece(Message, frozen=True):
     """The answer is `Done`, with up to `PIECE_BYTES` of the encoded `Job`."""
 
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     number: int
     offset: int
 
 
 class Predicted(Message, frozen=True):
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     number: int
     answer: Prediction | str  # Or why there is none.

@@ -36,8 +36,8 @@ from beamloop.model.records import (
     Table,
 )
 from beamloop.model.results import REMOTE_STALE_AFTER_S
-from beamloop.net.ranks import Rank
 from beamloop.net.restarts import Restart
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Buffer, Message
 
 CREDIT_EVERY_S = 0.1
@@ -62,14 +62,14 @@ class Priority(IntEnum):
 
 
 class OfferSlots(Message, frozen=True):
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     name: str
     restarts: tuple[Restart, ...] = ()
 
 
 class WorkCredit(Message, frozen=True):
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     slots: int  # Hits that can be indexed at once. 0: send nothing.
     cost_s: Annotated[float, Meta(gt=0)]  # How long a hit has lately held a slot, on average.
@@ -79,7 +79,7 @@ class WorkCredit(Message, frozen=True):
 
 
 class WorkCreditSeen(Message, frozen=True):
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     stamp: float
 
@@ -87,7 +87,7 @@ class WorkCreditSeen(Message, frozen=True):
 class Work(Message, frozen=True):
     """The payload holds each hit's scattering vectors, back to back: float32 (n, 3), in 1/angstrom."""
 
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     run: int
     cell: str  # The text of the cell file.
@@ -101,7 +101,7 @@ class Work(Message, frozen=True):
 class Rerank(Message, frozen=True):
     """Give a new priority to the outstanding hits of `[first_frame, end_frame)`."""
 
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     run: int
     first_frame: int
@@ -112,7 +112,7 @@ class Rerank(Message, frozen=True):
 class Abandon(Message, frozen=True):
     """Broker to worker: these hits are no longer outstanding, so free their slots."""
 
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     run: int
     frames: list[int]
@@ -124,7 +124,7 @@ class WorkDone(Message, frozen=True):
     From a worker, HUNG and CRASHED describe one try. From a broker they are final.
     """
 
-    least_rank = Rank.WORKER
+    least_rank = Trust.WORKER
 
     run: int
     held_s: list[float]  # How long each hit held its slot.

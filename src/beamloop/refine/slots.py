@@ -6,7 +6,7 @@ overrun badly, it steps aside: it goes on until its time limit, but no longer co
 block the worker. At most `max(slots, 8)` tries stand aside at once.
 """
 
-from beamloop.refine.backlog import Backlog, Job, Key
+from beamloop.refine.job_queue import Job, JobQueue, Key
 from beamloop.refine.protocol import MAX_VECTOR_BYTES, Priority, WorkCredit
 
 _SPARE_S = 0.02  # Work held beyond a round trip, for the moments when the broker is busy.
@@ -21,7 +21,7 @@ _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 class Slots:
     """The tries that run, and what a hit has lately cost."""
 
-    def __init__(self, backlog: Backlog, count: int, first_overrun_s: float) -> None:
+    def __init__(self, backlog: JobQueue, count: int, first_overrun_s: float) -> None:
         """Until a hit has been timed, a try overruns after `first_overrun_s`."""
         self._first_overrun_s = first_overrun_s
         self._backlog = backlog

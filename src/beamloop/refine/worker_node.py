@@ -11,11 +11,11 @@ import numpy as np
 from beamloop.config.cluster import Cluster, Node
 from beamloop.model.records import CRYSTAL, Reason, Table
 from beamloop.net.host import Host
-from beamloop.refine.backlog import Backlog, Job, Key
 from beamloop.refine.engine import BuiltinEngine, Engine, IndexerCrashed, OtherLattice
 from beamloop.refine.engines import Engines
 from beamloop.refine.homing import keep_taking, preferred_brokers
 from beamloop.refine.intake import Intake
+from beamloop.refine.job_queue import Job, JobQueue, Key
 from beamloop.refine.plugin_engine import CellRefused, PluginEngine
 from beamloop.refine.protocol import MISHAPS, Answer, Rerank, WorkCredit
 from beamloop.refine.slots import Slots
@@ -40,7 +40,7 @@ class _Worker:
     def __init__(
         self, host: Host, engines: Engines, slots: int, timeout_s: float, tasks: asyncio.TaskGroup
     ) -> None:
-        self.backlog = Backlog()
+        self.backlog = JobQueue()
         self.intake = Intake(host, self, self.fill_slots, one_of_many=True)
         self._slots = Slots(self.backlog, slots, timeout_s)
         self._host = host

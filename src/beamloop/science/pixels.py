@@ -15,11 +15,11 @@ import zstandard
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import RowFlag, Table
-from beamloop.science.jit import kernel
-from beamloop.science.photons import Array, Conversion, Raw, for_frame, frame_of
-from beamloop.science.rough import Rough
-from beamloop.science.simd import WORDS, bits, load_words, lowest_bit
-from beamloop.science.symbols import LISTED, Drift, Escapes, pack
+from beamloop.science.compile.jit import kernel
+from beamloop.science.compile.simd import WORDS, bits, load_words, lowest_bit
+from beamloop.science.formats.symbols import LISTED, Drift, Escapes, pack
+from beamloop.science.reduction.photons import Array, Conversion, Raw, for_frame, frame_of
+from beamloop.science.reduction.quantised_calibration import Rough
 
 MASKED = -(2**31)
 """The value of a pixel that was masked, saturated or flagged. Noise makes other small negative counts normal."""

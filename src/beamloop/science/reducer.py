@@ -1,7 +1,7 @@
 """Frames in, reduced records out: calibration, masks, peaks, the hit veto and compressed pixels.
 
 Reduction never needs the detector's distance or the epoch. Any number of threads may share one reducer. `find_peaks`
-looks at each frame alone; `reduce` also learns from earlier frames (see `history`).
+looks at each frame alone; `reduce` also learns from earlier frames (see `reduction.history`).
 """
 
 import threading
@@ -18,21 +18,21 @@ from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.science.calibration import Calibration, read_calibration
+from beamloop.science.compile.jit import kernel
 from beamloop.science.energies import KnobEnergies, knob_energies_at
+from beamloop.science.formats.planes import Planes
 from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.geometry.panel import MaskSource
-from beamloop.science.history import Artefacts
-from beamloop.science.hot_pixels import HotPixels
-from beamloop.science.jit import kernel
-from beamloop.science.masks import geometry_mask, read_mask
-from beamloop.science.peaks.finder import PeakFinder, within_limit
-from beamloop.science.peaks.measure import Shape
-from beamloop.science.peaks.seams import wide_pixels
-from beamloop.science.photons import Array, Conversion, Converter, Raw, as_raw
 from beamloop.science.pixels import Compressor
-from beamloop.science.planes import Planes
-from beamloop.science.solvent import SolventRing
+from beamloop.science.reduction.history import Artefacts
+from beamloop.science.reduction.hot_pixels import HotPixels
+from beamloop.science.reduction.masks import geometry_mask, read_mask
+from beamloop.science.reduction.peaks.finder import PeakFinder, within_limit
+from beamloop.science.reduction.peaks.measure import Shape
+from beamloop.science.reduction.peaks.seams import wide_pixels
+from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, as_raw
+from beamloop.science.reduction.solvent import SolventRing
 
 KEEP_ONE_BLANK_IN = 1000
 

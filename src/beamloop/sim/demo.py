@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from beamloop.control.instrument import Setting as Knobs
 from beamloop.deploy.layout import free_addresses
 from beamloop.model.addresses import split_address
-from beamloop.net.sockets import listening_socket
+from beamloop.net.transport.sockets import listening_socket
 from beamloop.sim.beamline.motors import Plan
 from beamloop.sim.scenario import Detector, Instrument, Limits, Nodes, Sample, Scenario
 from beamloop.sim.site import Secrets, scenario_nodes, write_site

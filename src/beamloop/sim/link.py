@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 
 from beamloop.model.addresses import split_address
-from beamloop.net.sockets import listening_socket
+from beamloop.net.transport.sockets import listening_socket
 
 CHUNK_BYTES = 64 << 10
 CHUNK_S = 0.0003  # A fast link takes larger chunks, or the relay's own work would be its limit.

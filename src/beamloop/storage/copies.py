@@ -16,9 +16,9 @@ from beamloop.config.cluster import Node
 from beamloop.errors import Unreachable
 from beamloop.net.calls import Caller
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.census import Census
 from beamloop.storage.placement import racks_of
 from beamloop.storage.protocol import AskHoldings, Holdings
+from beamloop.storage.upkeep.census import Census
 
 WORD_LASTS_S = 5.0  # What a node has said of its holdings is believed for so long after it was asked.
 

@@ -24,10 +24,10 @@ from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.commit_times import CommitTimes
-from beamloop.storage.precedence import Precedence
 from beamloop.storage.segment import ENTRY, Remains, Segment
+from beamloop.storage.segments.volumes import Volumes
 from beamloop.storage.space import Space
-from beamloop.storage.volumes import Volumes
+from beamloop.storage.upkeep.precedence import Precedence
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -53,11 +53,11 @@ class Log:
         self.space = Space(quota_bytes, self.segments)
         self.precedence = Precedence(host, self.space)
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
-        self.disk_error = ""  # `upkeep` clears it.
+        self.disk_error = ""  # `upkeep.chores` clears it.
         self._failing_since = math.inf
         self.mended_batches = 0
         self.damaged_batches = 0  # Beyond mending.
-        self.remains: dict[BatchId, Remains] = {}  # Of those, for `salvage` to take.
+        self.remains: dict[BatchId, Remains] = {}  # Of those, for `upkeep.salvage` to take.
         self.keep_remains: Callable[[dict[BatchId, Remains]], None] = lambda _: None  # On a thread.
         self.times = CommitTimes()
         self._waiting: list[_Append] = []

@@ -13,7 +13,7 @@ from beamloop.config.members import MemberList
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Done
-from beamloop.net.ranks import Rank
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message, SelfChecking
 from beamloop.storage.batch import parse_all
 from beamloop.storage.batchset import BatchSet
@@ -23,7 +23,7 @@ MAX_BATCHES_A_FETCH = 256
 
 
 class _WithBatches(SelfChecking, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     def check(self, payload: memoryview) -> None:
         for batch in parse_all(payload):
@@ -36,7 +36,7 @@ class SaveBatch(Message, frozen=True):
 
 
 class BatchSaved(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batch: BatchId
 
@@ -58,7 +58,7 @@ class Copied(Done, frozen=True):
 class CopyFromArchive(_WithBatches, frozen=True):
     """`CopyBatches` as an archive node may send it. An edge node leaves out witness batches that are not signed."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     to: str | None = None
 
@@ -66,7 +66,7 @@ class CopyFromArchive(_WithBatches, frozen=True):
 class FetchBatches(Message, frozen=True):
     """The answer is `Fetched`, with those that the node can read. With `pixels`, only whole ones."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
     pixels: bool = False
@@ -74,25 +74,25 @@ class FetchBatches(Message, frozen=True):
 
 
 class Fetched(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class PullBatches(Message, frozen=True):
     """From the archive. The answer is `Pulled`, with those that the node can read whole."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
 
 
 class Pulled(_WithBatches, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class FollowLog(Message, frozen=True):
     """Opens a session of `Followed` messages, at least one every `HEARTBEAT_S`."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     have: BatchSet
     kinds: tuple[Kind, ...]
@@ -100,7 +100,7 @@ class FollowLog(Message, frozen=True):
 
 
 class Followed(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     name: str  # Of the node that answers.
     caught_up: bool
@@ -110,7 +110,7 @@ class Followed(Message, frozen=True):
 class AskRange(Message, frozen=True):
     """Which batches of frames or outcomes have a row of this run, from `first_frame` up to `end_frame`?"""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     run: int
     first_frame: int
@@ -129,14 +129,14 @@ class AskRange(Message, frozen=True):
 class InRange(Message, frozen=True):
     """All such batches that the node holds, and some of their neighbours."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batches: BatchSet
     unindexed: int  # So many are included only because the node has yet to read them. It does that at once.
 
 
 class AskSizes(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batches: BatchSet
 
@@ -144,7 +144,7 @@ class AskSizes(Message, frozen=True):
 class BatchSizes(Message, frozen=True):
     """The oldest few of those asked about that the node holds whole, and the bytes that each takes."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     sizes: list[tuple[BatchId, int]]
 
@@ -152,23 +152,23 @@ class BatchSizes(Message, frozen=True):
 class Probe(Message, frozen=True):
     """Measures the round trip. The answer is `Done`."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class AskPulse(Message, frozen=True):
     """From a node whose second copy is late: is the partner to blame, or the network?"""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class Pulse(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     waited_s: float  # By the batch that has waited longest for this node's disk.
 
 
 class AskHoldings(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     archived: BatchSet | None = None  # From an archive node: what the archive now holds twice.
     # The `clock_s` of this node's last answer. It dates `archived`, however long this question was under way.
@@ -178,7 +178,7 @@ class AskHoldings(Message, frozen=True):
 class Holdings(Message, frozen=True):
     """All that the node has synced and has not since found damaged."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     name: str  # Of the node that answers.
     batches: BatchSet
@@ -202,7 +202,7 @@ class Holdings(Message, frozen=True):
 class AskEarlier(Message, frozen=True):
     """`EarlierStock` is the answer."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class EarlierPart(msgspec.Struct, frozen=True):
@@ -217,7 +217,7 @@ class EarlierPart(msgspec.Struct, frozen=True):
 
 
 class EarlierStock(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     digest: str
     parts: tuple[EarlierPart, ...] = ()
@@ -227,7 +227,7 @@ class EarlierStock(Message, frozen=True):
 class EarlierHeld(Message, frozen=True):
     """What a node holds of an earlier experiment. This and the next two belong to a session of `OpenEarlier`."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batches: BatchSet
     whole: BatchSet
@@ -237,12 +237,12 @@ class EarlierHeld(Message, frozen=True):
 class EarlierBatches(Message, frozen=True):
     """The payload is batches, back to back."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class EarlierTaken(Message, frozen=True):
     """They are synced."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     room_bytes: int

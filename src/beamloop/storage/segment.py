@@ -22,7 +22,7 @@ from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.net.host import Disk
 from beamloop.storage.batch import MAGIC, VERSION, Batch, Header, OtherVersion
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes, sound_pages
+from beamloop.storage.segments.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes, sound_pages
 
 SEGMENT_SUFFIX = ".segment"
 INDEX_SUFFIX = ".index"

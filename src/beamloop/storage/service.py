@@ -14,10 +14,8 @@ from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
 from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.drain import Drain
 from beamloop.storage.endorsing import Endorser
 from beamloop.storage.feed import Feed
-from beamloop.storage.frame_index import FrameIndex
 from beamloop.storage.log import Log
 from beamloop.storage.peers import Peers
 from beamloop.storage.protocol import (
@@ -40,13 +38,15 @@ from beamloop.storage.protocol import (
     Pulse,
     SaveBatch,
 )
-from beamloop.storage.repair import Repair
-from beamloop.storage.salvage import Salvage
-from beamloop.storage.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
+from beamloop.storage.segments.frame_index import FrameIndex
+from beamloop.storage.segments.volumes import LOADED_VOLUMES
 from beamloop.storage.streams import stream_kind
 from beamloop.storage.tables import FetchTables, pack_tables
-from beamloop.storage.upkeep import Upkeep
-from beamloop.storage.volumes import LOADED_VOLUMES
+from beamloop.storage.upkeep.chores import Upkeep
+from beamloop.storage.upkeep.drain import Drain
+from beamloop.storage.upkeep.repair import Repair
+from beamloop.storage.upkeep.salvage import Salvage
+from beamloop.storage.upkeep.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
 from beamloop.storage.writer import ASK_EVERY_S, Writer
 
 TIME_LEFT_ALARM_S = 900.0

@@ -6,7 +6,7 @@ and blanks alike. The reserve above that level is for batches already under way,
 
 from collections import deque
 
-from beamloop.storage.catalog import Catalog
+from beamloop.storage.segments.catalog import Catalog
 
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20

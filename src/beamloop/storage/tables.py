@@ -12,7 +12,7 @@ import numpy as np
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import FRAME_KINDS, PEAK, ROW, BatchId, Table
-from beamloop.net.ranks import Rank
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Buffer, Message
 from beamloop.storage.batch import Batch
 from beamloop.storage.protocol import MAX_BATCHES_A_FETCH
@@ -21,7 +21,7 @@ from beamloop.storage.protocol import MAX_BATCHES_A_FETCH
 class FetchTables(Message, frozen=True):
     """The answer is `JoinedTables`, with those of these batches of frames that the node can read."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
 
@@ -29,7 +29,7 @@ class FetchTables(Message, frozen=True):
 class JoinedTables(Message, frozen=True):
     """The payload holds the ROWs of all these batches, then all their PEAKs."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     batches: list[BatchId]
     n_rows: list[int]

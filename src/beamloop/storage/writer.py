@@ -22,9 +22,9 @@ from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
-from beamloop.storage.pace import PACE_OVER_S, Pace
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
 from beamloop.storage.protocol import AskPulse, Pulse
+from beamloop.storage.rate_meter import PACE_OVER_S, RateMeter
 from beamloop.storage.signatures import marked, short_signature, signed
 from beamloop.storage.streams import new_stream
 
@@ -66,7 +66,7 @@ class Writer:
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._late_at = -math.inf  # The same, on the first sign of it.
         self._narrow_since = -math.inf
-        self.copied = Pace()  # The bytes of second copies that were confirmed.
+        self.copied = RateMeter()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
         self._streams = {

@@ -10,8 +10,8 @@ import numpy.typing as npt
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap
 from beamloop.errors import Unreachable
-from beamloop.ledger.counting_rules import disputed_frames, row_rank, traits_of, winning_places
-from beamloop.ledger.reading import Marks, reader_for
+from beamloop.ledger.counting.frame_classifier import Marks, reader_for
+from beamloop.ledger.counting.rules import disputed_frames, row_rank, traits_of, winning_places
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import FRAME_KINDS, PEAK, ROW, BatchId, Kind, Records, Table

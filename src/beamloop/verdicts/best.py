@@ -18,8 +18,8 @@ from beamloop.verdicts.between import Course
 from beamloop.verdicts.comparison import least_drift
 from beamloop.verdicts.estimate import CHANGE_ODDS, least_deviations
 from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.levels import Levels
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR
-from beamloop.verdicts.study import Levels
 from beamloop.verdicts.wander import JET
 
 _LOWEST_YIELD = 0.5  # That the limits of a sharper setting may allow, relative to the one that it beats.

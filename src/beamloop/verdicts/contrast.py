@@ -13,13 +13,13 @@ import numpy as np
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
 from beamloop.model.results import Call, Contrast
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.estimate import Estimate, Side, Standard
+from beamloop.verdicts.levels import USUAL_SPREAD
 from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.outcomes import MIN_CRYSTALS
 from beamloop.verdicts.rates import hit_counts, hit_rate
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.study import USUAL_SPREAD
 
 LEAST_GROUPS = 8  # Fewer say too little of their own scatter.
 FAIR_SHARE = 0.5  # In a group, no tag has less than this part of what its usual share would give it.

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.model.results import Call, Interval
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.mixture import Errors, Floats
 
 # Counting errors are skewed when counts are small. Each side gets the variance that is exact this many deviations out.

@@ -19,6 +19,7 @@ from beamloop.model.results import Interval
 from beamloop.verdicts.dropouts import PER_FRAME, Dropouts, times_factor
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.knob_memory import PROMPT_S
+from beamloop.verdicts.levels import Levels, Noise, Stretch
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.moves import Memory, priors, remember
 from beamloop.verdicts.outcomes import agreement_of, dispersion_of
@@ -26,7 +27,6 @@ from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
 from beamloop.verdicts.reversals import SETTLED_S, Jump, find_jumps
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
-from beamloop.verdicts.study import Levels, Noise, Stretch
 from beamloop.verdicts.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
 from beamloop.verdicts.wander import CRYSTALS, JET
 

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 
 Floats: TypeAlias = npt.NDArray[np.float64]
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.model.records import Status, Table
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.rates import EARLIER_HITS, counting_limit, log_share, variance_out_to

@@ -6,7 +6,7 @@ import numpy as np
 from scipy.special import betaincinv, ndtr
 
 from beamloop.model.records import Table
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.loss import Delivery
 from beamloop.verdicts.mixture import Errors, Floats

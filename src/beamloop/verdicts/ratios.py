@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from beamloop.verdicts.dropouts import PER_FRAME, allowing_for
 from beamloop.verdicts.estimate import Estimate, Standard
+from beamloop.verdicts.levels import Levels
 from beamloop.verdicts.loss import suspect_share
 from beamloop.verdicts.strata import Bias, Profile, bias_between
-from beamloop.verdicts.study import Levels
 
 # The four metrics share one allowance of 5% false verdicts, of which each gets 1 / odds: 4% for the hit rate, which
 # comes first, and 1% for the others. The indexing rate gets its share twice: on the hutch's sample and on the centre's.

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.knob_memory import PROMPT_S
+from beamloop.verdicts.levels import HORIZON_S, Levels, Noise, Stretch
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.study import HORIZON_S, Levels, Noise, Stretch
 from beamloop.verdicts.wander import JET, Series
 
 WATCHED_SLICES = 6000  # A long epoch keeps all of its first so many slices, which last five minutes.

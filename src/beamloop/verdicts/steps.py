@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.upset import Upsets
 from beamloop.verdicts.wander import Series, WanderModel

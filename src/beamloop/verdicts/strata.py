@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.model.records import Table
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.mixture import Floats
 
 LANE_STRATA, SLOT_STRATA, PHASE_STRATA = 16, 24, 12

@@ -5,7 +5,7 @@ import numpy.typing as npt
 
 from beamloop.model.entries import Mark
 from beamloop.model.records import Table
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.tally import LANES, count_slice
 
 _HIT, _USABLE = Mark.HIT.value, Mark.USABLE.value

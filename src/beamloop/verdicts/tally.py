@@ -1,6 +1,6 @@
 """What the estimates need to know of each slice. Only usable frames enter a tally.
 
-A tally is a pure function of the slice's entries and of which hits are in the sample (see `refine.sample`).
+A tally is a pure function of the slice's entries and of which hits are in the sample (see `ledger.judging.sample`).
 """
 
 import numpy as np
@@ -8,7 +8,7 @@ import numpy.typing as npt
 
 from beamloop.model.entries import Mark
 from beamloop.model.records import Status, Table
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.strata import ANSWERED, FRAMES, HITS, INDEXED, STRATA, strata_of
 
 KEPT_RESOLUTIONS = 32

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import ndtr
 
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.upset import Upsets, fit_upsets
 

@@ -16,10 +16,10 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.backlog import Backlog
 from beamloop.adapters.dectris.messages import End, Image, Pixels, Start, parse_message
 from beamloop.adapters.dectris.overload import Overload
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
+from beamloop.adapters.dectris.socket_queue import SocketQueue
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
@@ -78,7 +78,7 @@ class Receiver:
         shares: Shares,
     ) -> None:
         self.received = self.saved = self.lost = self.unsaved_bytes = 0
-        self.backlog = Backlog(host.now())
+        self.backlog = SocketQueue(host.now())
         self._host = host
         self._number = number
         self._fetch, self._report = fetch, report

@@ -16,7 +16,7 @@ from beamloop.errors import require
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import ROW, Table
 from beamloop.science.geometry import Geometry
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 DATA, MASK, PEAKS = "/entry_1/data_1/data", "/entry_1/data_1/mask", "/entry_1/result_1"
 PHOTON_ENERGY = "/entry_1/instrument_1/source_1/photon_energy_eV"

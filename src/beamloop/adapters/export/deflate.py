@@ -10,8 +10,8 @@ import numpy as np
 
 from beamloop.adapters.export.huffman import Pieces, noise_block, sparse_block
 from beamloop.errors import require
-from beamloop.science.photons import Array
 from beamloop.science.pixels import unpack
+from beamloop.science.reduction.photons import Array
 
 _LARGE_PIXELS = 1 << 19  # For fewer, working out the codes takes longer than it saves.
 _MOST_ZEROS = 0.93  # With more, runs of zeros take less room than the one bit that a code needs at least.

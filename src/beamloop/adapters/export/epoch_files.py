@@ -15,7 +15,7 @@ from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.render import Rendered, Subject, render, renderer_of
 from beamloop.adapters.export.source import Hits
 from beamloop.errors import InputError
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 
 async def write_files(

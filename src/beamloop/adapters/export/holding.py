@@ -9,7 +9,7 @@ import numpy as np
 
 from beamloop.adapters.export.cxi import frames_in, run_in
 from beamloop.errors import InputError
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _RUN_LINE = re.compile(rb"header/int/run = (\d+)\n")
 _FRAME_LINE = re.compile(rb"header/int/frame = (-?\d+)\n")

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from beamloop.science.jit import kernel, step
-from beamloop.science.photons import Array
+from beamloop.science.compile.jit import kernel, step
+from beamloop.science.reduction.photons import Array
 
 Pieces = list[bytes | memoryview]
 

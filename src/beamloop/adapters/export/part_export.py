@@ -24,7 +24,7 @@ from beamloop.adapters.export.transitions import geometry_known
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs
 from beamloop.control.epoch_map import geometry_name, loaded_geometry_name
 from beamloop.errors import BeamloopError, InputError
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 from beamloop.storage.batchset import BatchSet
 
 WITHOUT_PIXELS = "without_pixels"  # The subfolder that lists the hits whose pixels are not saved.

@@ -13,16 +13,16 @@ from beamloop.adapters.export.source import Hits
 from beamloop.adapters.parts import NO_EPOCH
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
-from beamloop.ledger.counting_rules import are_rechecked
-from beamloop.ledger.reading import distance_of, reader_for
+from beamloop.ledger.counting.frame_classifier import distance_of, reader_for
+from beamloop.ledger.counting.rules import are_rechecked
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.energies import knob_energy, overruled_by, own_energies
+from beamloop.science.formats.crystfel_stream import Chunk, ChunkFormat, StreamCrystal
 from beamloop.science.geometry import Geometry
-from beamloop.science.photons import Array
-from beamloop.science.screening import Finding, Screener
-from beamloop.science.stream import Chunk, ChunkFormat, StreamCrystal
+from beamloop.science.reduction.photons import Array
+from beamloop.science.screening.screening import Finding, Screener
 
 TRANSITIONS, UNPLACED, DISPUTED = "transitions", "unplaced", "disputed"
 

@@ -33,7 +33,7 @@ from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, wr
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.snapshot import open_cluster
 from beamloop.errors import BeamloopError, InputError, require
-from beamloop.ledger.floor import after_disputes
+from beamloop.ledger.publishing.published_high_water import after_disputes
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Result
 

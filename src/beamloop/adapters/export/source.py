@@ -20,11 +20,11 @@ from beamloop.adapters.winners import WINNER, Winners
 from beamloop.config.cluster import machine_of
 from beamloop.deploy.machine import is_here
 from beamloop.errors import BeamloopError
-from beamloop.ledger.counting_rules import TRAITS, disputed_frames, traits_of
-from beamloop.ledger.reading import reader_for
+from beamloop.ledger.counting.frame_classifier import reader_for
+from beamloop.ledger.counting.rules import TRAITS, disputed_frames, traits_of
 from beamloop.model.records import FRAME_KINDS, PEAK, BatchId, Kind, RowFlag, Table, outcome_version
-from beamloop.science.photons import Array
 from beamloop.science.pixels import pixels_in
+from beamloop.science.reduction.photons import Array
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient

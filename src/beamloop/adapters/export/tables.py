@@ -6,8 +6,8 @@ from contextlib import suppress
 from html import escape
 from pathlib import Path
 
-from beamloop.api import wording
-from beamloop.api.tag_wording import tag_intervals
+from beamloop.api.wording import wording
+from beamloop.api.wording.tag_wording import tag_intervals
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Interval, Result, TagResult, Verdict
 from beamloop.model.trials import passing_epochs

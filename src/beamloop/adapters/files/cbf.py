@@ -27,8 +27,8 @@ from beamloop.adapters.files.headers import (
 from beamloop.adapters.files.imgcif import ImgCif
 from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
-from beamloop.science.masks import allows_negatives
-from beamloop.science.photons import Array
+from beamloop.science.reduction.masks import allows_negatives
+from beamloop.science.reduction.photons import Array
 
 _PIECE_BYTES, _MOST_HEADER_BYTES = 1 << 14, 1 << 24
 _MOST_OFFSET_MM = 1.0  # With more, a camera length is the reading of a stage, and not the distance.

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from beamloop.errors import InputError, require
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 BOUNDARY, START = b"--CIF-BINARY-FORMAT-SECTION--", b"\x0c\x1a\x04\xd5"
 _BYTE_OFFSET = "x-CBF_BYTE_OFFSET"

@@ -10,7 +10,7 @@ from beamloop.adapters.files import nexus
 from beamloop.adapters.files.fields import Fields, refusal
 from beamloop.adapters.files.frame_file import flagged
 from beamloop.adapters.files.series import Series, Stack
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _STAGE_SHIFT = 14
 

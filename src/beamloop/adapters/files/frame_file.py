@@ -9,7 +9,7 @@ import numpy as np
 
 from beamloop.adapters.files.headers import Header
 from beamloop.science.geometry import Geometry
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 # Which of a file's own corrections apply. A scale from elsewhere needs only its offset, and a calibration neither.
 Corrections = Literal["all", "offset", "none"]

@@ -14,8 +14,14 @@ from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
 from beamloop.science.geometry.layout import HeaderValue
 from beamloop.science.geometry.panel import MapSource, MaskSource
-from beamloop.science.masks import CHECK_THE_BITS, failing, panel_pixels, require_enough, require_frame_shape
-from beamloop.science.photons import Array
+from beamloop.science.reduction.masks import (
+    CHECK_THE_BITS,
+    failing,
+    panel_pixels,
+    require_enough,
+    require_frame_shape,
+)
+from beamloop.science.reduction.photons import Array
 
 
 def matching(file: Any, pattern: str) -> list[str]:

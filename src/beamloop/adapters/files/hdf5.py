@@ -21,8 +21,8 @@ from beamloop.adapters.files.scaling import Scaling
 from beamloop.adapters.files.series import Axes, Series, Stack
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
-from beamloop.science.masks import ValueLimits, counts_are_signed
-from beamloop.science.photons import Array
+from beamloop.science.reduction.masks import ValueLimits, counts_are_signed
+from beamloop.science.reduction.photons import Array
 
 _USUAL_PLACES = ("/entry_1/data_1/data", "/data/data")
 _MASKS_TRIED = 16  # Of a mask for each frame, to see which way round it is.

@@ -10,7 +10,7 @@ from scipy.spatial.transform import Rotation
 from beamloop.errors import InputError
 from beamloop.science.geometry import EV_ANGSTROM, Geometry, Panel
 from beamloop.science.geometry.layout import DISTANCE_MM, PHOTON_EV, PIXEL_MM
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _METRIC_MM = {"": 1e3, "c": 10.0, "m": 1.0, "u": 1e-3, "µ": 1e-3, "μ": 1e-3, "n": 1e-6, "p": 1e-9}
 _PREFIXES = {"": "", "centi": "c", "milli": "m", "micro": "u", "nano": "n", "pico": "p"}

@@ -8,7 +8,7 @@ import numpy as np
 
 from beamloop.adapters.files.headers import Module, rotation
 from beamloop.errors import InputError
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _ARRAYS = re.compile(r"(loop_\s+(_array_data\.\w+\s+)*)?_array_data\.data\b.*", re.DOTALL)  # To the end.
 _TO_LAB = np.diag([-1.0, 1.0, -1.0])  # In imgCIF, z points to the source.

@@ -7,7 +7,7 @@ import numpy as np
 
 from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.errors import InputError, require
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 MODULE_SHAPE = (512, 1024)
 MODE_NAMES = {False: "normal", True: "high"}

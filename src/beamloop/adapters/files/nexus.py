@@ -8,7 +8,7 @@ import numpy as np
 
 from beamloop.adapters.files.headers import MILLIMETRES, RADIANS, rotation, unit_factor
 from beamloop.errors import InputError
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _LONGEST_CHAIN = 64
 _STILL_MM, _STILL_RADIANS = 0.1, 2e-4  # An axis that varies by less during a run is standing still.

@@ -16,8 +16,8 @@ from beamloop.adapters.files.headers import ELECTRONVOLTS, MILLIMETRES, energy_e
 from beamloop.adapters.files.series import Axes
 from beamloop.errors import InputError
 from beamloop.science.geometry.layout import PHOTON_EV
-from beamloop.science.masks import allows_negatives, require_enough
-from beamloop.science.photons import Array
+from beamloop.science.reduction.masks import allows_negatives, require_enough
+from beamloop.science.reduction.photons import Array
 
 _SIGNS_OF_PIXELS = ("pixel_mask", "x_pixel_size", "saturation_value", "detectorSpecific")
 _HIGHEST_COUNTS = ("saturation_value", "countrate_correction_count_cutoff")

@@ -9,7 +9,7 @@ from beamloop.adapters.files.headers import MILLIMETRES, Module, camera_length_m
 from beamloop.adapters.files.nxmx import modules_of
 from beamloop.errors import InputError
 from beamloop.science.geometry.layout import DISTANCE_MM
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _CENTRE = "beam_center_x", "beam_center_y"
 _FACING_THE_SAMPLE = (-1.0, 0.0, 0.0, 0.0, -1.0, 0.0)  # The steps of a column and a row.

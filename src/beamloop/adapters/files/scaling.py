@@ -10,7 +10,7 @@ from scipy.constants import electron_volt
 from beamloop.adapters.files import nexus
 from beamloop.adapters.files.fields import Fields, refusal
 from beamloop.adapters.files.frame_file import Corrections, as_real
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _NOT_PHOTONS = ("adu", "adus", "ev", "kev")
 

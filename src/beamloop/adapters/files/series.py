@@ -8,7 +8,7 @@ import numpy as np
 
 from beamloop.adapters.files.written import Region, Written, linked_file, written_parts
 from beamloop.errors import InputError
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 
 class Axes(NamedTuple):

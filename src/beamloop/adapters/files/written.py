@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from beamloop.errors import InputError, require
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _DEEPEST = 8  # Virtual datasets within virtual datasets.
 

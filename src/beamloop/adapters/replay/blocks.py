@@ -12,7 +12,7 @@ import numpy as np
 from beamloop.adapters.files import FrameFile
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
-from beamloop.science.photons import Array
+from beamloop.science.reduction.photons import Array
 
 _BLOCK_BYTES = 2 << 20
 _BLOCK_FRAMES = 256

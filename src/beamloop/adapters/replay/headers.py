@@ -9,8 +9,8 @@ from beamloop.adapters.files.frame_file import flagged
 from beamloop.adapters.files.headers import Header
 from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry, parse_geometry
-from beamloop.science.masks import ValueLimits, counts_are_signed
-from beamloop.science.photons import Array
+from beamloop.science.reduction.masks import ValueLimits, counts_are_signed
+from beamloop.science.reduction.photons import Array
 
 _SAME_PLACE_MM = 0.1
 _BELOW_ANY_COUNT = -(2.0**30)

@@ -8,8 +8,8 @@ import numpy as np
 from beamloop.adapters.files import FrameFile
 from beamloop.adapters.winners import Winners, crystals_of
 from beamloop.config.cluster import Cluster
-from beamloop.ledger.counting_rules import are_rechecked, findings_in
-from beamloop.ledger.reading import reader_for
+from beamloop.ledger.counting.frame_classifier import reader_for
+from beamloop.ledger.counting.rules import are_rechecked, findings_in
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import SCREENING, Epoch
 from beamloop.model.records import Kind

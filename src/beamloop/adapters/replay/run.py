@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.files import FrameFile
 from beamloop.adapters.replay.blocks import blocks_of
-from beamloop.api.client import Client, connect
+from beamloop.api.client.client import Client, connect
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane

@@ -14,9 +14,9 @@ from typing import Any, NamedTuple
 
 from beamloop.adapters.scans.aborts import AbortWatch
 from beamloop.adapters.scans.moves import Moves
-from beamloop.api.client import Client
+from beamloop.api.client.client import Client
 from beamloop.api.documents import Instrument
-from beamloop.api.wording import intervals, yield_is_stale
+from beamloop.api.wording.wording import intervals, yield_is_stale
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.commands import Command
 from beamloop.model.results import Interval, Result

@@ -8,7 +8,7 @@ import threading
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 
-from beamloop.api.client import Client
+from beamloop.api.client.client import Client
 from beamloop.api.documents import Sequel
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Reply

@@ -5,7 +5,7 @@ from collections.abc import Generator, Iterable
 from typing import Any
 
 from beamloop.adapters.scans.devices import NO_EPOCH, Knob, Verdicts
-from beamloop.api.wording import intervals
+from beamloop.api.wording.wording import intervals
 from beamloop.errors import InputError, Refused, require
 from beamloop.model.results import Result
 

@@ -17,7 +17,7 @@ from beamloop.config.instrument import RELOAD
 from beamloop.control.agent import rules
 from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import command_words, with_change
-from beamloop.control.agent.state import Head, LastStop, Order
+from beamloop.control.agent.state import AgentState, LastStop, Order
 from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import Setting
 from beamloop.control.reasons import Failure, Rejected, code_of, failure_of, lasting_failure, with_failure
@@ -31,7 +31,7 @@ from beamloop.model.trials import trial_behind
 
 class CommandLog:
     def __init__(
-        self, cluster: Cluster, head: Head, agent: str, now: float, unix_time: Callable[[], float]
+        self, cluster: Cluster, head: AgentState, agent: str, now: float, unix_time: Callable[[], float]
     ) -> None:
         self._unix_time = unix_time
         self._cluster = cluster

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import Change
-from beamloop.control.agent.testimony import SEQUENCE_KEY, Entry
-from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import map_writes
-from beamloop.control.keeping import Follows
 from beamloop.control.lease import Lease
+from beamloop.control.log.contents import SEQUENCE_KEY, Entry
+from beamloop.control.log.control_log import ControlLog
+from beamloop.control.log.watermarks import Follows
 from beamloop.control.store.protocol import fits_one_commit
 from beamloop.errors import Unreachable
 from beamloop.model.epochs import Watermark
@@ -42,7 +42,7 @@ def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, byt
 
 class Committer:
     def __init__(
-        self, host: Host, lease: Lease, witness: Witness, sequencer: Sequencer, sequence: int, opened: int
+        self, host: Host, lease: Lease, witness: ControlLog, sequencer: Sequencer, sequence: int, opened: int
     ) -> None:
         self.trouble: str | None = None
         self.commit_s = 0.0  # What the latest commit took.
@@ -67,7 +67,7 @@ class Committer:
             self.beat()
             await self._committed.wait()
 
-    async def prove_office(self) -> None:
+    async def confirm_leadership(self) -> None:
         """Wait for a commit that begins after this call. Both the store and the edge nodes must allow it."""
         wanted = self._begun + 1
         while self._done < wanted:

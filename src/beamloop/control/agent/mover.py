@@ -228,7 +228,7 @@ class Mover:
         with suppress(TimeoutError):
             async with asyncio.timeout(PROOF_WITHIN_S + COMMITS_A_PROOF * self._committer.commit_s):
                 await self._committer.flush()
-                await self._committer.prove_office()
+                await self._committer.confirm_leadership()
             if self._sequencer.head.order != order.order:
                 raise Refused("A later command has taken its place.")
             if self._lease.unexpired():

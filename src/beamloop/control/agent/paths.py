@@ -14,8 +14,8 @@ from typing import NoReturn
 from beamloop.config.cluster import Cluster
 from beamloop.config.members import MemberList
 from beamloop.control.agent.devices import TIMEOUT_S, Devices
-from beamloop.control.keeping import COPIES
 from beamloop.control.lease import FLOOR_KEY
+from beamloop.control.log.watermarks import COPIES
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.calls import Caller

@@ -21,15 +21,15 @@ from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.clearance import Clearance
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.counting import Counting
+from beamloop.control.agent.counter.counting import Counting
+from beamloop.control.agent.counter.leaps import FALLEN
 from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.knob_energy import KnobEnergy
-from beamloop.control.agent.leaps import FALLEN
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
-from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn, moves_motors
+from beamloop.control.agent.settle_detector import SettleDetector
 from beamloop.control.agent.settling import setting_at, settle
-from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
+from beamloop.control.agent.state import HEAD_KEY, AgentState, Change, Changes, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, revision_writes
 from beamloop.control.instrument import KnobReading, Setting
@@ -56,7 +56,13 @@ EDITED_GEOMETRY = (
 
 class Sequencer:
     def __init__(
-        self, cluster: Cluster, head: Head, timeline: Timeline, catalogue: Catalogue, agent: str, now: float
+        self,
+        cluster: Cluster,
+        head: AgentState,
+        timeline: Timeline,
+        catalogue: Catalogue,
+        agent: str,
+        now: float,
     ) -> None:
         self.head = head
         self.timeline = timeline
@@ -79,7 +85,7 @@ class Sequencer:
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
         self._separate_stops = False  # As the gateway last said.
-        self._rests = Rests(config, head.stamp)
+        self._rests = SettleDetector(config, head.stamp)
         self._settled_order = 0  # Its transition may stay open, but what moves from then on is not its doing.
         growing = self.steady and (head.loading or not head.move)
         if not growing:
@@ -396,7 +402,7 @@ class Sequencer:
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
         self.begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand))
-        self._rests = Rests(self._config, head.stamp)
+        self._rests = SettleDetector(self._config, head.stamp)
 
     def _vouch(self, span: Span) -> None:
         self._vouched_at = span.sent

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD, InstrumentConfig
 from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import show
-from beamloop.control.agent.state import Head
+from beamloop.control.agent.state import AgentState
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import storable_cell
 from beamloop.control.reasons import Failure, lasting_failure
@@ -23,7 +23,7 @@ class Settlement(NamedTuple):
 
 
 def settle(
-    config: InstrumentConfig, head: Head, reading: KnobReading, cells: Mapping[float | str, str]
+    config: InstrumentConfig, head: AgentState, reading: KnobReading, cells: Mapping[float | str, str]
 ) -> Settlement:
     """`cells` has the cell that each sample had when it was last in the beam."""
     move, values = head.move, reading.values
@@ -58,7 +58,7 @@ def settle(
     return Settlement(setting, head.cell if cell is None else cell, failure, warnings, by_hand)
 
 
-def setting_at(config: InstrumentConfig, head: Head, values: Setting) -> Setting:
+def setting_at(config: InstrumentConfig, head: AgentState, values: Setting) -> Setting:
     """The setting for these readbacks. Within its tolerance a knob keeps the value that was asked for."""
     wanted = head.setting | (head.move.targets if head.move else {})
     moved = differing(config, wanted, values)

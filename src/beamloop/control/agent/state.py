@@ -64,7 +64,7 @@ class LastStop(msgspec.Struct, frozen=True):
         return is_undated and command.epoch == self.epoch and not trial_behind(command.id)
 
 
-class Head(msgspec.Struct):
+class AgentState(msgspec.Struct):
     runs: dict[str, int] = {}  # Of the newest series, oldest first.
     setting: Setting = {}  # These four are of the last steady epoch.
     readback: Setting = {}
@@ -125,9 +125,9 @@ class Head(msgspec.Struct):
                         self.held[name] = float(value)
 
 
-def decode_head(entry: bytes | None) -> Head:
+def decode_head(entry: bytes | None) -> AgentState:
     """The head that an agent of any release has stored, or that of a new experiment if there is no entry."""
-    head = msgspec.json.decode(entry or b"{}", type=Head)
+    head = msgspec.json.decode(entry or b"{}", type=AgentState)
     head.move = head.move and old_reasons.coded_decision(head.move)
     if old_reasons.tells_of_a_stop(head.permit.interruption):
         head.permit = replace(head.permit, stopped=True)

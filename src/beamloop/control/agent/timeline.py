@@ -9,7 +9,7 @@ from collections.abc import Iterable
 import msgspec
 
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.agent.dating import Dating, Ended
+from beamloop.control.agent.counter.dating import Dating, Ended
 from beamloop.control.agent.evidence import Counts, Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.instrument import Setting

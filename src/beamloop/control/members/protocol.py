@@ -10,7 +10,7 @@ from beamloop.errors import Refused
 from beamloop.net.calls import Done, Router
 from beamloop.net.host import Host
 from beamloop.net.members import EarlierList
-from beamloop.net.ranks import Rank
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
 from beamloop.storage.log import Log
 
@@ -46,7 +46,7 @@ class TellMembers(Message, frozen=True):
 class AskEarlierLists(Message, frozen=True):
     """`EarlierLists` is the answer."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class EarlierLists(Message, frozen=True):
@@ -63,13 +63,13 @@ class TellEarlier(Message, frozen=True):
 class TellEarlierArchive(TellEarlier, frozen=True):
     """The centre's secret is enough for this one, which only archive nodes answer."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class AskMembers(Message, frozen=True):
     """For an archive node. It cannot tell the hutch from the centre, so it learns only from the edge nodes."""
 
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
 
 class Room(msgspec.Struct, frozen=True):

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.members import Member, MemberList, Stage
-from beamloop.control.agent.testimony import MEMBERS_KEY, Entry
-from beamloop.control.agent.witness import Witness
+from beamloop.control.log.contents import MEMBERS_KEY, Entry
+from beamloop.control.log.control_log import ControlLog
 from beamloop.control.members.rules import Answers
 from beamloop.errors import BeamloopError
 from beamloop.net.members import Members
@@ -22,7 +22,7 @@ from beamloop.net.members import Members
 RETRY_S = 1.0
 
 
-async def keep_witnessed(members: Members, witness: Witness) -> NoReturn:
+async def keep_witnessed(members: Members, witness: ControlLog) -> NoReturn:
     while True:
         known = members.known
         if witness.members.includes(*known.entries):

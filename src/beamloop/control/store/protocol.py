@@ -5,7 +5,7 @@ from typing import NamedTuple, TypeAlias
 
 import msgspec
 
-from beamloop.net.ranks import Rank
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
 
 # Both stores have the same limits, which lie inside etcd's defaults of 128 operations and 1.5 MiB.
@@ -41,7 +41,7 @@ class Update(NamedTuple):
 
 
 class StoreRead(Message, frozen=True):
-    least_rank = Rank.CENTRE
+    least_rank = Trust.CENTRE
 
     keys: tuple[str, ...] = ()
     prefixes: tuple[str, ...] = ()

@@ -13,12 +13,12 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from beamloop.errors import BeamloopError, Unreachable
-from beamloop.ledger.book import Book
-from beamloop.ledger.counting_rules import counts_as_hit, lacks_pixels
-from beamloop.ledger.reading import Reader
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
+from beamloop.ledger.judging.hash_order import sample_keys
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import BatchId, Kind, Status, Table, outcome_version
-from beamloop.refine.hash_order import sample_keys
 from beamloop.refine.predicting import ORIENTED, Spotted
 from beamloop.storage.batch import Lot
 from beamloop.storage.client import LogClient
@@ -65,14 +65,14 @@ class CrystalSample:
                 break
         return tagged / indexed if indexed else 1.0
 
-    async def refresh(self, books: Sequence[Book], source: "StretchReader") -> None:
+    async def refresh(self, books: Sequence[EpochEntries], source: "StretchReader") -> None:
         """Raises `Unreachable` if no edge node gives an outcome that counts. What was read until then is kept."""
         known_share = self.tag_share()
         await self._refresh(books, source)
         if self.tag_share() < known_share / 2:  # A rare tag needs a larger share of the frames.
             await self._refresh(books, source)
 
-    async def _refresh(self, books: Sequence[Book], source: "StretchReader") -> None:
+    async def _refresh(self, books: Sequence[EpochEntries], source: "StretchReader") -> None:
         before = {book.epoch.number: progress(book) for book in books}
         chosen, share, is_all = self._choose(books)
         for book, number in chosen:
@@ -86,7 +86,7 @@ class CrystalSample:
         counts = [it.indexed for it in self.stretches.values()] if is_all else [n for _, n in before.values()]
         self.indexed = sum(counts)
 
-    def _is_unchanged(self, known: Stretch, book: Book, number: int) -> bool:
+    def _is_unchanged(self, known: Stretch, book: EpochEntries, number: int) -> bool:
         if known.version != book.epoch.indexing.version:
             return False
         if self._read_at.get(book.epoch.number) == progress(book):  # Its slices may be compressed.
@@ -95,7 +95,7 @@ class CrystalSample:
         slices = book.slices[number * size : (number + 1) * size]
         return bool((slices["indexed"] - slices["indexed_without_pixels"]).sum() == known.indexed)
 
-    def _choose(self, books: Sequence[Book]) -> tuple[list[tuple[Book, int]], float, bool]:
+    def _choose(self, books: Sequence[EpochEntries]) -> tuple[list[tuple[EpochEntries, int]], float, bool]:
         """The stretches, the share of the frames in each, and whether those are all stretches."""
         sizes = [-(-len(book.windows) // _windows_a_stretch(book)) for book in books]
         frames = sum(progress(book)[1] for book in books) * self.tag_share()
@@ -116,11 +116,11 @@ class CrystalSample:
 class StretchReader:
     """Joins the ledger's entries to the outcomes on the edge nodes."""
 
-    reader: Reader
+    reader: FrameClassifier
     log: LogClient
     ranges: RangeReader
 
-    async def read(self, book: Book, number: int, tag: str, share: float, spotted: int) -> Stretch:
+    async def read(self, book: EpochEntries, number: int, tag: str, share: float, spotted: int) -> Stretch:
         epoch, size = book.epoch, _windows_a_stretch(book)
         first_frame, places, entries = book.first_frame_of_window(number * size), [], []
         for window in book.windows[number * size : (number + 1) * size]:
@@ -143,7 +143,9 @@ class StretchReader:
             await self._fill(stretch, book, frames[taken], indexed[taken], spotted)
         return stretch
 
-    async def _fill(self, stretch: Stretch, book: Book, frames: Table, entries: Table, spotted: int) -> None:
+    async def _fill(
+        self, stretch: Stretch, book: EpochEntries, frames: Table, entries: Table, spotted: int
+    ) -> None:
         epoch, counts = book.epoch, entries["n_crystals"].astype(np.int64)
         starts, found = np.cumsum(counts) - counts, np.zeros(len(frames), bool)
         crystals = np.zeros(counts.sum(), ORIENTED)
@@ -185,13 +187,13 @@ class StretchReader:
         stretch.frames, stretch.crystals = int(found.sum()), crystals[found.repeat(counts)]
 
 
-def progress(book: Book) -> tuple[int, int]:
+def progress(book: EpochEntries) -> tuple[int, int]:
     """The epoch's indexing version, and its indexed frames that have pixels. Only those can be merged."""
     totals = book.totals
     return book.epoch.indexing.version, totals["indexed"] - totals["indexed_without_pixels"]
 
 
-def _windows_a_stretch(book: Book) -> int:
+def _windows_a_stretch(book: EpochEntries) -> int:
     return -(-STRETCH_FRAMES // book.grid.window_frames)
 
 

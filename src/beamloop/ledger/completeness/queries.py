@@ -1,4 +1,4 @@
-"""A question for the active ledger, like those of `ledger.queries`."""
+"""A question for the active ledger, like those of `ledger.queries.messages`."""
 
 from beamloop.model.completeness import Aim, Completeness
 from beamloop.net.wire import Message

@@ -16,14 +16,14 @@ import msgspec
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, InputError, Refused
-from beamloop.ledger.accounts import Accounts
-from beamloop.ledger.book import Book
 from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, StretchReader, progress
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.data_sets import DataSet, data_set_of
-from beamloop.ledger.guard import guarded
-from beamloop.ledger.reading import distance_of
-from beamloop.ledger.summary import beam_time_needed_s, indexed_and_expected
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.queries.guard import guarded
+from beamloop.ledger.queries.summary import beam_time_needed_s, indexed_and_expected
 from beamloop.model.completeness import LEAST_AT_A_DISTANCE, Aim, Completeness, Prediction, State
 from beamloop.model.results import Interval
 from beamloop.net.calls import Answer, Done, Router
@@ -48,13 +48,13 @@ class _Question:
     """One aim for one data set, with its last answer."""
 
     aim: Aim
-    book: Book  # Any of the data set.
+    book: EpochEntries  # Any of the data set.
     asked_at: float = 0.0
     due_at: float = 0.0
     progress: list[tuple[int, int]] | None = None  # Of the data set's epochs, when it was last worked out.
     predicted: Prediction | None = None
     # `predicted` expects the detector to stay where it was in this epoch. None if too few crystals have met it there.
-    placed_as: Book | None = None
+    placed_as: EpochEntries | None = None
     as_of: float = 0.0
     reason: str = ""
     frames_a_crystal: float = 1.0  # Indexed frames of all tags, for each crystal of this tag.
@@ -76,7 +76,7 @@ class CompletenessService:
         self,
         host: Host,
         cluster: Cluster,
-        accounts: Accounts,
+        accounts: LedgerState,
         edge_log: LogClient,
         active: Callable[[], bool],
     ) -> None:
@@ -137,15 +137,15 @@ class CompletenessService:
             )
         )
 
-    def _data_set(self, book: Book) -> DataSet:
+    def _data_set(self, book: EpochEntries) -> DataSet:
         books = [each for each in self._accounts.tally.books if not each.sparse]
         return data_set_of(book, books, self._accounts.instrument)
 
-    def _place_of(self, book: Book) -> Hashable:
+    def _place_of(self, book: EpochEntries) -> Hashable:
         """Where the detector stood."""
         return self._accounts.tally.reader.geometry_text(book.epoch), distance_of(book.epoch)
 
-    def _placed_as(self, sample: CrystalSample) -> Book | None:
+    def _placed_as(self, sample: CrystalSample) -> EpochEntries | None:
         """The epoch of the newest crystals. None if the detector has moved, and too few have met it where it is."""
         books = [
             self._accounts.tally.books[number]
@@ -155,7 +155,7 @@ class CompletenessService:
         places = list(map(self._place_of, books))
         return books[-1] if places.count(places[-1]) >= min(LEAST_AT_A_DISTANCE, len(places)) else None
 
-    def _state(self, question: _Question, books: Sequence[Book]) -> State:
+    def _state(self, question: _Question, books: Sequence[EpochEntries]) -> State:
         if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
             return "indexing_again"
         unchanged = question.progress == list(map(progress, books))
@@ -170,7 +170,7 @@ class CompletenessService:
         return "current" if unchanged else "working"
 
     def _still_needed(
-        self, question: _Question, predicted: Prediction | None, books: Sequence[Book]
+        self, question: _Question, predicted: Prediction | None, books: Sequence[EpochEntries]
     ) -> tuple[int | None, Interval | None]:
         accounts = self._accounts
         if predicted is None or predicted.crystals_needed is None or not books:

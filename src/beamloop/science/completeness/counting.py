@@ -6,9 +6,9 @@ import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.science.cell import Matrix
+from beamloop.science.compile.jit import kernel, step
 from beamloop.science.completeness.reflections import Reflections
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
-from beamloop.science.jit import kernel, step
 
 # Crystals are cut into this many groups of neighbours. One that stays for several frames then lies in one group.
 GROUPS = 64

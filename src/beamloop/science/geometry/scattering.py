@@ -5,7 +5,7 @@ import math
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 
 Floats = npt.NDArray[np.float64]
 

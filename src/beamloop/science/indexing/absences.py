@@ -12,9 +12,9 @@ import math
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.science.compile.jit import kernel
 from beamloop.science.indexing.algebra import Floats, dot
 from beamloop.science.indexing.fit import Errors
-from beamloop.science.jit import kernel
 
 # Log likelihood ratios: that the other indices are rare, and that the peaks which have them are no strays.
 _RARE, _REAL = 7.0, 4.0

@@ -6,7 +6,7 @@ from typing import TypeAlias
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.science.jit import kernel, step
+from beamloop.science.compile.jit import kernel, step
 
 Floats: TypeAlias = npt.NDArray[np.float64]
 

@@ -15,8 +15,8 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.science.compile.jit import kernel
 from beamloop.science.indexing.algebra import Floats, determinant, eliminate, inverse, product
-from beamloop.science.jit import kernel
 
 _SHIFT_SIGMA = 2e-4  # In 1/angstrom: an error of the beam centre.
 # A centre that is far off puts the origin at a neighbouring lattice point, which need not lie on the Ewald sphere.

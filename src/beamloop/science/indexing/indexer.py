@@ -13,11 +13,11 @@ import numpy.typing as npt
 from beamloop.errors import InputError
 from beamloop.model.records import CRYSTAL, Table
 from beamloop.science.cell import Cell, cell_parameters
+from beamloop.science.compile.jit import kernel, step
 from beamloop.science.indexing.algebra import Floats
 from beamloop.science.indexing.lattice import Lattice, Tables
 from beamloop.science.indexing.solve import solve
 from beamloop.science.indexing.survey import is_periodic
-from beamloop.science.jit import kernel, step
 from beamloop.science.resolution import resolution_a
 
 MAX_CRYSTALS = 6

@@ -11,9 +11,9 @@ import math
 
 import numpy as np
 
+from beamloop.science.compile.jit import kernel
 from beamloop.science.indexing.algebra import Floats, determinant, inverse
 from beamloop.science.indexing.fit import PEAK_DENSITY, TAIL, Errors
-from beamloop.science.jit import kernel
 
 # Short vectors of the reciprocal lattice, one in each direction.
 _ROWS = np.array([step for step in itertools.product((-1, 0, 1), repeat=3) if step > (0, 0, 0)], float)

@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.science.compile.jit import kernel, step
+from beamloop.science.compile.simd import WIDTH, bits, filled, lane, larger, load, lowest_bit, store, where
 from beamloop.science.indexing.algebra import Floats, cross, determinant, normalise, product
 from beamloop.science.indexing.vectors import (
     ARC,
@@ -20,8 +22,6 @@ from beamloop.science.indexing.vectors import (
     room_for,
     scan_rings,
 )
-from beamloop.science.jit import kernel, step
-from beamloop.science.simd import WIDTH, bits, filled, lane, larger, load, lowest_bit, store, where
 
 MIN_PEAKS = 5
 _FITS = 0.22  # A peak fits a vector when q . v is this close to a whole number.

@@ -6,14 +6,14 @@ A whole hit is one call. Steering these steps from Python took longer than the s
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.science.compile.jit import kernel
 from beamloop.science.indexing.absences import has_a_multiplied_edge
 from beamloop.science.indexing.algebra import Floats, dot, inverse, product
+from beamloop.science.indexing.false_lattices import is_illusion, is_part_of_another_lattice
 from beamloop.science.indexing.fit import FREE_CELL, FREE_ORIGIN, RESTRAINED, fit
-from beamloop.science.indexing.illusions import is_illusion, is_part_of_another_lattice
 from beamloop.science.indexing.lattice import Tables
 from beamloop.science.indexing.rows import beats_chance_along_every_row
 from beamloop.science.indexing.search import MIN_PEAKS, propose
-from beamloop.science.jit import kernel
 
 MIN_EVIDENCE = 7.0
 _ECHO_RADIANS = 0.05

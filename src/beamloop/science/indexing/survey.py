@@ -6,10 +6,10 @@ list may be short, or hold several crystals. A "yes" is meant to be safe from ic
 
 import numpy as np
 
+from beamloop.science.compile.jit import kernel
 from beamloop.science.indexing.algebra import Floats
 from beamloop.science.indexing.search import shell_rings
 from beamloop.science.indexing.vectors import Singles, empty_points, polish, room_for, scan_rings
-from beamloop.science.jit import kernel
 
 _PEAKS = (16, 40)  # The fewest that can tell, and the most that are used.
 _LENGTHS_A = (25.0, 160.0)

@@ -11,9 +11,8 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.science.indexing.algebra import Floats
-from beamloop.science.jit import kernel, step
-from beamloop.science.simd import (
+from beamloop.science.compile.jit import kernel, step
+from beamloop.science.compile.simd import (
     WIDTH,
     WORDS,
     Lanes,
@@ -29,6 +28,7 @@ from beamloop.science.simd import (
     store,
     where,
 )
+from beamloop.science.indexing.algebra import Floats
 
 Singles: TypeAlias = npt.NDArray[np.float32]
 Shorts: TypeAlias = npt.NDArray[np.int16]

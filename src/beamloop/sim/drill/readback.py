@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 
-from beamloop.ledger.counting_rules import are_rows_alone, are_stored_hits, row_rank
+from beamloop.ledger.counting.rules import are_rows_alone, are_stored_hits, row_rank
 from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, outcome_version
 from beamloop.science.pixels import decompress
 from beamloop.sim.physics.camera import Camera

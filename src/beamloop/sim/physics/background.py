@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import pdtr
 
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.sim.physics.chance import Chance
 from beamloop.sim.physics.sensor import Image, Sensor
 

@@ -12,7 +12,7 @@ import gemmi
 import numpy as np
 
 from beamloop.science.cell import Cell
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.sim.physics.sensor import Image, Sensor, deposit
 from beamloop.sim.physics.spots import scatter_photons
 from beamloop.sim.physics.truth import Phase

@@ -10,8 +10,8 @@ import numpy.typing as npt
 from scipy.ndimage import binary_dilation
 from scipy.special import ndtri
 
+from beamloop.science.compile.jit import kernel
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
-from beamloop.science.jit import kernel
 from beamloop.sim.physics.chance import Chance
 from beamloop.sim.scenario import Scenario
 

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from beamloop.science.jit import kernel
+from beamloop.science.compile.jit import kernel
 from beamloop.sim.physics.sensor import NORMAL, Image
 
 SIGMA_PIXELS = 0.7

@@ -19,7 +19,7 @@ from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control.store import Writes
 from beamloop.deploy.roles import program_of
 from beamloop.errors import Unreachable
-from beamloop.ledger.published import RESULTS_PREFIX, decode_result
+from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.model.records import FRAME_KINDS, Kind, RowFlag, Table
 from beamloop.net.host import Disk, Host
 from beamloop.sim import scenario

@@ -9,7 +9,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.config.detector import Thresholds
-from beamloop.edge.setup_transfer import Described
+from beamloop.edge.settings.setup_transfer import Described
 from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.refine.engine import IndexerCrashed
 from beamloop.refine.protocol import Hit

@@ -9,7 +9,7 @@ from random import Random
 
 from beamloop.net import wire
 from beamloop.net.host import Digest
-from beamloop.net.inbox import Inbox
+from beamloop.net.transport.inbox import Inbox
 
 WINDOW_BYTES = 4 << 20  # `drain` waits while more than this is on its way.
 LOCAL_DELAY_S = (0.0001, 0.0006)

@@ -24,7 +24,7 @@ from typing import Any, NoReturn
 import msgspec
 import xxhash
 
-from beamloop.control.store.etcd.gateway import TIMEOUT_S, Gateway, Range, Status, Transaction, read_range
+from beamloop.control.store.etcd.etcd_http import TIMEOUT_S, EtcdHttp, Range, Status, Transaction, read_range
 from beamloop.control.store.etcd.values import checked, with_checksum
 from beamloop.control.store.protocol import Writes
 from beamloop.control.store.table import Table
@@ -57,7 +57,7 @@ class EtcdDatabase:
     def __init__(
         self,
         host: Host,
-        gateway: Gateway,
+        gateway: EtcdHttp,
         prefix: str,
         vouched_for: Callable[[], Awaitable[Digest | None]],
         fellows: Callable[[], Awaitable[list[Digest]]] | None = None,

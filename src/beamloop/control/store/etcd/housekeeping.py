@@ -10,7 +10,7 @@ import logging
 from contextlib import suppress
 from typing import NoReturn
 
-from beamloop.control.store.etcd.gateway import Gateway, Range, Status
+from beamloop.control.store.etcd.etcd_http import EtcdHttp, Range, Status
 from beamloop.errors import BeamloopError, Unreachable
 
 log = logging.getLogger(__name__)
@@ -29,7 +29,7 @@ _FULL = (
 class Housekeeper:
     """Give it a gateway of its own: some of its calls are meant to fail, and a failure moves a gateway on."""
 
-    def __init__(self, gateway: Gateway, prefix: str) -> None:
+    def __init__(self, gateway: EtcdHttp, prefix: str) -> None:
         self._gateway = gateway
         self._prefix = prefix.encode()
         self._status: Status | None = None

@@ -8,7 +8,7 @@ from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.store.etcd.database import EtcdDatabase
-from beamloop.control.store.etcd.gateway import Gateway, Member, Members
+from beamloop.control.store.etcd.etcd_http import EtcdHttp, Member, Members
 from beamloop.control.store.etcd.membership import (
     JOIN_PATIENCE_S,
     Membership,
@@ -48,7 +48,7 @@ class OwnMember:
         cluster: Cluster,
         node: Node,
         process: EtcdProcess,
-        gateway: Gateway,
+        gateway: EtcdHttp,
         database: EtcdDatabase,
         peers: Peers,
         *,

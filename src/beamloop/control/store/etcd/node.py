@@ -8,7 +8,7 @@ from functools import partial
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.instrument import StoreConfig
 from beamloop.control.store.etcd.database import DOUBT_S, AskDigest, Digest, EtcdDatabase
-from beamloop.control.store.etcd.gateway import Gateway
+from beamloop.control.store.etcd.etcd_http import EtcdHttp
 from beamloop.control.store.etcd.housekeeping import Housekeeper
 from beamloop.control.store.etcd.member import AdmitMember, OwnMember
 from beamloop.control.store.etcd.membership import MEMBERS, AskStanding, Standing
@@ -20,8 +20,8 @@ from beamloop.net.access import folder_of
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
-from beamloop.net.sockets import listening_socket
 from beamloop.net.stamps import is_upgraded
+from beamloop.net.transport.sockets import listening_socket
 
 
 async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) -> None:
@@ -31,12 +31,12 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
     async with AsyncExitStack() as stack:
         peers = stack.enter_context(closing(Peers(host, [other for other in nodes if other != node])))
         if config.endpoints:
-            process, dial = None, partial(Gateway, config.endpoints, tls=_tls(cluster))
+            process, dial = None, partial(EtcdHttp, config.endpoints, tls=_tls(cluster))
         else:
             listening_socket(node.second_address).close()  # Names a port in use better than etcd does.
             process = stack.enter_context(closing(EtcdProcess(cluster, node, folder_of(cluster, node.name))))
             process.open_gate()
-            dial = partial(Gateway, ["http://localhost"], socket=process.socket)
+            dial = partial(EtcdHttp, ["http://localhost"], socket=process.socket)
         gateway, second_gateway = dial(), dial()
         stack.push_async_callback(gateway.close)
         stack.push_async_callback(second_gateway.close)

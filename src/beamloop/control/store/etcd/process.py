@@ -18,10 +18,10 @@ from pathlib import Path
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
-from beamloop.net import user_gate
 from beamloop.net.access import credentials_of
-from beamloop.net.credentials import HUTCH_NAME
-from beamloop.net.sockets import interface_for, listening_socket
+from beamloop.net.transport.sockets import interface_for, listening_socket
+from beamloop.net.trust import user_gate
+from beamloop.net.trust.credentials import HUTCH_NAME
 
 HEARTBEAT_MS = 30
 ELECTION_MS = 300

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.control.store.etcd.gateway import Gateway, Range
+from beamloop.control.store.etcd.etcd_http import EtcdHttp, Range
 from beamloop.control.store.etcd.process import EtcdProcess
 from beamloop.control.store.etcd.values import checked
 from beamloop.control.store.protocol import StoreEntries, StoreRead
@@ -56,7 +56,7 @@ async def _entries(host: Host, cluster: Cluster, node: Node) -> dict[str, bytes]
     ):
         await host.offload(shutil.copytree, folder / "etcd/data", Path(copy, "etcd/data"))
         process.start({node.name: process.peer_url(node)}, "--force-new-cluster")
-        gateway, whole = Gateway(["http://localhost"], process.socket), {"key": prefix + b"/"}
+        gateway, whole = EtcdHttp(["http://localhost"], process.socket), {"key": prefix + b"/"}
         try:
             async with asyncio.timeout(READ_WITHIN_S):
                 while process.running:

@@ -1,0 +1,480 @@
+"""The Python client: `beamloop.connect(url)`.
+
+Whichever API process answers, a client never returns an older current result of one experiment than it did before,
+and ages results on its own timer. Only a result that it returns counts as shown to the caller.
+"""
+
+import math
+import os
+import secrets
+import threading
+import time
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from contextlib import closing, nullcontext, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from beamloop.api.client.command_sender import RETRY_PAUSE_S, CommandSender, checked
+from beamloop.api.client.transport import Transport, decoded
+from beamloop.api.client.trial_client import attend
+from beamloop.api.held import Held, StreamClock, aged
+from beamloop.api.wording.completeness_wording import Worded
+from beamloop.api.wording.wording import METRIC_NAMES
+from beamloop.config.api import DEFAULT_URL
+from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
+from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.completeness import Aim
+from beamloop.model.indexing import EnergySource, Reindex
+from beamloop.model.results import Advice, Result
+from beamloop.model.trials import BEGIN, DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest, command_id
+from beamloop.model.user_metrics import UserMetric, UserMetrics
+
+T = TypeVar("T")
+
+DECIDED_WITHIN_S = 10.0
+STALE_REPEAT_S = 1.0
+REINDEXING_POLL_S = 0.5
+
+
+def connect(
+    url: str | Sequence[str] | None = None,
+    *,
+    token: str | None = None,
+    certificate: Path | str | None = None,
+    name: str | None = None,
+) -> "Client":
+    """A client of one cluster. `url` is an API address, or several, as a list or with commas between.
+
+    The defaults come from BEAMLOOP_URL, BEAMLOOP_TOKEN and BEAMLOOP_CERTIFICATE. `name` is logged with each
+    command. Nothing is sent until a method is called.
+    """
+    url = os.environ.get("BEAMLOOP_URL", DEFAULT_URL) if url is None else url
+    transport = Transport(
+        url.split(",") if isinstance(url, str) else url,
+        token or os.environ.get("BEAMLOOP_TOKEN"),
+        certificate or os.environ.get("BEAMLOOP_CERTIFICATE"),
+    )
+    return Client(transport, name or os.environ.get("USER", ""))
+
+
+class Client:
+    def __init__(self, transport: Transport, name: str) -> None:
+        self._transport = transport
+        self._name = name
+        self._held = Held()
+        self._news = threading.Condition()
+        self._sender = CommandSender(transport, self._newest)
+
+    @property
+    def last_command(self) -> Command | None:
+        return self._sender.last_command
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._transport.close()
+
+    def get(self, path: str, kind: type[T] | Any = Any, *, everywhere: bool = False) -> T:
+        """Any resource below /api/v1/, such as "epochs/4/windows". The path may be given in full.
+
+        With `everywhere`, all addresses are asked at once, so that one that hangs costs no time.
+        """
+        below = path.lstrip("/").removeprefix("api/v1/")
+        return decoded(self._transport.request(f"/api/v1/{below}", everywhere=everywhere), kind)
+
+    def current(self) -> Result:
+        """The current epoch's result. While no API answers, it is the last one known, growing stale."""
+        return self._shown(self._newest())
+
+    def epoch(self, number: int) -> Result:
+        return self.get(f"epochs/{number}", Result)
+
+    def epochs(self, last: int | None = None) -> list[Result]:
+        return self.get("epochs" if last is None else f"epochs?last={last}", list[Result])
+
+    def compare(self, against: int, epoch: int) -> Result:
+        """The result of `epoch`, with its verdict taken against the epoch `against`."""
+        return self.get(f"epochs/{epoch}/against/{against}", Result)
+
+    def completeness(
+        self, epoch: int | None = None, *, wait_s: float = 60, **aim: float | str | None
+    ) -> Worded:
+        """Have we enough of this epoch's sample? The keywords are the fields of `model.completeness.Aim`.
+
+        It waits for a prediction that is no older than the call. After `wait_s`, it gives the last one.
+        """
+        if unknown := aim.keys() - Aim.__struct_fields__:
+            raise InputError(f"{min(unknown)} is not one of {', '.join(Aim.__struct_fields__)}.")
+        query = urlencode({name: value for name, value in aim.items() if value is not None})
+        path = f"epochs/{self._newest().epoch if epoch is None else epoch}/completeness?{query}"
+        began_s = time.monotonic()
+        while True:
+            answer: Worded = self.get(path, Worded)
+            waited_s = time.monotonic() - began_s
+            fresh = answer.age_s is not None and answer.age_s <= waited_s + 0.2
+            if fresh or waited_s >= wait_s or answer.state != "working":
+                return answer
+            time.sleep(0.2)
+
+    def user_metrics(self, *epochs: int) -> dict[str, UserMetric]:
+        """Your own metrics by name, with their means in these epochs, or in all."""
+        answer: UserMetrics = self.get("user-metrics?" + "&".join(f"epoch={n}" for n in epochs), UserMetrics)
+        return {metric.name: metric for metric in answer.metrics}
+
+    def watch(self, timeout_s: float = math.inf) -> Generator[Result, None, None]:
+        """Each new result of the current epoch, for `timeout_s`. A slow caller skips to the newest.
+
+        It reconnects by itself. A result that turns stale is given again at once, and then every second.
+        """
+        with closing(self._watch(timeout_s)) as results:
+            yield from map(self._shown, results)
+
+    def steer(
+        self,
+        set: Mapping[str, float | str] | None = None,
+        *,
+        step: Mapping[str, float] | None = None,
+        stop: bool = False,
+        confirm: bool = False,
+        cell: str | None = None,
+        reindex: Reindex | None = None,
+        epoch: int | None = None,
+        id: str | None = None,
+        timeout_s: float = DECIDED_WITHIN_S,
+        **knobs: float | str,
+    ) -> Reply:
+        """Ask for a move: `steer(jet_um=5)`, `steer({"jet_um": 5})`, `steer(step={"jet_um": -2})`.
+
+        It is issued against `epoch`: by default the one that this client last showed, or that its own commands have
+        led to, so that it is rejected if somebody else has moved since. A stop is issued against the newest epoch,
+        shown or not. The reply is `unknown` if no decision was heard within `timeout_s`; then `retry()` asks again.
+        """
+        fields = {
+            "set": {**(set or {}), **knobs},
+            "step": dict(step or {}),
+            "stop": stop,
+            "confirm": confirm,
+            "cell": cell,
+            "reindex": reindex,
+            "by": self._name,
+        }
+        return self._sender.prepare(fields, epoch, id)(timeout_s)
+
+    def prepare_move(self, targets: Mapping[str, float | str], epoch: int | None) -> Callable[[], Reply]:
+        """Returns at once. Calling the result is like `steer`, but the move counts as undecided from now on."""
+        send = self._sender.prepare({"set": dict(targets), "by": self._name}, epoch, None)
+        return partial(send, DECIDED_WITHIN_S)
+
+    def stop_move(self, move: Reply, timeout_s: float = DECIDED_WITHIN_S) -> Reply:
+        """Stop the move that got this reply, and no other motor. Otherwise it is like `steer(stop=True)`.
+
+        It is rejected with the code `nothing_moves` if that move is over, and with `no_separate_stop` if the
+        instrument's gateway can stop its knobs only all together.
+        """
+        return self._sender.prepare({"stop": True, "only": move.id, "by": self._name}, None, None)(timeout_s)
+
+    def withdraw_undecided(self) -> list[Reply]:
+        """Withdraw what other threads are still sending, and stop nothing. Returns those that had been accepted."""
+        return [reply for reply in self._sender.withdraw_undecided() if reply.status == "accepted"]
+
+    def withdraw_stop(self) -> None:
+        """Take back the last command, if that is a stop which got no answer."""
+        self._sender.withdraw_stop()
+
+    def reindex(
+        self,
+        *,
+        geometry: str | None = None,
+        cell: str | None = None,
+        epochs: Iterable[int] | None = None,
+        energy_from: EnergySource | None = None,
+        epoch: int | None = None,
+        id: str | None = None,
+    ) -> Reply:
+        """Correct the geometry or the cell from now on, and index the earlier epochs with that fault again.
+
+        Each is the text of its file. With neither, earlier epochs get what is in force now. `epochs` chooses them.
+        `energy_from` says whether the "frames" or the "geometry" give the photon energy. A new energy needs it.
+        It is a command like those of `steer`, and by default is issued against the newest epoch.
+        """
+        request = Reindex(geometry, cell, None if epochs is None else tuple(epochs), energy_from=energy_from)
+        return self.steer(reindex=request, epoch=epoch, id=id)
+
+    def advice(self, epoch: int | None = None, timeout_s: float = 60.0) -> Advice:
+        """What a sample of hits says about the geometry and the cell. It waits for the epoch's first."""
+        with closing(self._follow(epoch, timeout_s, or_later=True)) as results:
+            if advice := next((it.advice for it, _ in results if it.advice), None):
+                return advice
+        raise Unreachable(
+            f"There is no advice after {timeout_s:g} s. It needs hits without ice or salt, and some idle CPU time on "
+            "the ledger's machine."
+        )
+
+    def accept(self, advice: Advice) -> Reply:
+        """Apply its offer, as by `reindex`. It is rejected if what the advice was measured on has changed since."""
+        if advice.offer is None:
+            raise InputError("No correction is on offer, so nothing was changed.")
+        return self.steer(reindex=advice.offer)
+
+    def decision(self, reply: Reply) -> Decision:
+        """What has become of a command."""
+        return self.get(f"commands/{quote(reply.id, safe='')}", Decision)
+
+    def wait_for_reindexing(self, reply: Reply, timeout_s: float = 3600.0) -> list[Result]:
+        """The results of the epochs that `reindex` chose, once all are final under their new versions."""
+        deadline_s = time.monotonic() + timeout_s
+        self.wait_for_move(reply, timeout_s)
+        versions = self.decision(reply).reindexed
+        while True:
+            with suppress(Unreachable):
+                results = [it for it in self.epochs() if it.epoch in versions]
+                done = [
+                    it for it in results if it.state == "final" and it.indexing.version >= versions[it.epoch]
+                ]
+                if len(done) == len(versions):
+                    return done
+            if time.monotonic() >= deadline_s:
+                raise Unreachable(
+                    f"Indexing again has not ended within {timeout_s:g} s. It goes on: see `beamloop epochs`."
+                )
+            time.sleep(REINDEXING_POLL_S)
+
+    def try_setting(
+        self,
+        set: Mapping[str, float | str] | None = None,
+        *,
+        step: Mapping[str, float] | None = None,
+        epoch: int | None = None,
+        max_seconds: float = DEFAULT_SECONDS,
+        max_moves: int = DEFAULT_MOVES,
+        progress: Callable[[Trial], object] = lambda _: None,
+        **knobs: float | str,
+    ) -> Trial:
+        """Let the present setting and a new one take turns until the verdict is sure, and stay at the winner.
+
+        `progress` is called a few times a second, and must return within one. After an exception, such as that of
+        Ctrl-C, the trial goes back to the old setting, and `progress` is told so before the exception goes on.
+        """
+        stops = self._sender.stops
+        fields = {
+            "id": secrets.token_hex(6),
+            "decisions": self._sender.count_decisions(),
+            "epoch": max(self._sender.known_epoch(), 0) if epoch is None else epoch,
+            "set": {**(set or {}), **knobs},
+            "step": dict(step or {}),
+            "max_seconds": max_seconds,
+            "max_moves": max_moves,
+            "by": self._name,
+            "experiment": self._sender.experiment,
+        }
+        request = checked(fields, TrialRequest, "trial")
+        begin = Command(command_id(request.id, BEGIN), request.epoch, by=request.by)
+
+        def post(path: str, body: object) -> Trial:
+            with self._sender.withdrawable(begin, stops) if body is request else nullcontext():
+                return decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
+
+        def show(trial: Trial) -> None:
+            if trial.state == "ended" and trial.epoch is not None:
+                self._sender.note_trial_ended(request.id, trial.epoch)
+            progress(trial)
+
+        return attend(post, request, show)
+
+    def retry(self, timeout_s: float = DECIDED_WITHIN_S) -> Reply:
+        """Send the last command again, unchanged, or go on with a stop. It still applies at most once."""
+        return self._sender.retry(timeout_s)
+
+    def wait_for_verdict(
+        self,
+        epoch: int | None = None,
+        *,
+        metric: str = "yield",
+        against: int | None = None,
+        tag: str | None = None,
+        timeout_s: float = 60.0,
+    ) -> Result:
+        """The first fresh result of `epoch` that has a verdict on `metric`; at `timeout_s`, its latest one.
+
+        By default it is the first steady epoch with frames after this client's last move, or else the current one,
+        and it is judged against the one before it. Raises `Unreachable` if that epoch has not begun in time.
+        With `tag`, it waits for the verdict in `result.tag(tag)`.
+        """
+        if tag is not None and against is not None:
+            raise InputError("A tag is judged only against the epoch before. Leave out `against` or `tag`.")
+        if metric not in METRIC_NAMES:
+            raise InputError(f"There is no verdict on {metric!r}. Choose one of: {', '.join(METRIC_NAMES)}.")
+        latest, latest_s = None, 0.0
+        with closing(self._follow(epoch, timeout_s)) as results:
+            for result, awaits_frames in results:
+                with suppress(Unreachable):
+                    asked_s = time.monotonic()
+                    latest = result if against is None else self.compare(against, result.epoch)
+                    latest_s = asked_s
+                    if not awaits_frames and _is_answer(_aged_since(latest, latest_s), metric, tag):
+                        break
+        if latest is None:
+            raise Unreachable(
+                f"No steady epoch could be judged within {timeout_s:g} s. See `beamloop status`."
+            )
+        return self._shown(_aged_since(latest, latest_s))
+
+    def follow(self, epoch: int | None = None, timeout_s: float = math.inf) -> Generator[Result, None, None]:
+        """Like `watch`, for one steady epoch, chosen as in `wait_for_verdict`. It goes on after the epoch closes."""
+        with closing(self._follow(epoch, timeout_s)) as results:
+            yield from (self._shown(result) for result, _ in results)
+
+    def wait_for_move(self, reply: Reply, timeout_s: float = 300.0) -> None:
+        """Wait until the move has settled. Raises `Refused` if it was rejected or failed.
+
+        While the reply is `unknown`, the command is sent again under its id. So is a stop that got no answer.
+        """
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            if reply.status == "unknown":
+                reply = self._sender.pursue(reply)
+            if reply.status == "rejected":
+                raise Refused(reply.reason)
+            with suppress(Unreachable):
+                if (decision := self._sender.decision(reply.id)) and decision.state == "settled":
+                    return
+                if decision and decision.state == "rejected" and self._sender.may_send_anew(reply):
+                    decision = None
+                if decision and decision.command.stop and decision.failure:  # The motor may run on for long.
+                    raise Refused(f"The stop failed. {decision.failure}")
+                if decision and decision.state in ("rejected", "failed"):
+                    failure = decision.failure and f"The move failed. {decision.failure}"
+                    raise Refused(failure or decision.reply.reason)
+            self._sender.pursue_stop()
+            if time.monotonic() >= deadline_s:
+                raise Unreachable(
+                    f"Command {reply.id} has not settled within {timeout_s:g} s. See `beamloop status`."
+                )
+            time.sleep(RETRY_PAUSE_S)
+
+    def _newest(self) -> Result:
+        try:
+            answer = self._transport.request("/api/v1/epochs/current")
+            self._accept(decoded(answer, Result), answer.requested_s)
+        except Unreachable:
+            if self._held.result is None:
+                raise
+        return self._aged()
+
+    def _watch(self, timeout_s: float) -> Generator[Result, None, None]:
+        deadline_s = time.monotonic() + timeout_s
+        self._newest()
+        done = threading.Event()
+        failures: list[BeamloopError] = []
+        threading.Thread(target=self._read_stream, args=(done, failures), daemon=True).start()
+        try:
+            while not failures:
+                result = self._aged()
+                yield result
+                with self._news:
+                    if self._held.result and self._held.result.version == result.version:
+                        now_s = time.monotonic()
+                        wake_s = now_s + STALE_REPEAT_S if result.edge.stale else self._held.stale_at_s
+                        self._news.wait(min(wake_s, deadline_s) - now_s)
+                if time.monotonic() >= deadline_s:
+                    return
+            raise failures[0]
+        finally:
+            done.set()
+
+    def _follow(
+        self, epoch: int | None, timeout_s: float, *, or_later: bool = False
+    ) -> Generator[tuple[Result, bool], None, None]:
+        """With each result, whether it only stands in for the epoch that will have its setting's first frames.
+
+        With `or_later`, the default is the current epoch if that is later than the one after the last move.
+        """
+        number, move, run = epoch, None, None
+        with closing(self._watch(timeout_s)) as results:
+            for current in results:
+                aged_s = time.monotonic()  # The questions below may take long.
+                if move and run != current.run and self._sender.moved_from.is_undone(move):
+                    number = None
+                run = current.run
+                if number is None:
+                    if not self._sender.knows_last_outcome():
+                        continue
+                    is_same = self._sender.experiment in ("", current.experiment)
+                    move = self._sender.moved_from.highest() if is_same else None
+                    number = move.epoch + 1 if move else current.epoch
+                    number = max(number, current.epoch) if or_later else number
+                with suppress(Unreachable):
+                    result = self._first_steady(number, current)
+                    if epoch is not None and epoch <= current.epoch and (not result or result.epoch != epoch):
+                        raise InputError(f"Epoch {epoch} is a transition, so it gets no verdict.")
+                    awaits_frames = False
+                    while epoch is None and result and _is_empty(result):
+                        later = self._first_steady(result.epoch + 1, current)
+                        if later is None or later.setting != result.setting:
+                            awaits_frames = later is None
+                            break
+                        result = later
+                    if result:
+                        number = result.epoch
+                        yield _aged_since(result, aged_s), awaits_frames
+
+    def _first_steady(self, first: int, current: Result) -> Result | None:
+        numbers = range(first, current.epoch + 1)
+        results = (current if number == current.epoch else self.epoch(number) for number in numbers)
+        return next((it for it in results if it.kind == "steady"), None)
+
+    def _shown(self, result: Result) -> Result:
+        self._sender.note_shown(result)
+        return result
+
+    def _accept(self, result: Result, as_of_s: float) -> None:
+        with self._news:
+            if self._held.accept(result, as_of_s):
+                self._news.notify_all()
+
+    def _aged(self) -> Result:
+        with self._news:
+            result = self._held.shown(time.monotonic())
+        if result is None:
+            raise AssertionError("a result is fetched before any is shown")
+        return result
+
+    def _read_stream(self, done: threading.Event, failures: list[BeamloopError]) -> None:
+        clock = StreamClock(time.monotonic())
+        while not done.is_set():
+            clock.reopen(time.monotonic())
+            try:
+                for event in self._transport.events("/api/v1/stream"):
+                    if done.is_set():
+                        return
+                    if event:
+                        sent_s = clock.sent_s(float(event[b"clock"]), time.monotonic())
+                        self._accept(msgspec.json.decode(event[b"data"], type=Result), sent_s)
+                    if time.monotonic() > clock.reopen_at_s:
+                        break
+            except Unreachable:
+                done.wait(RETRY_PAUSE_S)
+            except BeamloopError as error:
+                failures.append(error)
+                return
+
+
+def _is_empty(result: Result) -> bool:
+    return result.state != "open" and not result.edge.coverage.captured
+
+
+def _aged_since(result: Result, since_s: float) -> Result:
+    return aged(result, time.monotonic() - since_s) if result.state == "open" else result
+
+
+def _is_answer(result: Result, metric: str, tag: str | None) -> bool:
+    verdict = result.verdict if tag is None else result.tag(tag).verdict
+    if result.state == "final":
+        return True
+    decided = verdict[metric if result.indexing.has_cell else "hit_rate"] != "undecided"
+    return bool(decided) and not (result.state == "open" and result.edge.stale)

@@ -1,0 +1,1 @@
+"""Trials, which alternate two settings to compare them."""

@@ -1,0 +1,1 @@
+"""Results as sentences, for the page and the terminal."""

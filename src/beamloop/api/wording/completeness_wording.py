@@ -1,0 +1,79 @@
+"""A predicted completeness in words, the same for the terminal and the dashboard."""
+
+from msgspec.structs import asdict
+
+from beamloop.api.wording.wording import setting_text
+from beamloop.model.completeness import Completeness, Prediction, State
+
+_STATES: dict[State, str] = {
+    "current": "",
+    "working": "The compute centre is working it out.",
+    "centre_silent": "The compute centre does not answer.",
+    "indexing_again": "Epochs of this data set are being indexed again.",
+    "no_crystals": "No such crystal has been indexed at the compute centre.",
+    "failed": "",
+}
+OLD_AFTER_S = 15
+
+
+class Worded(Completeness, frozen=True, kw_only=True):
+    """`notes` say what the figures rest on, and what was assumed."""
+
+    headline: str
+    notes: list[str]
+
+
+def worded(it: Completeness) -> Worded:
+    if (predicted := it.predicted) is None:
+        return Worded(**asdict(it), headline=f"No prediction. {it.reason or _STATES[it.state]}", notes=[])
+    aim, overall = it.aim, predicted.overall
+    headline = (
+        f"{_answer(it, predicted)} Predicted: {overall.completeness:.1%} complete to {overall.high_a:.2f} Å, "
+        f"multiplicity {overall.multiplicity:,.1f}."
+    )
+    sampled = predicted.crystals_used < predicted.crystals
+    old = it.state != "current" and (it.state != "working" or (it.age_s or 0) > OLD_AFTER_S)
+    notes = [
+        old and f"These figures are {_duration(it.age_s or 0)} old. {it.reason or _STATES[it.state]}",
+        bool(it.knobs) and f"Only the frames at {setting_text(it.knobs)} count.",
+        f"Enough means {100 * aim.completeness:g}% and a multiplicity of {aim.multiplicity:g} in every shell."
+        + (" The resolution is the crystals' median." if aim.resolution_a is None else ""),
+        f"It rests on the orientations of {predicted.crystals:,} crystals"
+        + (f", by a sample of {predicted.crystals_used:,}" if sampled else "")
+        + f", each to its own resolution and within {predicted.half_width:g} /Å of the Ewald sphere. "
+        "Nothing is integrated, and every observation is partial.",
+        f"No space group was given, so the Laue class {predicted.symmetry} is assumed, the lowest for this lattice."
+        if predicted.symmetry_assumed
+        else f"The space group is {predicted.symmetry}, and Friedel mates are merged.",
+        predicted.indexing_choices > 1
+        and f"Each crystal can then be indexed in {predicted.indexing_choices} ways. "
+        "The figures assume that merging will tell them apart.",
+    ]
+    return Worded(**asdict(it), headline=headline, notes=[note for note in notes if note])
+
+
+def _answer(it: Completeness, predicted: Prediction) -> str:
+    needed = it.beam_time_needed_s
+    if predicted.outlook == "enough":
+        return "Enough."
+    if predicted.outlook == "unknown":
+        return "Cannot tell yet: the detector has moved, and too few crystals have been counted since."
+    if predicted.outlook == "out_of_reach":
+        return "Not enough: some shells lie beyond the crystals' resolution, or the detector's edge where it is now."
+    if predicted.outlook == "levelled_off":
+        return "Not enough, and it has stopped rising: the crystals may have a preferred orientation."
+    if predicted.crystals_needed is None:
+        return "Not yet, and these crystals are too few to tell how many it takes."
+    if needed is None:
+        return (
+            f"Not yet: it takes about {predicted.crystals_needed:,} crystals, and hardly any are indexed now."
+        )
+    if not needed.value:
+        return "Enough, once the hits that are already saved have been counted."
+    return f"Not yet: about {_duration(needed.value)} more, for {it.target_indexed:,} indexed frames in all."
+
+
+def _duration(seconds: float) -> str:
+    if seconds < 90:
+        return f"{max(seconds, 1):.0f} s"
+    return f"{seconds / 60:.0f} min" if seconds < 5400 else f"{seconds / 3600:,.1f} h"

@@ -1,0 +1,248 @@
+"""The I/O of the active agent, from taking the lease to losing it.
+
+Reading, committing, ordering and deciding are separate loops, so a slow store does not blur a boundary, and a slow
+motor does not hold up the watermark.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control import epoch_map
+from beamloop.control.agent import rules
+from beamloop.control.agent.catalogue import Catalogue
+from beamloop.control.agent.command_log import blocked_notice
+from beamloop.control.agent.committer import Committer
+from beamloop.control.agent.counter import saved_frames
+from beamloop.control.agent.counter.dating import Dating
+from beamloop.control.agent.counter.timestamps import OutageDating
+from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.evidence import Span
+from beamloop.control.agent.headers import HeaderCheck
+from beamloop.control.agent.mover import Mover
+from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
+from beamloop.control.agent.timeline import Timeline
+from beamloop.control.log.contents import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
+from beamloop.control.reasons import with_failure
+from beamloop.control.steering import SubmitCommand, read_decision
+from beamloop.control.store import Store
+from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.model.commands import Command, Reply
+from beamloop.net.host import Host
+
+log = logging.getLogger(__name__)
+
+BEAT_S = 0.025
+SETTLING_POLL_S = 0.005
+MAX_WAITING_COMMANDS = 64  # Beyond it, commands are refused.
+COMMAND_WAIT_S = 1.0  # A command that has waited this long for its turn is dropped undecided.
+
+
+class _Waiting(NamedTuple):
+    request: SubmitCommand
+    reply: asyncio.Future[Reply]
+
+
+async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple[Sequencer, int, int]:
+    """Also returns the sequence number of the last witnessed entry that the store holds, and the store's opening."""
+    numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
+    entries = await store.read(keys=[HEAD_KEY, *numbers], prefixes=[epoch_map.PREFIX])
+    head = decode_head(entries.pop(HEAD_KEY, None))
+    sequence, opened, run_floor = (int(entries.pop(key, 0)) for key in numbers)
+    known = epoch_map.EpochMap(cluster.detector.rate_hz)
+    known.apply(entries, None)
+    head.make_readable()
+    head.fit_held(cluster.instrument)
+    _give_up_if_stale(head, cluster.instrument, host.unix_time())
+    # A run is minted only together with its first epoch.
+    head.runs = {series: known.run_for(run) for series, run in head.runs.items() if known.current}
+    dating = Dating(host.unix_time, cluster.detector.rate_hz)
+    catalogue = Catalogue(known)
+    headers = HeaderCheck(catalogue.geometry_of, head.setting)
+    timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
+    timeline.run_floor = run_floor
+    return Sequencer(cluster, head, timeline, catalogue, host.name, host.now()), sequence, opened
+
+
+def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float) -> None:
+    """Nobody expects a motor to obey a command from before a long outage. A stop is never given up."""
+    if (
+        (move := head.move)
+        and move.state == "accepted"
+        and abs(unix_s - head.move_unix_s) > rules.send_within_s(config, move)
+        and rules.moves_motors(config, move.targets)
+    ):
+        head.move = with_failure(move, rules.given_up(config, move))
+
+
+class AgentLeader:
+    def __init__(
+        self,
+        host: Host,
+        store: Store,
+        term: int,
+        devices: Devices,
+        sequencer: Sequencer,
+        committer: Committer,
+    ) -> None:
+        self.sequencer = sequencer
+        self.committer = committer
+        self._troubles: dict[str, str] = {}
+        self._host = host
+        self._store = store
+        self._term = term
+        self._devices = devices
+        devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
+        self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
+        self._read_now = asyncio.Event()  # A command waits for the next reading.
+        self._has_read = asyncio.Condition()
+
+    async def run(self, cluster: Cluster, mover: Mover) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(mover.keep_surveying())
+            tasks.create_task(self._keep_reading(mover, OutageDating(self._host, cluster, self.sequencer)))
+            tasks.create_task(
+                saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images)
+            )
+            tasks.create_task(self._keep_deciding(mover))
+            tasks.create_task(self.committer.keep_committing())
+            tasks.create_task(self.committer.keep_noting())
+            tasks.create_task(mover.keep_ordering())
+            for name in self.sequencer.head.blockers:
+                tasks.create_task(mover.await_predecessor(name))
+
+    def alarms(self) -> list[str | None]:
+        blocked = map(blocked_notice, self.sequencer.head.blockers)
+        return [*self._troubles.values(), self.committer.trouble, *blocked]
+
+    async def submit(self, request: SubmitCommand) -> Reply:
+        await self._await_knobs(request.command)
+        waiting = _Waiting(request, asyncio.get_running_loop().create_future())
+        try:
+            self._commands.put_nowait(waiting)
+            async with asyncio.timeout(COMMAND_WAIT_S):
+                return await waiting.reply
+        except asyncio.QueueFull:
+            raise Refused(f"{MAX_WAITING_COMMANDS} commands are waiting already.") from None
+        except TimeoutError:
+            raise Unreachable("The control store has not confirmed the command.") from None
+
+    async def _await_knobs(self, command: Command) -> None:
+        """A move waits for a reading outside the queue, so that no stop waits behind it."""
+        now, arrived_at = self._host.now, self._host.now()
+        self._read_now.set()
+        try:
+            async with asyncio.timeout(COMMAND_WAIT_S), self._has_read:
+                await self._has_read.wait_for(lambda: self.sequencer.can_decide(command, arrived_at, now()))
+        except TimeoutError:
+            raise Unreachable("The knobs have not been read since the command arrived.") from None
+
+    async def _keep_reading(self, mover: Mover, outages: OutageDating) -> NoReturn:
+        if self.sequencer.timeline.epoch is None:
+            await mover.surveyed.wait()  # The first epoch needs a reduction version.
+        beat_at = 0.0
+        while True:
+            self.sequencer.changes.check_bound()
+            began = self._host.now()
+            counted = await self._read_counter(mover, outages)
+            await self._read_knobs()
+            if self.sequencer.changes.uncommitted or (
+                counted and (self.sequencer.steady or began >= beat_at)
+            ):
+                beat_at = began + BEAT_S
+                self.committer.beat()
+            async with self._has_read:
+                self._has_read.notify_all()
+            if self.sequencer.head.move or self.sequencer.energy.due_ev is not None:
+                mover.wake()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(
+                    BEAT_S if self.sequencer.steady or self._troubles else SETTLING_POLL_S
+                ):
+                    await self._read_now.wait()
+            self._read_now.clear()
+
+    async def _read_counter(self, mover: Mover, outages: OutageDating) -> bool:
+        sequencer, sent = self.sequencer, self._host.now()
+        try:
+            listed = await self._devices.read_counter(sequencer.counting.current_series)
+            span = Span(sent, self._host.now())
+            if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
+                for series in listed:
+                    if series.run is None and (run := sequencer.head.runs.get(series.id)):
+                        await self._devices.assign(series.id, run)
+        except BeamloopError as error:
+            self._note("counter", f"The frame counter cannot be read: {error}")
+            return False
+        self._note("counter", None)
+        self._note("images", self._devices.images_trouble)
+        if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
+            return await self._read_counter(mover, outages)
+        await outages.prepare(listed, span)
+        sequencer.counting.on_counter(listed, span)
+        self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
+        self._note("step", sequencer.counting.counter_trouble)
+        return True
+
+    async def _waited_for_survey(self, mover: Mover) -> bool:
+        """The cluster may be starting with an edited geometry, which a new run must have from its first frame on.
+
+        A command under way needs the readings, and ends in a new epoch anyway.
+        """
+        waited = False
+        while not (mover.surveyed.is_set() or self.sequencer.head.move):
+            waited = True
+            await asyncio.sleep(SETTLING_POLL_S)
+        return waited
+
+    async def _read_knobs(self) -> None:
+        sent = self._host.now()
+        try:
+            reading, lags_end = await self._devices.read_knobs(self._term)
+        except BeamloopError as error:
+            self._note("knobs", f"The knobs cannot be read: {error}")
+            self.sequencer.on_knobs_silent(self._host.now())
+            return
+        self._note("knobs", None)
+        self.sequencer.on_knobs(reading, lags_end, Span(sent, self._host.now()))
+
+    async def _keep_deciding(self, mover: Mover) -> NoReturn:
+        while True:
+            request, answer = await self._commands.get()
+            command = request.command
+            with suppress(Unreachable):
+                earlier = await read_decision(self._store, command.id)
+                predecessor = await read_decision(self._store, command.after) if command.after else None
+                if answer.done():
+                    continue
+                head = self.sequencer.head
+                order, unix_s = head.order, head.move_unix_s
+                if earlier is None:  # A retry changes nothing, and must not wait for a commit.
+                    head.move_unix_s = self._host.unix_time()
+                reply = self.sequencer.decide(
+                    command, request.sender, earlier, bool(predecessor), self._host.now()
+                )
+                if earlier is None and head.order == order and head.move:
+                    head.move_unix_s = unix_s  # That of the move under way.
+                    self.sequencer.on_head_changed(self._host.now())
+                await self.committer.flush()
+                self.sequencer.on_decision_committed(self._host.now())
+                mover.wake()
+                self._read_now.set()
+                log.info(
+                    "command %.200r by %.200r from %.200r: %s", command.id, command.by, request.sender, reply
+                )
+                if not answer.done():
+                    answer.set_result(reply)
+
+    def _note(self, subject: str, trouble: str | None) -> None:
+        if trouble is None:
+            self._troubles.pop(subject, None)
+            return
+        if subject not in self._troubles:
+            log.warning(trouble)
+        self._troubles[subject] = trouble

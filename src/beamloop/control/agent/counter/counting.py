@@ -1,0 +1,260 @@
+"""Turns the readings of the frame counter into runs and counts. Pure.
+
+- A new series, late frames and a leap of the counter each end the steady epoch at the watermark.
+- A leap gets a transition of its own, for which the ledger keeps nothing but the frames that arrive.
+- A new series waits while a rest is being confirmed, since the old run's frames could not be given an epoch afterwards.
+"""
+
+from typing import Literal, Protocol
+
+from msgspec.structs import replace
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.agent.catalogue import energy_source
+from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
+from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
+from beamloop.control.agent.evidence import CaptureTimes, Span
+from beamloop.control.agent.state import AgentState
+from beamloop.control.agent.timeline import Timeline
+from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting, twin_of
+
+VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
+LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
+
+
+class Epochs(Protocol):
+    """What counting needs of the `Sequencer`."""
+
+    head: AgentState
+    timeline: Timeline
+
+    @property
+    def steady(self) -> bool: ...
+
+    @property
+    def resting(self) -> bool: ...
+
+    def begin(self, kind: Literal["steady", "transition"], cause: str, setting: Setting) -> None: ...
+
+    def interrupt(self, cause: str) -> None: ...
+
+    def end_outdated_epoch(self, now: float) -> None: ...
+
+    def write(self, now: float) -> None: ...
+
+
+class Counting:
+    """The counter's half of a `Sequencer`. A run's count never falls, and in a doubt follows saved frames."""
+
+    def __init__(self, epochs: Epochs, config: InstrumentConfig, now: float) -> None:
+        self.steady_since = now  # Late frames from before this time cannot join the steady epoch.
+        self.series_waits_until = now  # For the rest that is being confirmed.
+        self._epochs = epochs
+        self._head = epochs.head
+        self._timeline = timeline = epochs.timeline
+        self._config = config
+        self._counted_at = now
+        self.series_ended = self._counted = False
+        self._inherited_count_at = now - timeline.count_age_s()
+        self._uncounted_s = 0.0  # For so long the counter has answered, but without the run's true count.
+        self.times = CaptureTimes(config.counter_lag_s, now)
+        self.unsaved_from: tuple[int, int] | None = None
+        self.leaps = Leaps(config.counter_lag_s)
+        if timeline.epoch and timeline.epoch.leap:
+            self.leaps.await_proof(timeline.counts.captured, now)
+
+    @property
+    def current_series(self) -> tuple[str, ...]:
+        """Its ids, of which each counter may have given it one."""
+        return tuple(series for series, run in self._head.runs.items() if run == self._timeline.run)
+
+    @property
+    def doubted_from(self) -> tuple[int, int] | None:
+        """The run, and the number from which a saved frame is sought to judge the counter by. Else None."""
+        if (count := self.leaps.unproven_from) is not None:
+            return self._timeline.run, count
+        return (self._timeline.run, self._timeline.counts.captured) if self.leaps.doubting else None
+
+    @property
+    def counter_trouble(self) -> str | None:
+        return self.leaps.trouble
+
+    def on_frame_saved(self, frame: int, now: float) -> None:
+        self.leaps.note_saved(frame, now)
+
+    def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
+        timeline = self._timeline
+        before = timeline.counts.captured
+        still_listed = may_grow = False
+        for series in listed:
+            if series.id not in self._head.runs and (twin := twin_of(series, self._head.runs)):
+                self._name_run(series, self._head.runs[twin])
+                self._epochs.write(span.received)
+            run = self._head.runs.get(series.id) or series.run or timeline.next_run
+            if series.id not in self._head.runs and run > timeline.run:
+                over = series.remembered or (series is not listed[-1] and not series.may_grow)
+                if series.captured == series.first_frame and over:
+                    continue
+                if still_listed and self._series_waits(self.series_ended or may_grow, span.received):
+                    return
+                self._on_series(series, run, span, still_listed, may_grow)
+            if self._head.runs.get(series.id) == timeline.run:
+                # The frames of a series that follows are known only to be newer than the last reading.
+                sent = span.sent if series is listed[-1] else self._counted_at
+                if not self._count_unless_doubted(series, listed, Span(sent, span.received)):
+                    return
+                still_listed, self.series_ended, may_grow = True, series.ended, series.may_grow
+        self._uncounted_s += span.sent - self._counted_at
+        if still_listed:  # A count that stands still may be as far behind as it says.
+            self._uncounted_s = min(
+                self._uncounted_s, self.times.behind_s * (timeline.counts.captured == before)
+            )
+        self._counted_at, self._counted = span.sent, True
+        self.unsaved_from = _oldest_unsaved(listed, self._head.runs)
+        if still_listed:
+            self.times.renew(span.sent)
+        else:
+            timeline.counts.add(span, timeline.counts.captured)
+        if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
+            self._epochs.interrupt("restart")
+            self._epochs.write(span.received)
+        if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self._head.counter_rests:
+            self._head.counter_rests = rests
+            self._epochs.write(span.received)
+
+    def _count_unless_doubted(self, series: Series, listed: tuple[Series, ...], span: Span) -> bool:
+        timeline = self._timeline
+        unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
+        rate_hz = timeline.dating.rate.hz
+        ended = when_ended(series, listed, unread_s, rate_hz)
+        if self._head.counter_rests and not self._counted:
+            ended = Ended(ended.least_s, ended.least_s)
+        is_last = series is listed[-1]
+        if is_wild := series.captured > MAX_FRAME:
+            series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
+        unread_s += self._uncounted_s + series.late_s * (series.late_below > timeline.counts.captured)
+        if not self._counted:
+            unread_s += (
+                MAX_ERROR_S  # A predecessor's count is dated by clock times, which may be off by that.
+            )
+        step = "frames"
+        if not series.recorded:
+            step = self.leaps.judge(
+                timeline.counts.captured,
+                series.captured,
+                unread_s,
+                rate_hz,
+                span.received,
+                in_epoch=timeline.open,
+            )
+        if step == "doubted":
+            self._count_saved(series, listed, span)
+            return False
+        if timeline.epoch is None:
+            self.leaps.trust_again()  # The experiment's first count is no step.
+        if step == "leap" or (step == "unproven" and self._epochs.steady):
+            if timeline.epoch is None:
+                self._epochs.begin("transition", "start", {})
+            elif self._epochs.steady or not timeline.open:
+                self._epochs.interrupt("leap")
+            elif not timeline.epoch.leap:
+                timeline.begin(timeline.epoch)
+            timeline.leap(span, series.captured)
+            self._epochs.write(span.received)
+        self.leaps.compare(series.captured, timeline.frame, span.received)
+        if self.leaps.has_fallen(span.received):
+            series = replace(series, warnings=(*series.warnings, FALLEN))
+        self._count(series, span, ended)
+        return not (is_wild and is_last)  # It shows no count, but must not hold up a later series.
+
+    def _count_saved(self, series: Series, listed: tuple[Series, ...], span: Span) -> None:
+        """Count as much of a doubted reading as is saved. The counter passed that number at some earlier time."""
+        saved, reached_at = self.leaps.follow(series.captured, span.sent)
+        if saved > self._timeline.counts.captured:
+            passed = Span(reached_at, span.received)
+            age_s = span.received - max(reached_at, self._counted_at)
+            self._count(replace(series, captured=saved), passed, Ended(0.0, age_s))
+            self.unsaved_from = _oldest_unsaved(listed, self._head.runs)
+            if reached_at > self._counted_at:
+                self.times.renew(reached_at)
+
+    def _count(self, series: Series, span: Span, ended: Ended) -> None:
+        counts = self._timeline.counts
+        captured_before, lately = (
+            counts.captured,
+            self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
+        )
+        earliest = self.times.note(
+            series, self._timeline.run, captured_before, self._counted_at, lately=lately
+        )
+        late_s = self.times.behind_s and self.times.behind_s + LATE_MARGIN_S
+        if earliest is not None:
+            if self._epochs.steady and earliest < self.steady_since:
+                self._epochs.interrupt("late")
+                self._epochs.write(span.received)
+            counts.add_late(Span(self._counted_at, span.received), captured_before, late_s)
+        elif late_s:
+            counts.retract()
+        counts.add(Span(span.sent - late_s, span.received), series.captured)
+        redated = not series.recorded and self._timeline.date(captured_before, ended)
+        if redated and not (self._epochs.steady and self._head.move):
+            self._timeline.make_room_for_dates()
+        checked = self._timeline.note_header(series.header)
+        if (series.warnings and self._timeline.warn(series.warnings)) or redated or checked:
+            self._epochs.write(span.received)
+
+    def _series_waits(self, end_known: bool, now: float) -> bool:
+        """For a rest to be confirmed, or for a readback that vouches for the last frames of the series before.
+
+        If the counter has not said how that one ended, they go to a transition, which later frames can join.
+        """
+        timeline, resting = self._timeline, self._epochs.resting
+        unvouched = timeline.frame < timeline.counts.captured and (self._epochs.steady or resting)
+        in_time = now < self._counted_at + self._config.readback_lag_s + VOUCHED_WITHIN_S
+        return (end_known and unvouched and in_time) or (resting and now < self.series_waits_until)
+
+    def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
+        """`count_final` and `may_grow` are about the series before."""
+        timeline = self._timeline
+        self._epochs.end_outdated_epoch(span.received)
+        if timeline.epoch is None and self._head.runs:
+            self._epochs.begin("transition", "start", {})
+        epoch = timeline.epoch
+        unvouched = timeline.open and (not count_final or timeline.frame < timeline.counts.captured)
+        # The ledger lets a run's last epoch grow only if it is a transition.
+        if self._epochs.steady and (may_grow or unvouched):
+            self._epochs.interrupt("restart")
+        timeline.enter_run(run, series.first_frame, end_seen=self.series_ended)
+        self.series_ended = False  # Its first count may be doubted, and must not look like its last.
+        if series.recorded:
+            timeline.dating.rate.measured_hz = None
+        self._name_run(series, run)
+        self.leaps.begin_run()
+        if (
+            epoch is not None
+            and not count_final
+            and epoch.kind == "steady"
+            and series.captured > series.first_frame
+        ):
+            # The counter has lost its memory, so these frames may be of any age.
+            self._epochs.interrupt("restart")
+            self._epochs.write(span.received)
+        elif epoch is not None:
+            # The new series began after the last counter reading, so the next readback vouches for all of it.
+            cause = "restart" if epoch.kind == "steady" else epoch.cause
+            indexing = replace(epoch.indexing, replaced_ev=0.0, energy_from=energy_source(epoch.indexing))
+            timeline.begin(replace(epoch, cause=cause, indexing=indexing, tagging=self._head.tagging))
+            self._epochs.write(span.received)
+
+    def _name_run(self, series: Series, run: int) -> None:
+        """Each of two counters may have an id of its own for a series."""
+        self._head.runs = dict([*self._head.runs.items(), (series.id, run)][-2 * MAX_SERIES :])
+
+
+def _oldest_unsaved(listed: tuple[Series, ...], runs: dict[str, int]) -> tuple[int, int] | None:
+    for series in listed:
+        if series.unsaved_from is not None and series.unsaved_from < 0:
+            return 0, 0
+        if series.unsaved_from is not None and series.id in runs:
+            return runs[series.id], series.unsaved_from
+    return None

@@ -1,0 +1,1 @@
+"""Serves, repairs and scrubs the data of earlier experiments."""

@@ -1,0 +1,150 @@
+"""A second record of the epoch map and the commands, in the edge nodes' two-copy log.
+
+Each change is witnessed before it is committed, so the witness knows all that the store ever held.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import aclosing, suppress
+
+import msgspec
+import numpy as np
+
+from beamloop.config.cluster import Node
+from beamloop.config.members import MemberList
+from beamloop.control.log.contents import SEQUENCE_KEY, ControlLogContents, Entry
+from beamloop.control.log.watermarks import Kept, WatermarkQuorum
+from beamloop.errors import BeamloopError, Unreachable
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient, follow
+from beamloop.storage.streams import of_streams, stream_kind
+
+__all__ = ["SEQUENCE_KEY", "ControlLog", "ControlLogContents", "Entry", "as_records"]
+
+log = logging.getLogger(__name__)
+
+HEDGE_AFTER_S = 0.04  # The watermark waits for each entry, and one that is saved twice costs little.
+WAIT_FOR_ALL_S = 0.3
+GIVE_UP_S = 10.0
+RETRY_S = 0.05
+
+
+def as_records(entry: Entry) -> Records:
+    rows = np.frombuffer(msgspec.msgpack.encode(entry), ROW_TYPE[Kind.WITNESS])
+    return Records(Kind.WITNESS, Author.AGENT, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
+
+
+_DECODER = msgspec.msgpack.Decoder(Entry)
+
+
+class ControlLog:
+    """With no edge nodes, as when the control plane is tried alone, it keeps nothing."""
+
+    def __init__(self, host: Host, edges: Sequence[Node]) -> None:
+        self._host = host
+        self._edges = edges
+        self._log = LogClient(host, edges)
+        self.keepers = WatermarkQuorum(host, edges)
+        self.served_an_agent: dict[str, bool] = {}  # By edge node: since its process began, when last asked.
+        self.founded: dict[str, bool] = {}  # By edge node: whether the experiment began in its folder.
+        self.restarted_since: float | None = None  # As that node has said.
+        self._testimony = ControlLogContents()
+        self._read = BatchSet()
+
+    @property
+    def members(self) -> MemberList:
+        """As far as it has been read."""
+        return self._testimony.members
+
+    async def save(self, entry: Entry) -> None:
+        """Returns once it is on two disks. Raises `Unreachable` otherwise."""
+        if self._edges:
+            await self._log.save(as_records(entry), HEDGE_AFTER_S)
+            self._testimony.add(entry)
+
+    async def gather(self, patience_s: float = WAIT_FOR_ALL_S) -> tuple[ControlLogContents, str | None]:
+        """Reads all edge nodes but at most one, so one of any two copies. Also returns the name of that one."""
+        return self._testimony, await self._with_most(self._read_all, patience_s)
+
+    def unread(self, batches: BatchSet) -> BatchSet:
+        """Those of them that belong to the witness, and that `gather` has not brought."""
+        return of_streams(batches, lambda stream: stream_kind(stream) == Kind.WITNESS) - self._read
+
+    async def fence(self, term: int, seal: bytes) -> None:
+        """All edge nodes but at most one refuse lower terms from now on, so no such agent can commit again.
+
+        If another store has claimed this term or a later one, `ControlLogContents.highest_term` rises above it.
+        """
+
+        async def fence(node: Node) -> None:
+            self._hear(node, kept := await self.keepers.fence(node.name, term, seal))
+            if kept.seal != seal:
+                self._testimony.highest_term = max(self._testimony.highest_term, term + 1)
+
+        await self._with_most(fence, 0.0)
+
+    def close(self) -> None:
+        self._log.close()
+        self.keepers.close()
+
+    async def _with_most(self, ask: Callable[[Node], Awaitable[None]], patience_s: float) -> str | None:
+        members = self._host.membership.members
+        while True:
+            known = members.known
+            silent = await self._with_each(known.read(self._edges), ask, patience_s)
+            # An answer may have named other nodes, or a batch may have moved to one that was read before.
+            if members.known is known:
+                break
+        if len(silent) > 1:
+            raise Unreachable(f"It waits for all but one of the edge nodes {', '.join(silent)}.")
+        return next(iter(silent), None)
+
+    async def _with_each(
+        self, edges: Sequence[Node], ask: Callable[[Node], Awaitable[None]], patience_s: float
+    ) -> list[str]:
+        """Returns the names of those that did not answer. The last one gets only `patience_s`."""
+        silent = {node.name: node for node in edges}
+        began = self._host.now()
+
+        async def keep_asking(node: Node) -> None:
+            while node.name in silent:
+                with suppress(BeamloopError):
+                    await ask(node)
+                    del silent[node.name]
+                await asyncio.sleep(RETRY_S)
+
+        async with asyncio.TaskGroup() as tasks:
+            asking = [tasks.create_task(keep_asking(node)) for node in edges]
+            while silent and self._host.now() <= began + (GIVE_UP_S if len(silent) > 1 else patience_s):
+                await asyncio.sleep(RETRY_S / 5)
+            for task in asking:
+                task.cancel()
+        return list(silent)
+
+    def _hear(self, node: Node, kept: Kept) -> None:
+        testimony, self.served_an_agent[node.name] = self._testimony, kept.served_an_agent
+        self.founded[node.name] = kept.founded
+        if kept.founded:
+            self.restarted_since = kept.restarted_since
+        testimony.hear(kept.marked)
+        testimony.highest_term = max(testimony.highest_term, kept.term)
+
+    async def _read_all(self, node: Node) -> None:
+        self._hear(node, await self.keepers.ask(node.name))
+        async with aclosing(follow(self._host, node, self._read, [Kind.WITNESS])) as deliveries:
+            async for delivery in deliveries:
+                for batch, records in delivery.batches:
+                    if records.run == Author.AGENT:
+                        self._take(records)
+                    self._read.add(batch)
+                if delivery.caught_up:
+                    return
+
+    def _take(self, records: Records) -> None:
+        try:
+            self._testimony.add(_DECODER.decode(records.rows.tobytes()))
+        except ValueError as error:
+            log.warning("An entry of the witness cannot be read, and counts as lost: %s", error)

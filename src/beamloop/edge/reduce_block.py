@@ -1,0 +1,123 @@
+"""A block of frames is reduced where it lies in the sender's memory. These functions run on a lane's threads."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from functools import cache
+from typing import Any, Protocol
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.edge.packing import Pixels
+from beamloop.edge.protocol import CompressedFrame
+from beamloop.model.records import Records, Table
+from beamloop.net.wire import as_bytes, checksum_of
+from beamloop.science.energies import KnobEnergies
+
+HUNG_AFTER_S = 10.0  # A block takes the reducer under half a second.
+
+_LARGE_FRAME_BYTES = 1 << 20  # Smaller frames are stacked, which costs less than finding each.
+_SAMPLES = 31
+_LEAST_CHANGES = 20  # From one sampled value to the next. Two frames with so many do not agree by chance.
+
+_thread = threading.local()
+
+
+class Reduces(Protocol):
+    def reduce(self, run: int, frames: Any, info: Table) -> Records:
+        """`frames` is an (n, rows, columns) array, what stands for one, or a list of large frames."""
+
+
+def following(reducer: Any, energies: KnobEnergies) -> Reduces:
+    """The reducer, made to follow the knob `photon_ev` if that has any energies."""
+    followed: Reduces = reducer.following(energies) if energies else reducer
+    return followed
+
+
+def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> list[Records]:
+    """The records of these frames in order, in one piece or several. They do not point into `pixels`."""
+    pieces, first = [], 0
+    for frames in _stacks(pixels):
+        pieces.append(reducer.reduce(run, frames, info[first : first + len(frames)]))
+        first += len(frames)
+    return pieces
+
+
+def fingerprint(pixels: Pixels) -> bytes:
+    """It shows that a frame's buffer has been used again.
+
+    It is the first values of each frame and a few from all over it. Sparse frames often agree in all of those, so more
+    of them is hashed.
+    """
+    frames: Sequence[Any] = pixels  # type: ignore[assignment]
+    if isinstance(pixels, np.ndarray):
+        rows, columns = np.divmod(_sampled(*pixels.shape[1:]), pixels.shape[2])
+        samples = pixels[:, rows, columns]
+    elif isinstance(frames[0], CompressedFrame):
+        frames = [np.frombuffer(as_bytes(frame.data), np.uint8) for frame in frames]
+        samples = np.array([_spread(frame) for frame in frames])
+    else:
+        samples = np.array([frame.flat[_sampled(*frame.shape)] for frame in frames])
+    plain = (samples[:, 1:] != samples[:, :-1]).sum(axis=1) < _LEAST_CHANGES
+    hashes = (checksum_of([_telling_part(frames[at])]) for at in np.flatnonzero(plain).tolist())
+    return samples.tobytes() + b"".join(it.to_bytes(8) for it in hashes)
+
+
+def _telling_part(frame: npt.NDArray[Any]) -> memoryview:
+    """A few rows if they have enough single photons, which no mask or gap can mimic. Otherwise all of it."""
+    rows = np.ascontiguousarray(frame[len(frame) // 16 :: len(frame) // 8 + 1])
+    enough = frame.ndim == 2 and np.count_nonzero(rows == 1) >= _LEAST_CHANGES
+    return as_bytes(rows if enough else np.ascontiguousarray(frame))
+
+
+def _spread(values: npt.NDArray[np.uint8]) -> npt.NDArray[np.uint8]:
+    places = np.arange(2 * _SAMPLES) * len(values) // (2 * _SAMPLES)
+    return values[places] if len(values) else np.zeros(len(places), np.uint8)
+
+
+@cache
+def _sampled(rows: int, columns: int) -> npt.NDArray[np.intp]:
+    diagonal = np.arange(0, side := min(rows, columns), side // _SAMPLES + 1) * (columns + 1)
+    return np.concatenate([np.arange(min(columns, _SAMPLES)), diagonal])
+
+
+def _stacks(pixels: Pixels) -> Iterator[Any]:
+    """What the reducer takes in each call. A large frame is reduced as soon as it is decoded, while in cache."""
+    if isinstance(pixels, np.ndarray):
+        yield _native(pixels)
+        return
+    frames: Sequence[Any] = pixels
+    (rows, columns), compressed = frames[0].shape, isinstance(frames[0], CompressedFrame)
+    images = map(_expanded if compressed else _native, frames)
+    if rows * columns * np.dtype(frames[0].dtype).itemsize < _LARGE_FRAME_BYTES:
+        yield np.stack(list(images))
+    elif compressed:
+        yield from map(_opened, frames)
+    else:
+        yield list(images)
+
+
+def _native(frames: npt.NDArray[Any]) -> npt.NDArray[Any]:
+    return frames if frames.dtype.isnative else frames.astype(frames.dtype.newbyteorder("="))
+
+
+def _opened(frame: CompressedFrame) -> Any:
+    """It lies in the thread's own buffers, since the page faults of new ones cost more than expanding a frame."""
+    from beamloop.science.formats.bslz4 import read_planes
+    from beamloop.science.formats.planes import Planes
+
+    if getattr(_thread, "layout", None) != (layout := (tuple(frame.shape), frame.dtype)):
+        shape: Any = layout[0]
+        dtype = np.dtype(frame.dtype).name
+        _thread.planes, _thread.buffer, _thread.layout = Planes(shape, dtype), np.empty(shape, dtype), layout
+    if read_planes(frame.encoding, as_bytes(frame.data), frame.saturation, _thread.planes):
+        return _thread.planes
+    return _expanded(frame, _thread.buffer)[np.newaxis]
+
+
+def _expanded(frame: CompressedFrame, out: npt.NDArray[Any] | None = None) -> npt.NDArray[Any]:
+    # Importing numba takes a while, and a lane that sends raw frames has no use for it.
+    from beamloop.science.formats.bslz4 import expand
+
+    dtype = np.dtype(frame.dtype).name
+    return expand(frame.encoding, as_bytes(frame.data), frame.shape, dtype, frame.saturation, out)

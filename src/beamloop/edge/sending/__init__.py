@@ -1,0 +1,1 @@
+"""The inside of a lane: its reducer, and which block goes to which node when."""

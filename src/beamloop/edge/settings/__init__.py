@@ -1,0 +1,1 @@
+"""Which geometry, mask, calibration and thresholds reduce which frames."""

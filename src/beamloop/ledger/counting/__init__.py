@@ -1,0 +1,1 @@
+"""Joins records to the epoch map, and keeps each epoch's exact counts."""

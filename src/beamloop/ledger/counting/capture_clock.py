@@ -1,0 +1,61 @@
+"""When each recent frame was captured, on the ledger's own monotonic clock.
+
+It is built from the detector's counter as the watermarks bring it, so no two machines' clocks are ever compared.
+A frame was captured after the last reading that had not reached it, and before the first that had arrived. Ages use
+the first bound and so are never too low; expiry uses the second and so is never too early. Neither assumes a rate.
+"""
+
+import math
+from bisect import bisect_left, bisect_right
+from typing import NamedTuple
+
+from beamloop.ledger.publishing.age_bound import AgeBound
+from beamloop.model.epochs import Watermark
+
+MAX_READINGS = 20_000  # When full, the older half is forgotten, and the age of their frames is unknown.
+
+
+class Place(NamedTuple):
+    """A point in the order of all frames."""
+
+    run: int
+    frame: int
+
+
+class CaptureClock:
+    def __init__(self) -> None:
+        self.bound = AgeBound()  # To be told of plain reads of the watermark, by its beat.
+        self._beat = -1
+        # For each value of the counter: a time at which it had not been passed, and when it was first heard.
+        self._places: list[Place] = []
+        self._not_passed_at: list[float] = []
+        self._heard_at: list[float] = []
+
+    def hear(self, mark: Watermark, now: float) -> None:
+        if mark.beat == self._beat:
+            return
+        self._beat, place = mark.beat, Place(mark.run, mark.captured)
+        sent_after = self.bound.computed_after_s(mark.beat)
+        if not self._places or place > self._places[-1]:
+            if self._places and mark.late_below and self._places[-1] < (mark.run, mark.late_below):
+                # The readings before missed these frames.
+                captured_after = -math.inf if sent_after is None else sent_after - mark.lag_s - mark.late_s
+                self._not_passed_at[-1] = min(self._not_passed_at[-1], captured_after)
+            self._places.append(place)
+            self._not_passed_at.append(self._not_passed_at[-1] if self._not_passed_at else -math.inf)
+            self._heard_at.append(now)
+        if sent_after is not None:
+            self._not_passed_at[-1] = max(self._not_passed_at[-1], sent_after - mark.lag_s)
+        if len(self._places) > MAX_READINGS:
+            for column in (self._places, self._not_passed_at, self._heard_at):
+                del column[: MAX_READINGS // 2]
+
+    def age_s(self, run: int, end_frame: int, now: float) -> float:
+        """The most that the frame before `end_frame` can have aged. Infinite if nothing is known."""
+        index = bisect_left(self._places, (run, end_frame))
+        return now - self._not_passed_at[index - 1] if index else math.inf
+
+    def captured_before(self, time: float) -> Place | None:
+        """Every frame before this place was surely captured by then."""
+        index = bisect_right(self._heard_at, time)
+        return self._places[index - 1] if index else None

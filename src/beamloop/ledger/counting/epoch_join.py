@@ -1,0 +1,347 @@
+"""The join of records to the epoch map: batches and the map go in, books come out. No I/O.
+
+A row waits until its frame lies below the watermark and its page is in memory. It is then folded into the book of
+the epoch that holds its frame number. Nothing else about a row, least of all when it arrived, chooses its epoch.
+Rows that the map does not hold never keep out those that it does: see `aside`.
+"""
+
+import sys
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from beamloop.errors import Corrupt
+from beamloop.ledger.counting import kernels, plots
+from beamloop.ledger.counting.batch_group import BatchGroup
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedBook
+from beamloop.ledger.counting.expiry_record import ExpiryRecord
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.counting.page_cache import MAX_UNSAVED_BYTES, PLOTS_PAGE, PageCache
+from beamloop.ledger.counting.strays import Strays
+from beamloop.ledger.indexing.vectors import RecentVectors
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import FRAME_KINDS, Author, BatchId, Kind, Records, Table, outcome_version
+from beamloop.storage.batch import Lot
+from beamloop.storage.batchset import BatchSet
+
+MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
+MAX_HITS_DRAWN = 24  # In one fold into one page. Beyond it, an even choice of them is drawn.
+RECENT_WINDOWS = 10
+MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
+
+Changes = dict[int, list[int]]
+"""By epoch, the slices that may have changed. An empty list: only the epoch's own state did."""
+
+
+class EpochJoin:
+    def __init__(self, grid: Grid, reader: FrameClassifier) -> None:
+        self.grid = grid
+        self.reader = reader
+        self.pages = PageCache(grid)
+        self.vectors = RecentVectors()
+        self.books: list[EpochEntries] = []  # `books[n].epoch.number == n`.
+        self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
+        self.pixels_expired = Place(-1, 0)  # No sender holds the pixels of a frame before this any more.
+        self.aside = Strays()
+        self.unread: set[int] | None = (
+            None  # While `ledger.recovery.catch_up` reads, the epochs whose books are not to be trusted.
+        )
+        self.waiting_bytes = 0
+        self._unsaved_bytes = 0
+        self._frontier = Place(-1, 0)
+        self._arrived: dict[tuple[Kind, int], list[Lot]] = {}
+        self._parcels: list[BatchGroup] = []
+        self._pledges: list[tuple[BatchId, ExpiryRecord]] = []  # Those whose slices the map has not reached.
+        self._of_later_versions = BatchSet()  # Set aside until the map brings a new indexing version.
+        self._revised = False  # It has brought one since they were last taken.
+        self._touched: set[int] = set()
+        self._first_young = 0  # The books before this one have expired as a whole.
+        self._first_awaiting_pixels = 0  # The same, for pixels.
+
+    @property
+    def full(self) -> bool:
+        return self.waiting_bytes > MAX_WAITING_BYTES or self._unsaved_bytes > MAX_UNSAVED_BYTES
+
+    @property
+    def strays(self) -> int:
+        """Rows of frames that the map has passed, and that no epoch holds."""
+        return sum(self.aside.passed.values())
+
+    def is_unread(self, number: int) -> bool:
+        return self.unread is not None and number in self.unread
+
+    def touch(self, number: int) -> None:
+        """Have the next fold report this epoch."""
+        self._touched.add(number)
+
+    def alarm_ahead(self, plausible: Place) -> str:
+        return self.aside.alarm_ahead(self._parcels, plausible)
+
+    def take_reached(self) -> BatchSet:
+        """The batches that were set aside, and must be taken again because the map has reached them."""
+        reached = self.aside.take_reached(self._frontier)
+        if self._revised:
+            reached.update(self._of_later_versions)
+            self._of_later_versions, self._revised = BatchSet(), False
+        return reached
+
+    def restore(self, saved: SavedBook) -> EpochEntries:
+        """Books come in order, before the map."""
+        self.books.append(book := EpochEntries.restored(saved, self.grid, self.pages))
+        self._touched.add(saved.epoch.number)
+        return book
+
+    def take(self, batch: BatchId, records: Records) -> None:
+        self.take_lot(Lot.of(batch, records))
+
+    def take_lot(self, lot: Lot) -> None:
+        if (records := lot.records).kind == Kind.WITNESS:
+            if records.run == Author.LEDGER:
+                self._pledges.append((lot.batches[0], pledge := ExpiryRecord.read(records)))
+                self.expired = max(self.expired, pledge.expired)
+        elif len(records.rows):
+            self._arrived.setdefault((records.kind, records.run), []).append(lot)
+            self.waiting_bytes += records.rows.nbytes + records.details.nbytes
+
+    def apply_map(self, epochs: Iterable[Epoch], watermark: Watermark | None) -> None:
+        """Take in the epochs that are new or have changed, and the watermark of the same instant."""
+        revised = set()
+        for epoch in epochs:
+            if epoch.number == len(self.books):
+                self.books.append(EpochEntries(epoch, self.grid, self.pages))
+                if self.unread is not None:
+                    self.unread.add(epoch.number)
+            _require_same(book := self.books[epoch.number], epoch)
+            if epoch.indexing.version > book.epoch.indexing.version:
+                book.revise(epoch)
+                self._note_energies(book, np.zeros(0, np.float32))
+                revised.add(epoch.number)
+            elif epoch.indexing.version == book.epoch.indexing.version and (
+                epoch.end_frame is not None or book.epoch.end_frame is None
+            ):
+                book.epoch = epoch
+            if epoch.end_frame is not None:
+                book.capture(epoch.end_frame - epoch.first_frame)
+            self._touched.add(epoch.number)
+        if revised:
+            self.vectors.forget(revised)
+            self._revised = True
+        if self.books:
+            newest = self.books[-1]
+            if watermark and watermark.run == newest.epoch.run and newest.epoch.end_frame is None:
+                newest.capture(watermark.frame - newest.epoch.first_frame)
+            self._frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
+            self._touched.add(newest.epoch.number)
+
+    def expire(self, place: Place) -> None:
+        self.expired = max(self.expired, place)
+        for book, expired in self.young_books(self.expired):
+            if expired > book.expired:
+                book.expired = expired
+                self._touched.add(book.epoch.number)
+            over = book.epoch.end_frame is not None and book.expired == book.captured
+            if over and book.epoch.number == self._first_young:
+                self._first_young += 1
+
+    def expire_pixels(self, place: Place) -> None:
+        """Pixels of hits before this place that have not been saved count as lost from now on."""
+        self.pixels_expired = place = max(self.pixels_expired, place)
+        last = self._index_at(*place)
+        for book in self.books[self._first_awaiting_pixels : last + 1]:
+            epoch = book.epoch
+            within = epoch.number == last and epoch.run == place.run
+            if book.expire_pixels(place.frame - epoch.first_frame if within else sys.maxsize):
+                self._touched.add(epoch.number)
+        self._first_awaiting_pixels = max(last, 0)
+
+    def young_books(self, place: Place) -> Iterator[tuple[EpochEntries, int]]:
+        """The books that have not expired as a whole, each with the number of its frames before this place.
+
+        Unread ones are left out, since the frames that they lack may well be saved.
+        """
+        unread = self.unread or ()
+        for book in [it for it in self.books[self._first_young :] if it.epoch.number not in unread]:
+            epoch = book.epoch
+            if (epoch.run, epoch.first_frame) > place:
+                return
+            before = book.captured if epoch.run < place.run else place.frame - epoch.first_frame
+            yield book, min(before, book.captured)
+
+    def fold(self) -> Changes:
+        """Fold every row that need not wait."""
+        self._parcels += map(BatchGroup.of, self._arrived.values())
+        self._arrived = {}
+        self._pledges = [(batch, pledge) for batch, pledge in self._pledges if not self._honour(pledge)]
+        for parcel in self._parcels:
+            self._fold_parcel(parcel)
+        self._parcels = self.aside.make_room([it for it in self._parcels if len(it.waiting)], self._frontier)
+        self.waiting_bytes = sum(parcel.size_bytes for parcel in self._parcels)
+        self._unsaved_bytes = self.pages.unsaved_bytes
+        touched, self._touched = sorted(self._touched), set()
+        return {number: self.books[number].settle() for number in touched}
+
+    def wrote(self, book: EpochEntries, number: int, places: kernels.Places) -> None:
+        book.wrote(number, places)
+        self._touched.add(book.epoch.number)
+
+    def unfolded(self) -> BatchSet:
+        """The batches taken of which some row may still be waiting, in memory or for its indexing version."""
+        arrived = [batch for lots in self._arrived.values() for lot in lots for batch in lot.batches]
+        arrived += [batch for batch, _ in self._pledges]
+        arrived += [batch for parcel in self._parcels for batch in parcel.batches]
+        return BatchSet.of(arrived) | self._of_later_versions
+
+    def waits_for_pages(self) -> bool:
+        """Whether, after `fold`, a row below the watermark is still waiting."""
+        return any(parcel.first < self._frontier for parcel in self._parcels)
+
+    def locate(self, run: int, frame: int) -> EpochEntries | None:
+        """The book that holds this frame for good."""
+        index = self._index_at(run, frame)
+        book = self.books[index] if index >= 0 else None
+        if book and book.epoch.run == run and frame < book.epoch.first_frame + book.captured:
+            return book
+        return None
+
+    def _honour(self, pledge: ExpiryRecord) -> bool:
+        """Finish its slices as far as they have begun. Returns whether all have."""
+        begun = True
+        for number, first, end in pledge.finished:
+            if number >= len(self.books):
+                begun = False
+            elif pledge.is_about(self.books[number].epoch):
+                begun &= self.books[number].finish_numbered(first, end)
+                self._touched.add(number)
+        return begun
+
+    def _index_at(self, run: int, frame: int) -> int:
+        return bisect_right(self.books, (run, frame), key=lambda b: (b.epoch.run, b.epoch.first_frame)) - 1
+
+    def _stretch(self, parcel: BatchGroup, frame: int) -> EpochEntries | None:
+        """A run that ended while its counter was unreadable has frames beyond its last epoch, which is open-ended."""
+        index = self._index_at(parcel.run, frame)
+        if index < 0 or (epoch := self.books[index].epoch).run != parcel.run or epoch.end_frame is None:
+            return None
+        if not epoch.open_ended or frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
+            return None
+        self.books[index].capture(frame + 1 - epoch.first_frame)
+        self._first_young = min(self._first_young, index)
+        return self.books[index]
+
+    def _strays_end(self, run: int, frames: kernels.Places, start: int) -> int:
+        """No epoch holds the frame at `start`. Nor does one hold those after it, up to the returned place."""
+        following = self.books[self._index_at(run, int(frames[start])) + 1 :][:1]
+        if following and following[0].epoch.run == run:
+            return int(np.searchsorted(frames, following[0].epoch.first_frame))
+        return len(frames)
+
+    def _fold_parcel(self, parcel: BatchGroup) -> None:
+        if parcel.first >= self._frontier:
+            return
+        frames = parcel.rows["frame"][parcel.waiting]
+        left, start = [], 0
+        while start < len(frames) and (parcel.run, frame := int(frames[start])) < self._frontier:
+            if (book := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
+                end = self._strays_end(parcel.run, frames, start)
+                self.aside.note_passed(parcel.kind, parcel.rows[parcel.waiting[start:end]])
+                start = end
+                continue
+            if book.sparse and self.pages.crowded:
+                # Frames that are scattered over a leap take a page each, so they wait for the next checkpoint.
+                end = int(np.searchsorted(frames, book.epoch.first_frame + book.captured))
+                left.append(parcel.waiting[start:end])
+                start = end
+                continue
+            first, size = book.epoch.first_frame, self.grid.window_frames
+            number = (frame - first) // size
+            end = int(np.searchsorted(frames, first + min((number + 1) * size, book.captured)))
+            page, drawn = book.page(number), book.page(PLOTS_PAGE)
+            if page is None or drawn is None:
+                left.append(parcel.waiting[start:end])
+            elif len(chosen := self._without_later_versions(parcel, parcel.waiting[start:end], book)):
+                places = parcel.rows["frame"][chosen] - (first + number * size)
+                firsts = self._fold_page(book, number, page, places, parcel, chosen)
+                self.wrote(book, number, places)
+                self._draw(book, drawn, parcel, firsts)
+            start = end
+        parcel.waiting = np.concatenate([*left, parcel.waiting[start:]])
+
+    def _without_later_versions(
+        self, parcel: BatchGroup, chosen: kernels.Places, book: EpochEntries
+    ) -> kernels.Places:
+        """Sets aside the outcomes of an indexing version that the map lacks. That of another past never comes."""
+        if parcel.kind != Kind.OUTCOMES:
+            return chosen
+        later = outcome_version(parcel.rows.take(chosen)) > book.epoch.indexing.version
+        if not later.any():
+            return chosen
+        for stream, sequence in np.unique(parcel.origins[["stream", "sequence"]][chosen[later]]).tolist():
+            self._of_later_versions.add_range(stream, sequence, sequence + 1)
+        return chosen[~later]
+
+    def _fold_page(
+        self,
+        book: EpochEntries,
+        number: int,
+        page: Table,
+        places: kernels.Places,
+        parcel: BatchGroup,
+        chosen: kernels.Places,
+    ) -> kernels.Places:
+        """Returns those of `chosen` that are their frame's first record, or its first lattice."""
+        records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
+        if parcel.kind in FRAME_KINDS:
+            q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
+            read = self.reader.marks(records, book.epoch, q), book.epoch
+            book.findings.conflicts += kernels.fold_rows(page, places, records, origins, *read, news)
+            self._note_energies(book, records.rows["photon_ev"])
+            if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
+                self.vectors.keep(key, page, places, origins, records.rows, q)
+        else:
+            kernels.fold_outcomes(page, places, records.rows, book.epoch.indexing.version, news)
+        return chosen.compress(news)
+
+    def _note_energies(self, book: EpochEntries, photon_ev: Table) -> None:
+        book.findings.energies = book.findings.energies.with_frames(
+            photon_ev, lambda: self.reader.geometry_of(book.epoch).photon_ev
+        )
+
+    def _is_history(self, book: EpochEntries, window: int) -> bool:
+        """Its hits would push the newest ones out of the recent vectors."""
+        is_newest = book is self.books[-1] and window >= len(book.windows) - RECENT_WINDOWS
+        return self.is_unread(book.epoch.number) and not is_newest
+
+    def _draw(self, book: EpochEntries, drawn: Table, parcel: BatchGroup, firsts: kernels.Places) -> None:
+        if parcel.kind in FRAME_KINDS:
+            firsts = firsts[parcel.rows["n_peaks"][firsts] > 0]
+        if not len(firsts):
+            return
+        self.pages.wrote((book.epoch.number, PLOTS_PAGE))
+        if parcel.kind in FRAME_KINDS:
+            some = firsts[:: -(-len(firsts) // MAX_HITS_DRAWN)]
+            plots.draw_peaks(drawn, parcel.records(some), self.reader, book.epoch.at_version(0))
+            return
+        findings, before = book.findings, int(drawn["cell"].sum())
+        findings.cells_superseded = False
+        plots.draw_crystals(drawn, parcel.records(firsts).details, plots.axes_of(self.reader, book.epoch))
+        # Looked for again each time that the histograms have grown by a few percent.
+        if int(16 * np.log1p(drawn["cell"].sum())) > int(16 * np.log1p(before)):
+            findings.second_form_share = plots.second_form_share(drawn)
+        if (frame := int(parcel.rows["frame"][firsts[-1]])) > findings.newest_indexed:
+            findings.newest_indexed = frame
+            findings.newest_crystals = parcel.records(firsts[-1:]).details.tobytes()
+
+
+def _require_same(book: EpochEntries, epoch: Epoch) -> None:
+    """A book from a checkpoint is older than the map, and may be from another history."""
+    known = book.epoch
+    same = (known.kind, known.run, known.first_frame) == (epoch.kind, epoch.run, epoch.first_frame)
+    same &= known.tagging == epoch.tagging
+    if epoch.end_frame is not None:
+        open_end = max(known.first_frame + book.captured, epoch.end_frame)
+        same &= epoch.end_frame == (open_end if known.end_frame is None else known.end_frame)
+    if not same:
+        raise Corrupt(f"epoch {epoch.number} is not the one that was counted")

@@ -1,0 +1,127 @@
+"""What a frame counts as, given all its records and outcomes. No rule depends on the order in which they came.
+
+The ledger, the audit, exports, user metrics and the drills all take these rules from here. A function that is marked
+as a step serves both: kernels call it with one value, and Python calls it with arrays.
+"""
+
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.entries import FINDINGS_SHIFT, Fact, Mark
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import Kind, RowFlag, Table, sent_tags
+from beamloop.science.compile.jit import step
+from beamloop.science.energies import knob_energy
+from beamloop.science.screening.screening import Finding
+
+TRAITS = np.dtype([("frame", "<i8"), ("stamp", "<u2"), ("peaks_code", "u1")])
+
+_HIT, _RECOVERED = Mark.HIT.value, (Fact.TO_RECHECK | Fact.ONCE_INDEXED).value
+_LOST, _ROW_ALONE = Mark.LOST.value, Fact.ROW_ALONE.value
+_TRAIT_BITS = 24
+
+
+@step()
+def record_rank(stored_hit: Any, row_alone: Any, checksum: Any, tag: Any) -> Any:
+    """Of two records of one frame, the lower rank counts.
+
+    A hit beats a blank, then a whole record beats a row that went ahead alone, then the lower checksum wins, and then
+    the lower tag. All arguments are 64-bit integers. The rank has at most 47 bits.
+    """
+    return (1 - stored_hit) << 41 | row_alone << 40 | checksum << 8 | tag
+
+
+def row_rank(
+    rows: Table, kinds: npt.ArrayLike, tags: npt.NDArray[np.uint8] | None = None
+) -> npt.NDArray[np.uint64]:
+    """The `record_rank` of each row, with these tags or else the sender's. `kinds` is one `Kind`, or one a row."""
+    columns = (
+        rows["flags"] & RowFlag.HIT.value != 0,
+        np.asarray(kinds) == Kind.ROWS.value,
+        rows["checksum"],
+        sent_tags(rows) if tags is None else tags,
+    )
+    return np.asarray(record_rank(*(it.astype(np.int64) for it in columns)), np.uint64)
+
+
+def are_stored_hits(ranks: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:
+    return np.asarray(ranks < record_rank(0, 0, 0, 0))
+
+
+def are_rows_alone(ranks: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:
+    return np.asarray(ranks & record_rank(1, 1, 0, 0) != 0)
+
+
+def winning_places(frames: Table, *ranks: Table) -> npt.NDArray[np.intp]:
+    """For each distinct frame number, rising: the place of its lowest rank. Later `ranks` settle ties."""
+    order = np.lexsort((*reversed(ranks), frames))
+    return order[np.unique(frames[order], return_index=True)[1]]
+
+
+def traits_of(rows: Table, epoch: Epoch) -> Table:
+    """The TRAITS that all records of one frame share. A number is *disputed* if two of its records differ in one.
+
+    `stamp` holds the low bits of the detector's time. `peaks_code` follows from a hit's number of peaks. It is 0, and
+    says nothing, where another reducer may have kept other peaks: under other settings, at another photon energy, or
+    beside hot pixels. Checksums do not tell, since a row also holds what its reducer had learnt from other frames.
+    """
+    traits = np.empty(len(rows), TRAITS)
+    traits["frame"] = rows["frame"]
+    with np.errstate(invalid="ignore", over="ignore"):
+        traits["stamp"] = (rows["time_s"] * 1e6).astype(np.int64) & 0xFFFF
+    tells = (rows["n_peaks"] > 0) & (rows["reduction"] == epoch.reduction) & (rows["n_hot"] == 0)
+    traits["peaks_code"] = (rows["n_peaks"] % 255 + 1) * (tells & _have_the_epochs_energy(rows, epoch))
+    return traits
+
+
+def _have_the_epochs_energy(rows: Table, epoch: Epoch) -> npt.NDArray[np.bool_]:
+    """Which rows were counted at their frame's own energy, or at exactly that of the epoch's setting."""
+    calibrated = epoch.setup and "calibration.npz" in epoch.setup.files
+    knob_ev = (knob_energy(epoch) if calibrated else None) or 0.0
+    return np.asarray((rows["photon_ev"] > 0) | (np.fmax(-rows["photon_ev"], 0) == np.float32(knob_ev)))
+
+
+def trait_bits(traits: Table) -> npt.NDArray[np.uint64]:
+    """The ones of each row's traits, and above them the zeros. Join those of a frame with OR, for `are_disputed`."""
+    code = traits["peaks_code"].astype(np.int64)
+    ones, known = code << 16 | traits["stamp"], np.where(code, 0xFFFFFF, 0xFFFF)
+    return np.asarray((~ones & known) << _TRAIT_BITS | ones, np.uint64)
+
+
+def are_disputed(joined_bits: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:
+    return np.asarray(joined_bits >> np.uint64(_TRAIT_BITS) & joined_bits != 0)
+
+
+def disputed_frames(traits: Table) -> npt.NDArray[np.int64]:
+    """The disputed numbers among these TRAITS, rising."""
+    order = np.argsort(traits["frame"], kind="stable")
+    frames, starts = np.unique(traits["frame"][order], return_index=True)
+    return np.asarray(frames[are_disputed(np.bitwise_or.reduceat(trait_bits(traits)[order], starts))])
+
+
+def are_rechecked(findings: Table, epoch: Epoch) -> npt.NDArray[np.bool_]:
+    """Which frames with these `Finding` bits are no hits, but become hits if an indexer finds a lattice in them.
+
+    Those that only a streak or hot pixels lit up are not among them. Their peaks are alike from frame to frame, so one
+    chance fit would make hits of them all.
+    """
+    on_rings = findings & (Finding.ICE | Finding.SALT).value != 0
+    return np.asarray((findings & Finding.NOT_A_CRYSTAL.value != 0) & on_rings & epoch.rechecks)
+
+
+def findings_in(marks: Table) -> Table:
+    return np.asarray(marks >> FINDINGS_SHIFT)
+
+
+@step()
+def counts_as_hit(entries: Any) -> Any:
+    """Whether an ENTRY is a hit, by screening or by a lattice. Only those with `Mark.HIT` are ever in a sample."""
+    return (entries["marks"] & _HIT != 0) | (entries["facts"] & _RECOVERED == _RECOVERED)
+
+
+@step()
+def lacks_pixels(entries: Any) -> Any:
+    """Whether an ENTRY's pixels are on no node, because only its row was saved or because its record is lost."""
+    return (entries["facts"] & _ROW_ALONE != 0) | (entries["marks"] & _LOST != 0)

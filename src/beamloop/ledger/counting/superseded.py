@@ -1,0 +1,69 @@
+"""Counts an epoch under an indexing version that it has left behind, from the records on the edge nodes.
+
+An epoch shows such a version's figures until the new one has answered every hit. The ledger's books count only the new
+one, so after a loss of the control store the old figures are counted here, in a book of their own.
+"""
+
+import asyncio
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.counting.batch_group import BatchGroup
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.judging.assessment import Shown, remote_result
+from beamloop.ledger.judging.tag_review import judged_tags
+from beamloop.ledger.judging.verdict_state import VerdictState
+from beamloop.model.results import TagResult, Verdict
+from beamloop.storage.batch import Lot
+from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.protocol import AskRange
+
+FRAMES_AT_ONCE = 20_000  # Rounded up to whole windows. Only their entries are in memory.
+
+
+class Superseded(NamedTuple):
+    """An epoch's counts and intervals under one version. The book has no entries, and there is no verdict."""
+
+    book: EpochEntries
+    shown: Shown
+    tags: list[TagResult]
+
+
+async def count_version(
+    ranges: RangeReader, reader: FrameClassifier, config: VerdictConfig, book: EpochEntries, version: int
+) -> Superseded:
+    """Count the epoch of `book` with the outcomes of `version`, as far as the nodes of `ranges` answer."""
+    epoch, grid = book.epoch.at_version(version), book.grid
+    tally, review = EpochJoin(grid, reader), VerdictState(grid, config)
+    tally.pages.cannot_save = True
+    # A tally numbers its epochs from 0.
+    tally.apply_map([replace(epoch, number=0, end_frame=(end := epoch.first_frame + book.captured))], None)
+    (own,) = tally.books
+    review.update(own, [])
+    step = (
+        max(book.captured, 1)
+        if book.sparse
+        else -(-FRAMES_AT_ONCE // grid.window_frames) * grid.window_frames
+    )
+    for first in range(epoch.first_frame, end, step):
+        request, lots = AskRange(epoch.run, first, min(first + step, end)), list[Lot]()
+        await ranges.read(await ranges.locate(request), lots.append)
+        for parcel in (BatchGroup.of([lot]) for lot in lots if lot.records.run == epoch.run):
+            frames = parcel.rows["frame"]
+            inside = np.flatnonzero((first <= frames) & (frames < request.end_frame))
+            tally.take(parcel.batches[0], parcel.records(inside))
+        changed = np.array(tally.fold().get(0, []), np.int64)
+        review.update(own, changed[own.slices["included"][changed] > 0].tolist())
+        tally.pages.resident.clear()
+        await asyncio.sleep(0)
+    review.catch_up(0)
+    report, tag_review = review.report(0), review.tags_of(0)
+    tags = judged_tags(0, Verdict(), (), shown=tag_review, judging=tag_review) if epoch.tagging.names else []
+    own.epoch = epoch
+    remote = remote_result(own, 0, report.index_rate, report.yield_, report.resolution_a)
+    return Superseded(own, Shown(report.hit_rate, remote, None, Verdict(), report.jet_steps), tags)

@@ -1,0 +1,1 @@
+"""Reads the edge nodes' logs, and decides which batches count."""

@@ -1,0 +1,99 @@
+"""Notices counted records that no edge node holds any more, and marks their frames.
+
+This is loss beyond the promise. It is declared only when every node has answered, twice running, without the batch,
+and none knows it to be in the archive.
+A lost frame stays included, since coverage never falls. A lost hit that has no outcome ends as a listed failure, and
+leaves the verdicts. All of that is undone if the record comes back, or if the survey that follows finds another.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import NoReturn
+
+import numpy as np
+
+from beamloop.errors import BeamloopError
+from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind, stored_in
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.model.entries import REASON_LOST, Fact, Mark
+from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S = 4.0
+
+
+async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: LossRescan) -> NoReturn:
+    reports, suspects, surveyed = accounts.reports, BatchSet(), BatchSet()
+    away = BatchSet()  # Only in the archive when the logs were last read, so they may yet hold a duplicate.
+    lost_frames = 0  # When the outcomes were last surveyed.
+    while True:
+        await asyncio.sleep(LOOK_EVERY_S)
+        counted = reports.counted()
+        # Before the holdings, so that a frame that is found again after them brings on another survey.
+        books = accounts.tally.books if reports.lost else []
+        lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in books)
+        holdings = (await edge_log.holdings()).values()
+        if not all(holdings):
+            suspects = BatchSet()
+            continue
+        on_edge = BatchSet.union(held.batches for held in holdings if held)
+        absent = counted - on_edge - BatchSet.union(held.archived for held in holdings if held)
+        reports.lost, suspects = absent & suspects, absent
+        if newly_lost := (reports.lost & reports.accepted) - accounts.tally.unfolded():
+            log.error("%d counted batches are on no edge node", len(newly_lost))
+            await _mark_all(accounts, newly_lost)
+            accounts.following.await_again(newly_lost)
+            lost_now = -1  # It was counted before these, which may all be found again by the next look.
+        await _fail_superseded(accounts)
+        unsurveyed = reports.lost - surveyed - reports.accepted
+        back = away & on_edge
+        with suppress(BeamloopError):
+            if of_kind(unsurveyed, *FRAME_KINDS):
+                await survey.find_duplicates(BatchSet())
+            elif back:
+                await survey.find_duplicates(on_edge - back)
+            # A hit that is lost keeps its outcome, and may since have been found again.
+            news = unsurveyed or lost_now != lost_frames or (back and back == away)
+            if news and of_kind(reports.lost, Kind.OUTCOMES):
+                await survey.forget_lost_outcomes(on_edge)
+                lost_frames = lost_now
+            surveyed.update(unsurveyed)
+            away = counted - on_edge - reports.lost if reports.lost else BatchSet()
+        surveyed &= reports.lost
+
+
+async def _mark_all(accounts: LedgerState, batches: BatchSet) -> None:
+    for book in accounts.tally.books[::-1]:
+        for number in book.windows[::-1]:
+            places = mark_lost(await book.loaded_page(number), batches, book.epoch.indexing.version)
+            if len(places):
+                accounts.tally.wrote(book, number, places)
+                accounts.fold()
+
+
+async def _fail_superseded(accounts: LedgerState) -> None:
+    """A lost hit cannot be indexed again, so it fails under its epoch's new version."""
+    for book in [it for it in accounts.tally.books if accounts.reports.lost and it.epoch.superseded]:
+        for place in [] if book.final else np.flatnonzero(book.marked(Mark.LOST)).tolist():
+            page = await book.loaded_page(number := book.windows[place])
+            if len(places := mark_lost(page, accounts.reports.lost, book.epoch.indexing.version)):
+                accounts.tally.wrote(book, number, places)
+                accounts.fold()
+
+
+def mark_lost(page: Table, batches: BatchSet, version: int = 0) -> np.ndarray:
+    """Returns the places of the entries whose record lay in one of these batches."""
+    lost = stored_in(page, batches)
+    page["marks"][lost] |= Mark.LOST.value
+    hit, to_recheck = page["marks"] & Mark.HIT.value != 0, page["facts"] & Fact.TO_RECHECK.value != 0
+    unanswered = lost & (hit | to_recheck) & (page["status"] == Status.NONE)
+    page["status"][unanswered], page["reason"][unanswered] = Status.FAILED, REASON_LOST
+    page["outcome_checksum"][unanswered], page["version"][unanswered] = np.iinfo(np.uint32).max, version
+    # Blanks leave with the hits, so that the loss cannot bias the hit rate.
+    if (unanswered & hit).any():
+        page["marks"][lost] &= ~np.uint16(Mark.USABLE.value)
+    return np.flatnonzero(lost)

@@ -1,0 +1,1 @@
+"""Feeds the counts to `verdicts`, and keeps each epoch's sample, intervals and verdict."""

@@ -1,0 +1,313 @@
+"""A second review of the same frames, with the outcomes of the hutch's own indexer, and the choice between the two.
+
+Each review holds one indexer's outcomes and nothing else, and a verdict comes whole from one of them. So no comparison
+mixes two indexers. The centre's verdict is shown once its sample on both sides of the move takes in the hutch's. That
+choice counts answers and never looks at what they say, so it does not pick the luckier of two tests.
+
+The hutch's outcomes are not records: they count towards no coverage, and their hits are still sent to the centre.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Protocol
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.judging.hutch_sample import FIRST_S, NEAR_S, HutchSample
+from beamloop.ledger.judging.sample import Book
+from beamloop.ledger.judging.tag_review import TagReview
+from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
+from beamloop.model.records import Table
+from beamloop.model.results import HutchResult, Interval, JetStep, Verdict
+from beamloop.verdicts.tally import TALLY
+
+# The share of the hutch's sample that the centre must have answered to take over, and then to stay.
+TAKES_OVER, STAYS = 0.9, 0.75
+ENOUGH_HITS = (
+    100  # A smaller sample of the hutch's is not worth preferring to what the centre has, or soon will.
+)
+# A trial reads a stay up to 8 s after its end. So the newest retired epochs keep the tallies of their last slices.
+KEPT_TAILS, TAIL_SLICES = 32, 400
+
+
+class ExpiringBook(Book, Protocol):
+    @property
+    def expired(self) -> int:
+        """How many of its first frames can no longer be resent."""
+
+
+class Findings(NamedTuple):
+    """What a result gets from the hutch."""
+
+    result: HutchResult
+    jet_steps: tuple[JetStep, ...]
+
+
+class _Ends(msgspec.Struct, frozen=True):
+    """The hutch's answered hits in each of an epoch's first slices and its last, a byte for each."""
+
+    first: bytes = b""
+    last: bytes = b""
+    slices: int = 0
+
+
+class _Checkpoint(msgspec.Struct, frozen=True):
+    review: bytes
+    retired: tuple[_Ends, Findings] | None
+
+
+class HutchReview:
+    """Samples the newest steady epoch and its reference. Older ones keep only their evidence."""
+
+    def __init__(self, centre: VerdictState, config: VerdictConfig | None = None) -> None:
+        self._centre = centre
+        self._review = VerdictState(
+            centre.grid, config, self._new_sample, own_indexer=True, memory=centre.memory
+        )
+        self._samples: dict[int, HutchSample] = {}
+        self._books: dict[int, ExpiringBook] = {}
+        self._retired: dict[int, tuple[_Ends, Findings]] = {}
+        self._tails: dict[int, tuple[int, Table]] = {}  # With the first slice of each.
+        self._unsettled: set[int] = set()  # Epochs with outcomes or slices that are not tallied yet.
+        self._findings: dict[int, tuple[int, Findings]] = {}  # With the window in which they were worked out.
+        self._shown: dict[int, Verdict] = {}
+        self._restored: set[int] = set()  # Epochs whose sample is in a checkpoint, until their next update.
+        self._oldest_sampled = 0
+
+    def update(self, books: Iterable[tuple[ExpiringBook, list[int]]]) -> list[int]:
+        """Call it after the centre's review has had the same changes. Returns the epochs with news from here."""
+        news, sampled = sorted(self._unsettled), self._sampled_epochs()
+        oldest = sampled[-1] if sampled else 0
+        overtaken = [n for n in range(self._oldest_sampled, oldest) if n in self._samples]
+        self._oldest_sampled = oldest
+        changes = {n: (self._books[n], list[int]()) for n in news + overtaken}
+        for number, (book, changed) in sorted((changes | {it[0].epoch.number: it for it in books}).items()):
+            is_over = number < oldest and (
+                number not in self._centre.samples or book.expired >= book.captured
+            )
+            if number in self._retired or (
+                is_over and number not in self._samples and number not in self._restored
+            ):
+                continue
+            self._books[number] = book
+            self._review.update(book, changed)
+            self._unsettled.discard(number)
+            if book.epoch.end_frame is not None and number in news:
+                self._review.catch_up(number)
+            if not self._review.is_current(number):
+                self._unsettled.add(number)
+            elif is_over:
+                self._retire(number)
+        return sorted({*news, *overtaken})
+
+    def forget(self, number: int) -> None:
+        """The epoch has a new indexing version. It is sampled anew only if the current verdict needs it."""
+        self._review.forget(number)
+        for known in self._books, self._samples, self._retired, self._tails, self._findings:
+            known.pop(number, None)
+        self._restored.discard(number)
+        self._unsettled.discard(number)
+
+    def choose(self, room: int) -> tuple[int, list[int]] | None:
+        """An epoch, and at most `room` of its hits. Those that are never noted stay out of the sample."""
+        for number in self._sampled_epochs():
+            sample = self._samples.get(number)
+            if sample and sample.book.epoch.has_cell and (frames := sample.choose(room)):
+                return number, frames
+        return None
+
+    def is_awaited(self, number: int) -> bool:
+        """Whether people have just moved to this epoch, and wait for a verdict that rests on the hutch's sample."""
+        sample, shown = self._samples.get(number), self._shown.get(number)
+        if sample is None or sample.book.captured > FIRST_S * sample.book.rate_hz:
+            return False
+        return shown is not None and (shown.indexer, shown.yield_) == ("hutch", "undecided")
+
+    def note(
+        self, number: int, frames: list[int], resolutions_a: Sequence[float | None], version: int = 0
+    ) -> None:
+        """As `HutchSample.note`. `version` is the indexing version that the hits came with."""
+        if frames and number in self._samples and version == self._review.version_of(number):
+            self._samples[number].note(frames, resolutions_a)
+            self._unsettled.add(number)
+
+    def tallies(self, number: int, first: int, end: int) -> Table:
+        """Of these slices of an epoch that is being sampled, or was lately."""
+        if number in self._samples:
+            return self._samples[number].tallies_of(first, end)
+        start, tail = self._tails.get(number, (0, np.zeros(0, TALLY)))
+        return tail[max(first - start, 0) : max(end - start, 0)]
+
+    def own_verdict(self, number: int, of_centre: Verdict) -> Verdict:
+        """The verdict to publish for an epoch, given the centre's."""
+        last, against = self._shown.get(number), of_centre.against
+        if self._centre_leads(number, against):
+            if last and last.indexer == "hutch" and against is not None:
+                # The calls that people have seen stand for as long as the other indexer leans their way.
+                self._centre.uphold(number, last)
+                of_centre = self._centre.own_verdict(number)
+            shown = of_centre
+        else:
+            self._review.uphold(number, last or Verdict())
+            found = Verdict() if against is None else self._review.verdict(number, against)
+            shown = replace(found, indexer="hutch")
+        self._shown[number] = shown
+        return shown
+
+    def verdict(self, number: int, against: int) -> Verdict:
+        earlier, later = sorted((number, against))
+        if self._centre_leads(later, earlier):
+            return self._centre.verdict(number, against)
+        return replace(self._review.verdict(number, against), indexer="hutch")
+
+    def tags_of(self, number: int) -> TagReview:
+        return self._review.tags_of(number)
+
+    def uphold(self, number: int, published: Verdict) -> None:
+        """Take over what another ledger published."""
+        self._shown[number] = published
+
+    def best(self, among: Iterable[int]) -> int | None:
+        """The centre's choice, unless the hutch prefers a setting for which the centre has no figures."""
+        among, centre, own = list(among), self._centre, self._review
+        chosen = centre.best(among)
+        at_hutch = [n for n in among if n in self._shown and self._shown[n].indexer == "hutch"]
+        unknown = [n for n in at_hutch if not centre.has_yield(n)]
+        if not any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown):
+            return chosen
+        ours = own.best(among)
+        if ours is None or chosen is None or own.has_yield(chosen):
+            return chosen if ours is None else ours
+        if centre.has_yield(ours):
+            return chosen
+        # No one indexer has seen both. The newest setting that both have indexed says how the two differ.
+        shared = (n for n in sorted(among, reverse=True) if _has_indexed(own, n) and _has_indexed(centre, n))
+        factor = next((_yield(centre, n).value / _yield(own, n).value for n in shared), 1.0)
+        return ours if factor * _yield(own, ours).low > _yield(centre, chosen).low else chosen
+
+    def findings(self, number: int) -> Findings | None:
+        """While the centre's verdict on an open epoch is shown, these are worked out only once a window."""
+        if (sample := self._samples.get(number)) is None:
+            return self._retired[number][1] if number in self._retired else None
+        tallies, is_open = sample.tallies, sample.book.epoch.end_frame is None
+        window, known = len(sample.waiting) // self._centre.grid.window_slices, self._findings.get(number)
+        if (
+            known
+            and known[0] == window
+            and (window or known[1].result.yield_)
+            and is_open
+            and self._shown.get(number, Verdict()).indexer != "hutch"
+        ):
+            return known[1]
+        near = round(NEAR_S / sample.book.slice_s) or 1
+        report, recent = self._review.report(number), tallies[-near:]
+        result = HutchResult(
+            *sample.totals(),
+            report.index_rate,
+            report.yield_,
+            report.resolution_a,
+            stale=bool(
+                is_open
+                and len(recent) == near
+                and recent["hits"][: near // 2].any()
+                and not recent["answered"].any()
+            ),
+        )
+        self._findings[number] = window, Findings(result, report.jet_steps)
+        return self._findings[number][1]
+
+    def jet_steps(self, number: int, of_centre: tuple[JetStep, ...]) -> tuple[JetStep, ...]:
+        """The steps that either review has found, each once. Only one of them may know what it did to the yield."""
+        found, near = self.findings(number), 2 * self._centre.grid.window_frames
+        steps = list(of_centre)
+        for own in found.jet_steps if found else ():
+            same = [step for step in of_centre if abs(step.frame - own.frame) <= near]
+            if not same or (own.metric == "yield" and all(step.metric != "yield" for step in same)):
+                steps = [own, *(step for step in steps if step not in same)]
+        return tuple(sorted(steps, key=lambda step: step.frame)[-SHOWN_STEPS:])
+
+    def checkpoint(self, number: int) -> bytes:
+        if number not in self._samples and number not in self._retired:
+            return b""
+        return msgspec.msgpack.encode(_Checkpoint(self._review.checkpoint(number), self._retired.get(number)))
+
+    def restore(self, number: int, checkpoint: bytes) -> None:
+        if checkpoint:
+            saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+            self._review.restore(number, saved.review)
+            if saved.retired:
+                self._retired[number] = saved.retired
+            else:
+                self._restored.add(number)
+
+    def _new_sample(self, book: Book) -> HutchSample:
+        self._restored.discard(book.epoch.number)
+        self._samples[book.epoch.number] = sample = HutchSample(book, self._centre.grid)
+        return sample
+
+    def _sampled_epochs(self) -> list[int]:
+        """Newest first."""
+        current = self._centre.current
+        return [number for number in (current, self._centre.reference_of(current)) if number is not None]
+
+    def _retire(self, number: int) -> None:
+        self._review.catch_up(number)
+        if findings := self.findings(number):
+            self._retired[number] = self._ends(number), findings
+        size = len(self._samples[number].waiting)
+        start = max(size - TAIL_SLICES, 0)
+        self._tails[number] = start, self._samples[number].tallies_of(start, size).copy()
+        if len(self._tails) > KEPT_TAILS:
+            del self._tails[min(self._tails)]
+        self._review.retire(number)
+        del self._books[number], self._samples[number], self._findings[number]
+
+    def _ends(self, number: int) -> _Ends:
+        if (sample := self._samples.get(number)) is None:
+            return self._retired[number][0] if number in self._retired else _Ends()
+        answered, near = sample.tallies["answered"], round(NEAR_S / sample.book.slice_s) or 1
+        first, last = (each.astype(np.uint8).tobytes() for each in (answered[:near], answered[-near:]))
+        return _Ends(first, last, len(sample.waiting))
+
+    def _share_answered(self, number: int, *, at_end: bool) -> float:
+        """How much of the hutch's sample near one end of an epoch the centre has tallied too."""
+        ends = self._ends(number)
+        own = np.frombuffer(ends.last if at_end else ends.first, np.uint8)
+        first = (ends.slices - len(own)) * at_end
+        if (theirs := self._centre.answered(number, first, first + len(own))) is None:
+            return 1.0
+        # On a starved machine the hutch has a few hits, perhaps just those that the centre has not reached.
+        if (size := int(own.sum())) < ENOUGH_HITS and theirs.sum() >= 2 * size:
+            return 1.0
+        return float(np.minimum(own[: len(theirs)], theirs).sum() / size)
+
+    def _centre_leads(self, later: int, earlier: int | None) -> bool:
+        if (
+            earlier is not None
+            and self._centre.differences(later, earlier)
+            and not self._review.differences(later, earlier)
+        ):
+            return not (self._review.has_yield(later) and self._review.has_yield(earlier))
+        last = self._shown.get(later)
+        has_led = last and (last.indexer, last.against) == ("centre", earlier) and "yield" in last.change
+        shares = [self._share_answered(later, at_end=False)]
+        shares += [] if earlier is None else [self._share_answered(earlier, at_end=True)]
+        if min(shares) >= (STAYS if has_led else TAKES_OVER):
+            return True
+        numbers = [later] if earlier is None else [earlier, later]
+        if not all(self._review.has_yield(number) for number in numbers):
+            return True
+        # A sample on which the built-in indexer fails altogether is left to a plug-in that does not.
+        return not any(_has_indexed(self._review, n) for n in numbers) and any(
+            _has_indexed(self._centre, n) for n in numbers
+        )
+
+
+def _yield(review: VerdictState, number: int) -> Interval:
+    return review.evidence(number).interval("yield") or Interval(0.0, 0.0, 1.0)
+
+
+def _has_indexed(review: VerdictState, number: int) -> bool:
+    return review.has_yield(number) and not review.evidence(number).mean.estimates["yield"].none_seen

@@ -1,0 +1,259 @@
+"""Keeps `VerdictState` in step with the books, and reads each epoch's intervals and verdict from it. No I/O.
+
+An epoch that can get no more work is retired from the review, and only its last intervals are kept. A late record
+brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
+"""
+
+from collections.abc import Container, Mapping
+
+import msgspec
+import numpy as np
+
+from beamloop.config.instrument import KnobConfig
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.errors import Corrupt
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
+from beamloop.ledger.judging.assessment import Assessment, Shown, remote_result
+from beamloop.ledger.judging.best_setting import BestSetting, newest_steady_like
+from beamloop.ledger.judging.hutch_review import HutchReview
+from beamloop.ledger.judging.tag_review import judged_tags
+from beamloop.ledger.judging.verdict_state import VerdictState
+from beamloop.model.results import Result, TagResult, Verdict
+from beamloop.verdicts.knob_memory import KnobMemory
+
+# Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
+LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
+WAKES_AT_ONCE = 2  # Each reads its epoch's pages.
+
+
+class _Saved(msgspec.Struct, frozen=True):
+    review: bytes
+    retired: Assessment | None
+    hutch: bytes = b""
+    resting: bool = False
+
+
+class Judge:
+    """The centre's review and the hutch's, and each epoch's state in them: withheld, awake, resting or retired."""
+
+    def __init__(
+        self,
+        tally: EpochJoin,
+        config: VerdictConfig,
+        *,
+        at_hutch: bool = False,
+        knobs: Mapping[str, KnobConfig] | None = None,
+    ) -> None:
+        tolerances = {name: knob.tolerance for name, knob in (knobs or {}).items()}
+        self.review = VerdictState(tally.grid, config, memory=KnobMemory(knobs))
+        self.hutch = HutchReview(self.review, config) if at_hutch else None
+        self.best = BestSetting(tally, self.review, self.hutch, tolerances)
+        self.retired: dict[int, Assessment] = {}  # Also those that rest.
+        self._active: set[int] = set()  # Epochs whose slices have changed since `rest_and_wake`.
+        self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.
+        self.first_recent = 0  # The older epoch of the verdict that was current when reading began.
+        self._tally = tally
+        self._books = tally.books
+        self._unjudged: set[int] = set()  # Epochs whose books have changed since the review last saw them.
+        self._restored: set[int] = set()
+        self._loading: set[int] = set()  # Epochs whose review is waiting for pages.
+        self._pending: dict[int, int] = {}  # As last assessed.
+
+    def withhold(self) -> None:
+        """Keep all epochs before those of the current verdict from the review. Call it before any `note`."""
+        steady = [book.epoch.number for book in self._books if book.epoch.kind == "steady"]
+        self.first_recent = next((n for n in steady[-2::-1] if _may_have_frames(self._books[n])), 0)
+        self.withheld = set(range(self.first_recent))
+
+    def admit(self, number: int) -> None:
+        """The next `note` of this epoch takes it into the review."""
+        self.withheld.remove(number)
+
+    def saved(self, number: int) -> bytes:
+        if number in self._unjudged:
+            return b""
+        hutch = self.hutch.checkpoint(number) if self.hutch else b""
+        resting = number in self.review.resting
+        return msgspec.msgpack.encode(
+            _Saved(self.review.checkpoint(number), self.retired.get(number), hutch, resting)
+        )
+
+    def restore(self, book: EpochEntries, judged: bytes) -> None:
+        if not judged:
+            self._unjudged.add(book.epoch.number)
+            return
+        try:
+            saved = msgspec.msgpack.decode(judged, type=_Saved)
+            self.review.restore(book.epoch.number, saved.review)
+            if self.hutch:
+                self.hutch.restore(book.epoch.number, saved.hutch)
+        except (msgspec.DecodeError, ValueError) as error:
+            raise Corrupt(f"its verdicts were written by another release: {error}") from None
+        self._restored.add(book.epoch.number)
+        if saved.retired:
+            self.retired[book.epoch.number] = saved.retired
+        if saved.resting:
+            self.review.resting[book.epoch.number] = book
+
+    def is_final(self, number: int) -> bool:
+        return number in self.retired and number not in self.review.resting
+
+    def rest_and_wake(self, stuck: Container[int] = ()) -> None:
+        """Keep samples only for the epochs of the current verdict, and for those that backfill takes next.
+
+        The `stuck` ones have hits that cannot be indexed for now, and must not keep later epochs resting.
+        """
+        review, hits, slices, woken = self.review, 0, 0, 0
+        recent = self._first_of_verdict()
+        older = sorted(n for n in (*review.samples, *review.resting) if n < recent and n not in self.withheld)
+        for place, number in enumerate(n for n in older if n not in stuck):
+            book = self._books[number]
+            if place < LEAST_AWAKE or (hits < AWAKE_HITS and slices < MOST_AWAKE_SLICES):
+                totals = book.totals
+                hits, slices = hits + totals["hits"] - totals["refined"], slices + book.slice_count
+                if number in self.retired and woken < WAKES_AT_ONCE:
+                    del self.retired[number]
+                    self._tally.touch(number)
+                    woken += 1
+            elif number in review.samples and self._is_idle(book):
+                self._retire(book)
+                review.resting[number] = book
+                self._tally.touch(number)
+        self._active = set()
+
+    def _is_idle(self, book: EpochEntries) -> bool:
+        number = book.epoch.number
+        if number in self._active or book.expired < book.captured or self._tally.is_unread(number):
+            return False
+        return self.review.is_current(number) and not self.review.samples[number].pending.any()
+
+    def _retire(self, book: EpochEntries) -> None:
+        number = book.epoch.number
+        self.review.catch_up(number)
+        self.retired[number] = self.assess(book)
+        self.review.retire(number)
+        self._pending.pop(number)
+
+    def _supersede(self, book: EpochEntries) -> None:
+        """It has a new indexing version. Unless the current verdict needs it, it rests until backfill comes near."""
+        review, number = self.review, book.epoch.number
+        if self.hutch:
+            self.hutch.forget(number)
+        if number in review.resting and number not in self.retired:
+            return  # Its turn has come.
+        if number >= self._first_of_verdict():
+            self.retired.pop(number, None)
+        elif number in self.retired or number in review.samples:
+            hit_rate, _, verdict, steps = self.retired.get(number) or self.assess(book)
+            self.retired[number] = Assessment(
+                hit_rate, remote_result(book, 0, None, None, None), verdict, steps
+            )
+            review.retire(number)
+            review.resting[number] = book
+            self._pending.pop(number, None)
+            self._loading.discard(number)
+
+    def _first_of_verdict(self) -> int:
+        return self.review.reference_of(self.review.current) or 0
+
+    def has_weighed(self, book: EpochEntries) -> bool:
+        """Whether its assessment takes in all that its book holds."""
+        if book.epoch.superseded and book.totals["refined"] == book.totals["hits"]:
+            self.review.catch_up(book.epoch.number)
+        return not self.review.is_superseded(book) and self.review.is_current(book.epoch.number)
+
+    def note(self, changes: Changes) -> Changes:
+        """Returns the changes, with every other epoch whose assessment may differ because of them."""
+        changes = {number: [] for number in sorted(self._loading)} | changes
+        affected = dict(changes)
+        for number in self.withheld.intersection(changes):
+            if changes.pop(number) or number not in self._restored:
+                self._unjudged.add(number)
+                self.retired.pop(number, None)
+        for number in (self._tally.unread or set()).intersection(changes):
+            # Hours of slices may have just been charted, of which nothing is read yet.
+            indices = np.array(changes[number], np.int64)
+            with_frames = self._books[number].slices["included"][indices] > 0
+            changes[number] = affected[number] = indices[with_frames].tolist()
+        for number in self._unjudged.intersection(changes):
+            self._unjudged.remove(number)
+            changes[number] = affected[number] = list(range(self._books[number].slice_count))
+        updated = []
+        for number, slices in changes.items():
+            if self.review.is_superseded(self._books[number]):
+                self._supersede(self._books[number])
+            if number in self.retired and not slices:
+                continue
+            self.retired.pop(number, None)
+            if slices:
+                self._active.add(number)
+            self.review.update(book := self._books[number], slices)
+            self._loading.discard(number)
+            if not self.review.is_current(number):
+                self._loading.add(number)
+            elif book.final:
+                self._retire(book)
+                if book.epoch.kind == "steady":  # It may have changed which setting is the best.
+                    affected.setdefault(newest_steady_like(self._books, book), [])
+            updated.append(number)
+        if self.hutch:
+            recent = ((self._books[n], slices) for n, slices in changes.items() if n >= self.first_recent)
+            updated += self.hutch.update(recent)
+        for number in updated:
+            for each in number, *self.review.judged_against(number):
+                affected.setdefault(each, [])
+        return affected
+
+    def dispatched(self) -> Changes:
+        """The epochs that have more or fewer hits on their way than when they were last assessed."""
+        samples = self.review.samples
+        return {n: [] for n, known in self._pending.items() if int(samples[n].pending.sum()) != known}
+
+    def show(self, book: EpochEntries) -> Shown:
+        number, (hit_rate, remote, verdict, steps) = book.epoch.number, self.assess(book)
+        if self.hutch is None or book.epoch.kind != "steady" or not book.epoch.has_cell:
+            return Shown(hit_rate, remote, None, verdict, steps)
+        verdict, found = self.hutch.own_verdict(number, verdict), self.hutch.findings(number)
+        return Shown(
+            hit_rate, remote, found.result if found else None, verdict, self.hutch.jet_steps(number, steps)
+        )
+
+    def tags(self, result: Result, old: Result | None) -> list[TagResult]:
+        """Each tag's figures and verdict, by the indexers that the result's own rest on. Calls of `old` may stand."""
+        number, last = (
+            result.epoch,
+            old.tags if old and old.indexing.version == result.indexing.version else (),
+        )
+        reviews = {"centre": self.review, "hutch": self.hutch or self.review}
+        shown, judging = (reviews[site].tags_of(number) for site in (result.indexer, result.verdict.indexer))
+        return judged_tags(number, result.verdict, last, shown=shown, judging=judging)
+
+    def uphold(self, published: Result) -> None:
+        """Take over what another ledger published."""
+        self.review.uphold(published.epoch, published.verdict, published.jet_steps)
+        if self.hutch:
+            self.hutch.uphold(published.epoch, published.verdict)
+
+    def compare(self, number: int, against: int) -> Verdict:
+        return (self.hutch or self.review).verdict(number, against)
+
+    def assess(self, book: EpochEntries) -> Assessment:
+        """By the centre's outcomes."""
+        number = book.epoch.number
+        if kept := self.retired.get(number):
+            return kept._replace(verdict=self.review.own_verdict(number))
+        report = self.review.report(number)
+        self._pending[number] = report.pending
+        if not book.epoch.has_cell:  # Slices without a hit would make up a yield of zero.
+            steps = tuple(step for step in report.jet_steps if step.metric != "yield")
+            return Assessment(
+                report.hit_rate, remote_result(book, 0, None, None, None), report.verdict, steps
+            )
+        remote = remote_result(book, report.pending, report.index_rate, report.yield_, report.resolution_a)
+        return Assessment(report.hit_rate, remote, report.verdict, report.jet_steps)
+
+
+def _may_have_frames(book: EpochEntries) -> bool:
+    """With beam and jet. Of an epoch that has not been read yet, only the map tells."""
+    return bool(book.totals["usable"] or (book.captured and not book.included))

@@ -1,0 +1,425 @@
+"""Which of an epoch's hits have been sent for indexing, and in what order.
+
+Within a slice, hits are taken in hash order, and the choice never looks at an outcome. Every hit that is taken gets the
+next *ticket*. All tickets below the *front* are answered, and their outcomes are in the tallies. Outcomes from the
+front on are held back in `sent`, in order, because whatever finishes first is a biased sample.
+
+Another ledger's tickets are unknown, but it kept to the same order. So an outcome that nobody here asked for shows that
+every hit before it in its slice was sent too. Those are *inherited*: they are tallied at once, answered or not.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Protocol
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+import zstandard
+from msgspec.structs import astuple
+
+from beamloop.ledger.indexing.rechecks import Rechecks, unanswered_hits
+from beamloop.ledger.judging.hash_order import NO_KEY, Integers, highest_answered, next_rows, sample_keys
+from beamloop.ledger.judging.long_epochs import KeptSlices
+from beamloop.model.entries import ENTRY, Mark
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import Status, Table
+from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.outcomes import SENT
+from beamloop.verdicts.tag_tally import count_tag
+from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
+
+# Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
+MAX_SENT = 100_000
+SLICES_A_SEARCH = 1024
+TAG_CHUNK_ROWS = 400
+
+_INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
+_FAILED = Status.FAILED.value
+
+Counts = npt.NDArray[np.int32]
+
+_NO_TICKETS = np.zeros(0, np.int64)
+# The highest key that was taken here or inherited, and the highest that was inherited.
+_REACH = np.dtype([("taken", "<i8"), ("inherited", "<i8")])
+
+
+class _Saved(msgspec.Struct, frozen=True, array_like=True):
+    size: int
+    tables: list[bytes]
+    tag_chunks: list[bytes] = []
+
+
+class Book(Protocol):
+    """The ledger's account of one epoch."""
+
+    @property
+    def epoch(self) -> Epoch: ...
+
+    @property
+    def slices(self) -> Table:
+        """A SLICE for every slice so far."""
+
+    @property
+    def captured(self) -> int: ...
+
+    @property
+    def included(self) -> int: ...
+
+    @property
+    def rate_hz(self) -> float:
+        """The rate at which this epoch's frames were taken."""
+
+    @property
+    def slice_s(self) -> float:
+        """How long one slice of this epoch lasts."""
+
+    @property
+    def sparse(self) -> bool:
+        """It holds a leap of the counter, so `captured` says nothing about its length in time."""
+
+    @property
+    def totals(self) -> Mapping[str, int]:
+        """The sum of each field of the slices."""
+
+    def entries(self, index: int, /) -> Table | None:
+        """An ENTRY for every captured frame of a slice. None while they are being read from disk: ask again."""
+
+    def first_frame_of(self, index: int, /) -> int: ...
+
+    def slice_of(self, frame: int, /) -> int:
+        """The index of its slice, or -1. After a leap of the counter, slices need not be in the order of frames."""
+
+
+class Sample:
+    def __init__(self, book: Book, *more_by_row: Table) -> None:
+        self.book = book
+        self.kept = KeptSlices()
+        self.rechecks = Rechecks(book.entries)
+        self._size = 0
+        self._tags = len(book.epoch.tagging.labels)
+        # Tables with a row for each kept slice. The first holds the tallies, and the last ones those of each tag.
+        self._by_row = [np.zeros(0, TALLY), *more_by_row, *(np.zeros(0, TALLY) for _ in range(self._tags))]
+        self._tag_chunks: dict[int, bytes] = {}  # Of those, compressed, while they have not changed.
+        self._reach = np.zeros(0, _REACH)  # By row too, but of no use to another ledger.
+        self._pending, self._waiting = np.zeros(0, np.int32), np.zeros(0, np.int32)
+        self._first_waiting = 0  # No slice before it has a waiting hit.
+        self._stale: set[int] = set()  # Slices whose tally is out of date.
+        self._holes: set[int] = set()  # Slices that may have inherited hits which nobody is indexing.
+        # By slice, one for every frame: 0 is none. Kept only while one of them is in `sent`.
+        self._tickets: dict[int, Integers] = {}
+        self._front = 1
+        self._sent = np.zeros(0, SENT)
+        self._n_sent = 0
+
+    @property
+    def tallies(self) -> Table:
+        """One for each slice, but see `kept` for a long epoch. Its first and last minutes are always whole."""
+        return self._tallies[: self._size - self.kept.dropped]
+
+    @property
+    def _tallies(self) -> Table:
+        return self._by_row[0]
+
+    @property
+    def tag_tallies(self) -> list[Table]:
+        return [table[: len(self.tallies)] for table in self._by_row[len(self._untagged_tables) :]]
+
+    def tallies_of(self, first: int, end: int) -> Table:
+        """Those that are kept of these slices."""
+        if not self.kept.dropped:
+            return self.tallies[first:end]
+        low, high = self.kept.indices(self._size).searchsorted([first, end])
+        return self.tallies[low:high]
+
+    @property
+    def sent(self) -> Table:
+        return self._sent[: self._n_sent]
+
+    @property
+    def pending(self) -> Counts:
+        """For each slice: hits that were taken and have no outcome yet."""
+        return self._pending[: self._size]
+
+    @property
+    def waiting(self) -> Counts:
+        """For each slice: hits that are neither answered nor taken."""
+        return self._waiting[: self._size]
+
+    @property
+    def is_current(self) -> bool:
+        """False while some entries are awaited from disk."""
+        return not self._stale
+
+    def oldest_waiting(self, most: int) -> list[int]:
+        """The first slices that have waiting hits. The work does not grow with the epoch's finished part."""
+        found, start = list[int](), self._first_waiting
+        while start < self._size and len(found) < most:
+            found += (start + np.flatnonzero(self.waiting[start : start + SLICES_A_SEARCH] > 0)).tolist()
+            start += SLICES_A_SEARCH
+            self._first_waiting = found[0] if found else min(start, self._size)
+        return found[:most]
+
+    def has_waiting(self) -> bool:
+        first = self._first_waiting
+        return first < self._size and bool(self._waiting[first] > 0 or self.oldest_waiting(1))
+
+    def is_pending(self, frame: int) -> bool:
+        if (index := self.book.slice_of(frame)) < 0:
+            return False
+        if self.rechecks.is_pending(index, row := frame - self.book.first_frame_of(index)):
+            return True
+        tickets = self._tickets.get(index, _NO_TICKETS)
+        place = tickets[row] - self._front if row < len(tickets) else -1
+        return bool(place >= 0 and not self._sent[place]["status"])
+
+    def pending_among(self, frames: list[int]) -> list[int]:
+        if frames and not (self.book.sparse or self.rechecks.has_pending):
+            first, last = self.book.slice_of(min(frames)), self.book.slice_of(max(frames))
+            if not self.pending[max(first, 0) : last + 1].any():
+                return []
+        return list(filter(self.is_pending, frames))
+
+    def saved_tallies(self) -> bytes:
+        tables = [table[: len(self.tallies)].tobytes() for table in self._untagged_tables]
+        chunks = [self._tag_chunk(n) for n in range(-(-len(self.tallies) // TAG_CHUNK_ROWS)) if self._tags]
+        return zstandard.compress(msgspec.msgpack.encode(_Saved(self._size, tables, chunks)), -1)
+
+    def adopt(self, saved: bytes) -> None:
+        """Start from a predecessor's work, so that slices that have not changed since need not be read."""
+        self._restore(saved)
+        self.waiting[:] = unanswered_hits(self.book.slices)
+        self.rechecks.refresh(self.book.slices, np.flatnonzero(self.book.slices["to_recheck"]))
+        self._first_waiting = 0
+        slices = self.book.slices[indices := self.kept.indices(self._size)]
+        differs = (self.tallies["unanswered"] > 0) | (self.tallies["frames"] != slices["usable"])
+        for own, theirs in (
+            ("hits", "usable_hits"),
+            ("answered", "usable_refined"),
+            ("indexed", "usable_indexed"),
+        ):
+            differs |= self.tallies[own] != slices[theirs]
+        self._stale.update(indices[differs].tolist())
+
+    def refresh(self, changed: Iterable[int]) -> None:
+        self._grow(len(self.book.slices))
+        self._stale.update(changed)
+        for index in self._stale & self._tickets.keys():
+            if (entries := self.book.entries(index)) is not None:
+                self._pending[index] = _note_answers(self._sent, self._front, entries, self._tickets[index])
+        self._advance_front()
+        touched, slices = np.array(sorted(self._stale), np.int64), self.book.slices
+        if self.kept.dropped:
+            with_tickets = self._stale & self._tickets.keys()
+            self._stale = {*touched[self.kept.rows_of(touched) >= 0].tolist(), *with_tickets}
+        for index in sorted(self._stale):
+            if (entries := self.book.entries(index)) is not None:
+                self._count(index, entries)
+                self._stale.remove(index)
+        self._waiting[touched] = unanswered_hits(slices.take(touched)) - self._pending[touched]
+        self.rechecks.refresh(slices, touched)
+        self._first_waiting = min([self._first_waiting, *touched[:1].tolist()])
+
+    def take(self, index: int, count: int) -> list[int]:
+        """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk."""
+        if (entries := self.book.entries(index)) is None:
+            return []
+        first_frame = self.book.first_frame_of(index)
+        keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
+        tickets = _at_least(self._tickets.get(index, _NO_TICKETS), len(entries))
+        if not len(rows := next_rows(entries, keys, tickets, self._front, count)):
+            return []
+        self._tickets[index], self._sent = tickets, _at_least(self._sent, self._n_sent + len(rows))
+        reach = self._reach_of(index)
+        _give_tickets(self._sent, self._n_sent, self._front, reach, index, entries, keys, tickets, rows)
+        self._n_sent += len(rows)
+        self._pending[index] += len(rows)
+        self._waiting[index] -= len(rows)
+        return [first_frame + row for row in rows.tolist()]
+
+    def take_inherited(self, room: int) -> list[int]:
+        """Hits that were lost with another ledger. They widen the intervals until they are answered."""
+        frames: list[int] = []
+        for index in sorted(self._holes - self._stale):
+            if len(frames) >= room:
+                break
+            row = self.kept.row_of(index)
+            if row >= 0 and (count := int(self._tallies["unanswered"][row] - self._pending[index])) > 0:
+                frames += self.take(index, min(count, room - len(frames)))
+            else:
+                self._holes.remove(index)
+        return frames
+
+    @property
+    def _untagged_tables(self) -> list[Table]:
+        return self._by_row[: len(self._by_row) - self._tags]
+
+    def _tag_chunk(self, number: int) -> bytes:
+        """Compressing every tag's tallies of a long epoch at each checkpoint would outlast the ledger's lease."""
+        if (chunk := self._tag_chunks.get(number)) is None:
+            rows = slice(number * TAG_CHUNK_ROWS, (number + 1) * TAG_CHUNK_ROWS)
+            parts = [table[rows].tobytes() for table in self.tag_tallies]
+            chunk = bytes(memoryview(zstandard.compress(msgspec.msgpack.encode(parts), -1)))
+            if rows.stop <= len(self.tallies):
+                self._tag_chunks[number] = chunk
+        return chunk
+
+    def _restore(self, saved: bytes) -> None:
+        if saved:
+            size, tables, chunks = astuple(msgspec.msgpack.decode(zstandard.decompress(saved), type=_Saved))
+            parts = [msgspec.msgpack.decode(zstandard.decompress(it), type=list[bytes]) for it in chunks]
+            tables += [b"".join(part[tag] for part in parts) for tag in range(self._tags)]
+            self._grow(min(size, len(self.book.slices)))
+            for table, data in zip(self._by_row, tables, strict=True):
+                known = np.frombuffer(data, table.dtype).reshape(-1, *table.shape[1:])[: len(self.tallies)]
+                table[: len(known)] = known
+        self._grow(len(self.book.slices))
+
+    def _grow(self, size: int) -> None:
+        if size <= self._size:
+            return
+        if not self.kept.fits(size):
+            before, self.kept = self.kept.indices(self._size), KeptSlices(size)
+            self._keep_rows(np.isin(before, self.kept.indices(size)))
+        self._size, known, rows = size, len(self._reach), size - self.kept.dropped
+        self._by_row = [_at_least(table, rows) for table in self._by_row]
+        self._reach = _at_least(self._reach, rows)
+        self._reach[known:] = NO_KEY
+        self._pending, self._waiting = _at_least(self._pending, size), _at_least(self._waiting, size)
+
+    def _reach_of(self, index: int) -> Table:
+        """A view of one row. A slice that is not kept is in no tally, so nothing is remembered of it."""
+        row = self.kept.row_of(index)
+        return self._reach[row : row + 1] if row >= 0 else np.full(1, NO_KEY, _REACH)
+
+    def _keep_rows(self, staying: npt.NDArray[np.bool_]) -> None:
+        self._reach = self._reach[: len(staying)].compress(staying)
+        unmoved = int(np.append(staying, False).argmin()) // TAG_CHUNK_ROWS
+        self._tag_chunks = {number: it for number, it in self._tag_chunks.items() if number < unmoved}
+        for table in self._by_row:
+            rows = table[: len(staying)].compress(staying, axis=0)
+            table[: len(rows)], table[len(rows) : len(staying)] = rows, 0
+
+    def _advance_front(self) -> None:
+        unanswered = np.flatnonzero(self.sent["status"] == 0)
+        most = max(MAX_SENT, 2 * len(unanswered))
+        step = max(int(unanswered[0]) if len(unanswered) else self._n_sent, self._n_sent - most)
+        if step:
+            self._stale.update(self._sent["slice"][:step].tolist())
+            passed = self._sent["slice"][unanswered[unanswered < step]]
+            np.subtract.at(self._pending, passed, 1)
+            for index in set(passed.tolist()):
+                self._inherit_up_to(index, self._front + step)
+            words = self._sent.view(np.int64)  # A structured array is copied field by field.
+            words[: self._n_sent - step] = words[step : self._n_sent]
+            self._front += step
+            self._n_sent -= step
+
+    def _inherit_up_to(self, index: int, front: int) -> None:
+        """The slow hits that the front leaves behind must widen the intervals, and not drop out of them."""
+        tickets = self._tickets[index]
+        keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index), len(tickets))
+        highest = keys[(tickets > 0) & (tickets < front)].max()
+        inherited = self._reach_of(index)["inherited"]
+        inherited[0] = max(inherited[0], highest)
+
+    def _count(self, index: int, entries: Table) -> None:
+        first_frame = self.book.first_frame_of(index)
+        keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
+        highest = highest_answered(entries, keys)
+        taken, inherited = (reach := self._reach_of(index)).item()
+        if highest > taken:
+            reach[0] = inherited = highest
+        tickets = self._tickets.get(index, _NO_TICKETS)
+        tallied, any_held = _tallied(entries, keys, inherited, tickets, self._front, self._sent)
+        if (row := self.kept.row_of(index)) >= 0:
+            self._tally(row, first_frame, entries, tallied)
+        if not any_held:
+            self._tickets.pop(index, None)
+        if row >= 0 and self._tallies["unanswered"][row]:
+            self._holes.add(index)
+        else:
+            self._holes.discard(index)
+
+    def _tally(self, row: int, first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
+        count_slice(self._tallies, row, first_frame, entries, sampled)
+        self._tag_chunks.pop(row // TAG_CHUNK_ROWS, None)
+        for tag in range(self._tags):
+            count_tag(self._by_row[tag - self._tags], row, first_frame, entries, sampled, tag, self._tallies)
+
+
+def compile_kernels() -> Table:
+    """Run this module's kernels on a made-up slice, and return its tally."""
+    entries, tallies, sent = np.zeros(1, ENTRY), np.zeros(1, TALLY), np.zeros(1, SENT)
+    entries["marks"], entries["status"] = _INCLUDED | _HIT | _USABLE, Status.INDEXED
+    keys, tickets = sample_keys(0, 0, 1), np.zeros(1, np.int64)
+    rows = next_rows(entries, keys, tickets, 1, 1)
+    _give_tickets(sent, 0, 1, np.zeros(1, _REACH), 0, entries, keys, tickets, rows)
+    _note_answers(sent, 1, entries, tickets)
+    highest_answered(entries, keys)
+    count_slice(tallies, 0, 0, entries, _tallied(entries, keys, NO_KEY, tickets, 1, sent)[0])
+    count_tag(tallies.copy(), 0, 0, entries, np.ones(1, np.bool_), 0, tallies)
+    return tallies
+
+
+def _at_least(array: Table, size: int) -> Table:
+    if len(array) >= size:
+        return array
+    grown = np.zeros((max(size, 2 * len(array)), *array.shape[1:]), array.dtype)
+    if array.view(np.uint8).any():  # Memory that is never written takes no room.
+        grown[: len(array)] = array
+    return grown
+
+
+@kernel()
+def _give_tickets(
+    sent: Table,
+    start: int,
+    front: int,
+    reach: Table,
+    index: int,
+    entries: Table,
+    keys: Integers,
+    tickets: Integers,
+    rows: Integers,
+) -> None:
+    for offset in range(len(rows)):
+        row, place = rows[offset], sent[start + offset]
+        place["slice"], place["status"], place["resolution"] = index, 0, 0
+        counts = entries[row]["marks"] & _USABLE != 0 and keys[row] > reach[0]["inherited"]
+        place["usable"] = 1 + entries[row]["tag"] if counts else 0
+        tickets[row] = front + start + offset
+        reach[0]["taken"] = max(reach[0]["taken"], keys[row])
+
+
+@kernel()
+def _note_answers(sent: Table, front: int, entries: Table, tickets: Integers) -> int:
+    """Copy a slice's outcomes to their places in `sent`. Returns how many of its tickets are unanswered."""
+    unanswered = 0
+    for row in range(min(len(entries), len(tickets))):
+        if tickets[row] >= front:
+            entry, place = entries[row], sent[tickets[row] - front]
+            place["status"], place["resolution"] = entry["status"], resolution_code(entry["resolution_a"])
+            if (
+                entry["status"] == 0 and not entry["marks"] & _HIT
+            ):  # It is no hit any more, so nothing waits for it.
+                place["status"], place["usable"] = _FAILED, 0
+            unanswered += place["status"] == 0
+    return unanswered
+
+
+@kernel()
+def _tallied(
+    entries: Table, keys: Integers, inherited: int, tickets: Integers, front: int, sent: Table
+) -> tuple[npt.NDArray[np.bool_], bool]:
+    """Each sampled hit counts either in the tally or in `sent`. Also returns whether any ticket is still in `sent`."""
+    tallied, any_held = np.zeros(len(entries), np.bool_), False
+    for row in range(len(entries)):
+        held = row < len(tickets) and tickets[row] >= front
+        tallied[row] = keys[row] <= inherited or (entries[row]["status"] != 0 and not held)
+        if held:
+            any_held = True
+            counts = entries[row]["marks"] & _USABLE != 0 and entries[row]["marks"] & _HIT != 0
+            sent[tickets[row] - front]["usable"] = (
+                1 + entries[row]["tag"] if counts and not tallied[row] else 0
+            )
+    return tallied, any_held

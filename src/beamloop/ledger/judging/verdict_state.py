@@ -1,0 +1,324 @@
+"""Every epoch's sample and evidence, and from them the intervals and verdicts that the ledger publishes.
+
+An epoch that still has work keeps a `Sample`. A retired one keeps only its `Evidence`, so any two epochs of a shift can
+be compared at once.
+"""
+
+import dataclasses
+from collections.abc import Callable, Collection, Iterable
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.judging.long_epochs import KeptSlices, weigh_kept
+from beamloop.ledger.judging.sample import Book, Sample, compile_kernels
+from beamloop.ledger.judging.tag_review import TagReview
+from beamloop.model.clock_time import unix_time_of
+from beamloop.model.entries import Grid
+from beamloop.model.records import Table
+from beamloop.model.results import Interval, JetStep, Verdict
+from beamloop.verdicts.comparability import Indexed
+from beamloop.verdicts.comparison import Pair, Terms, judge
+from beamloop.verdicts.contrast import tag_ratios
+from beamloop.verdicts.dropouts import dropouts_of_stay
+from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
+from beamloop.verdicts.knob_memory import KnobMemory, Moves
+from beamloop.verdicts.outcomes import SENT
+from beamloop.verdicts.shift_evidence import ShiftEvidence, Span
+
+# An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
+# it may wait for this many updates, or for one update for every so many slices and sent hits that must be read.
+WORTH_WEIGHING = 0.02
+UPDATES_PUT_OFF, SLICES_AN_UPDATE, SENT_AN_UPDATE = 5, 2000, 2000
+SHOWN_STEPS = 8
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Report:
+    hit_rate: Interval | None
+    index_rate: Interval | None
+    yield_: Interval | None
+    resolution_a: Interval | None
+    pending: int
+    verdict: Verdict
+    jet_steps: tuple[JetStep, ...] = ()
+
+
+class _Checkpoint(msgspec.Struct, frozen=True):
+    version: Literal[4]  # Raise it when a tally, the evidence or a grid of wander changes.
+    span: Span
+    evidence: bytes
+    verdict: Verdict
+    tallies: bytes = b""
+    tags: bytes = b""
+    moves: Moves = {}
+
+
+class _Weighed(NamedTuple):
+    """How far an epoch had got when it was last weighed."""
+
+    counts: tuple[int, int] = (0, 0)  # Of frames and outcomes.
+    updates_since: int = 0
+
+
+class VerdictState:
+    """Keeps a sample for each unfinished epoch, and weighs its tallies when they are next asked for."""
+
+    def __init__(
+        self,
+        grid: Grid,
+        config: VerdictConfig | None = None,
+        new_sample: Callable[[Book], Sample] = Sample,
+        *,
+        own_indexer: bool = False,
+        memory: KnobMemory | None = None,
+    ) -> None:
+        """With `own_indexer`, its samples' outcomes are not from the indexer that their epochs name.
+
+        `memory` says how long each knob may upset the jet, and learns from the moves. By default none is declared.
+        """
+        self.memory = memory or KnobMemory()
+        self._own_indexer = own_indexer
+        self._new_sample = new_sample
+        self.grid = grid
+        self.samples: dict[int, Sample] = {}
+        self.resting: dict[int, Book] = {}  # Epochs with shed hits that have no sample for now.
+        self.newest = -1
+        self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory)
+        self._tags = TagReview(self._history, self.samples, config)
+        self._outdated: set[int] = set()
+        self._weighed: dict[int, _Weighed] = {}
+        self._restored: dict[int, _Checkpoint] = {}
+
+    def update(self, book: Book, changed: Collection[int]) -> None:
+        """Take in the slices of an epoch that changed. Call it again, changes or not, until `is_current`."""
+        number = book.epoch.number
+        if self.is_superseded(book):
+            self.forget(number)
+        self._enter(number, self._span_of(book))
+        if number not in self.samples:
+            self.resting.pop(number, None)
+            self.samples[number], self._weighed[number] = self._new_sample(book), _Weighed()
+            known = self._restored.pop(number, None)
+            self.samples[number].adopt(known.tallies if known else b"")
+        sample, then = self.samples[number], self._weighed[number]
+        sample.book = book
+        is_weighed = then.counts == _counts(book) != (0, 0) and not then.updates_since
+        # Outcomes of its own indexer come without any change of the book.
+        if is_weighed and sample.is_current and not changed and not self._own_indexer:
+            return
+        sample.refresh(changed)
+        self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
+        grown = any(abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(book), then.counts, strict=True))
+        size = len(sample.tallies) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
+        overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, size)
+        if grown or overdue or not self._history.has_evidence(number):
+            self._outdated.add(number)
+
+    def version_of(self, number: int) -> int:
+        """The indexing version of the epoch's sample and evidence."""
+        return span.indexed.indexing.version if (span := self._history.spans.get(number)) else 0
+
+    def is_superseded(self, book: Book) -> bool:
+        """Whether its next `update` starts again, under a new indexing version."""
+        number = book.epoch.number
+        return number in self._history.spans and self.version_of(number) != book.epoch.indexing.version
+
+    def forget(self, number: int) -> None:
+        for known in self.samples, self._weighed, self._restored:
+            known.pop(number, None)
+        self._outdated.discard(number)
+        self._history.forget(number)
+        self._tags.forget(number)
+
+    def differences(self, number: int, other: int) -> list[str]:
+        return self._history.differences(number, other)
+
+    def is_current(self, number: int) -> bool:
+        """False while the epoch's report waits for entries from disk."""
+        return number not in self.samples or self.samples[number].is_current
+
+    def report(self, number: int) -> Report:
+        evidence, sample = self.evidence(number), self.samples[number]
+        hit_rate, index_rate, yield_, resolution_a = self._history.intervals(number, evidence)
+        verdict, pending = self.own_verdict(number), int(sample.pending.sum())
+        return Report(hit_rate, index_rate, yield_, resolution_a, pending, verdict, self.jet_steps(number))
+
+    def jet_steps(self, number: int) -> tuple[JetStep, ...]:
+        first_frame, slice_frames = self._history.spans[number].first_frame, self.grid.slice_frames
+        return tuple(
+            JetStep(metric, first_frame + place * slice_frames, factor)
+            for place, metric, factor in self.evidence(number).steps
+            if metric and factor
+        )[-SHOWN_STEPS:]
+
+    def own_verdict(self, number: int) -> Verdict:
+        """Against the last steady epoch before it that had any beam and jet. Also for a retired epoch."""
+        self.evidence(number)
+        against = self._history.reference_of(number) if self._history.is_steady(number) else None
+        self._history.standing[number] = Verdict() if against is None else self.verdict(number, against)
+        return self._history.standing[number]
+
+    def verdict(self, number: int, against: int) -> Verdict:
+        self.evidence(max(number, against))
+        return self._history.verdict(number, against)
+
+    def tags_of(self, number: int) -> TagReview:
+        """The review of the tags, once it knows of all that this epoch holds."""
+        self._weigh_up_to(number)
+        return self._tags
+
+    def uphold(self, number: int, published: Verdict, jet_steps: Iterable[JetStep] = ()) -> None:
+        """Take over what another ledger published. It stands for as long as it would have there."""
+        self._history.standing[number] = published
+        if jet_steps and (span := self._history.spans.get(number)):
+            evidence, near = self.evidence(number), self.grid.window_slices
+            theirs = [
+                Step((each.frame - span.first_frame) // self.grid.slice_frames, each.metric, each.factor)
+                for each in jet_steps
+            ]
+            own = [step for step in evidence.steps if all(abs(step.place - it.place) > near for it in theirs)]
+            self._history.record(number, dataclasses.replace(evidence, steps=tuple(sorted(own + theirs))))
+            if number not in self.samples:
+                self._history.pack(number)
+
+    def last_verdict(self, number: int) -> Verdict:
+        return self._history.standing.get(number, Verdict())
+
+    def best(self, among: Iterable[int]) -> int | None:
+        self.evidence(self.newest)
+        return self._history.best(among)
+
+    def is_steady(self, number: int) -> bool:
+        return self._history.is_steady(number)
+
+    @property
+    def current(self) -> int | None:
+        """The newest steady epoch. During a transition that is the one before it."""
+        return self._history.steady_before(self.newest + 1)
+
+    def reference_of(self, number: int | None) -> int | None:
+        return None if number is None else self._history.reference_of(number)
+
+    def judged_against(self, number: int) -> list[int]:
+        return self._history.judged_against(number) if self.is_steady(number) else []
+
+    def is_pending(self, number: int, frame: int) -> bool:
+        return number in self.samples and self.samples[number].is_pending(frame)
+
+    def pending_among(self, number: int, frames: list[int]) -> list[int]:
+        sample = self.samples.get(number)
+        return sample.pending_among(frames) if sample else []
+
+    def answered(self, number: int, first: int, end: int) -> Table | None:
+        """The tallied hits with an outcome in each of these slices. None if all the epoch's hits have one."""
+        if (sample := self.samples.get(number)) and (sample.is_current or number >= self.newest - 2):
+            return sample.tallies_of(first, end)["answered"]
+        book = sample.book if sample else self.resting.get(number)
+        return None if book is None else book.slices["usable_refined"][first:end]
+
+    def catch_up(self, number: int) -> None:
+        """Let no update of this epoch be put off any longer."""
+        if number in self.samples and self._weighed[number].updates_since:
+            self._outdated.add(number)
+
+    def retire(self, number: int) -> None:
+        """Keep only the evidence. A later `update` reads the whole epoch again."""
+        if number in self.samples:
+            self.catch_up(number)
+            self.evidence(number)
+            self._history.pack(number)
+            self._tags.retire(number)
+            del self.samples[number], self._weighed[number]
+
+    def checkpoint(self, number: int) -> bytes:
+        self._weigh_up_to(number)
+        saved = self._restored.get(number) or _Checkpoint(
+            4, self._history.spans[number], self._history.packed(number), self.last_verdict(number)
+        )
+        if sample := self.samples.get(number):
+            saved = replace(saved, tallies=sample.saved_tallies())
+        return msgspec.msgpack.encode(
+            replace(saved, tags=self._tags.checkpoint(number), moves=self.memory.of_epoch(number))
+        )
+
+    def restore(self, number: int, checkpoint: bytes) -> None:
+        saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+        self._enter(number, saved.span)
+        self._history.record(number, saved.evidence)
+        self._history.standing[number] = saved.verdict
+        self._tags.restore(number, saved.tags)
+        self.memory.learn(saved.moves)
+        if saved.tallies:
+            self._restored[number] = saved
+
+    def evidence(self, number: int) -> Evidence:
+        self._weigh_up_to(number)
+        return self._history.evidence(number)
+
+    def has_yield(self, number: int) -> bool:
+        self._weigh_up_to(number)
+        return self._history.has_yield(number)
+
+    def _weigh_up_to(self, number: int) -> None:
+        history = self._history
+        # Oldest first, since each epoch starts from what the one before taught.
+        for each in sorted(n for n in self._outdated if n <= number):
+            self._outdated.remove(each)
+            sample = self.samples[each]
+            if sample.is_current or not history.has_evidence(each):
+                self._weighed[each] = _Weighed(_counts(sample.book)) if sample.is_current else _Weighed()
+                past = history.lessons_before(each), history.evidence(each).steps
+                steady = history.is_steady(each)
+                tables = sample.kept, sample.tallies, sample.sent
+                evidence = weigh_kept(
+                    *tables, *past, sample.book.slice_s, steady=steady, upset_s=history.upset_s(each)
+                )
+                history.learn_from(each, evidence)
+                before = history.evidence(history.reference_of(each)).end.dropouts
+                slices = sample.book.slices
+                dropouts = dropouts_of_stay(
+                    slices, sample.kept.spread_of(slices), sample.book.slice_s, before
+                )
+                history.record(each, evidence.with_dropouts(*dropouts))
+                self._tags.outdate(each)
+
+    def _enter(self, number: int, span: Span) -> None:
+        self.newest = max(self.newest, number)
+        self._history.enter(number, span)
+
+    def _span_of(self, book: Book) -> Span:
+        epoch, rate_hz, totals = book.epoch, book.rate_hz, book.totals
+        first, last = (
+            unix_time_of(epoch.frame_times, epoch.first_frame + offset, rate_hz)
+            for offset in (0, max(book.captured - 1, 0))
+        )
+        return Span(
+            epoch.kind == "steady",
+            epoch.first_frame,
+            (book.included if book.sparse else book.captured) / rate_hz,
+            epoch.end_frame is None,
+            None if first is None or last is None else (first, last),
+            epoch.resolution_doubt,
+            epoch.header,
+            Indexed.of(epoch).by_any_indexer() if self._own_indexer else Indexed.of(epoch),
+            bool(totals["usable"]),
+            epoch.setting,
+            round(totals["recovered"] / max(totals["usable_indexed"], 1), 2),
+        )
+
+
+def _counts(book: Book) -> tuple[int, int]:
+    totals = book.totals
+    return totals["usable"], totals["usable_refined"]
+
+
+def warm_up() -> None:
+    """Compile or load every kernel, so that the first result does not wait for them."""
+    evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
+    tag_ratios(tallies, tallies)
+    KeptSlices()
+    judge(Pair(evidence, evidence, 1.0), Terms(0), VerdictConfig())

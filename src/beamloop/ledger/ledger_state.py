@@ -1,0 +1,128 @@
+"""All that one ledger has counted, and the one step that brings it up to date.
+
+`fold` never awaits, so whoever reads the books, or copies them, finds entries, slices and review in agreement.
+"""
+
+from collections.abc import Callable
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import RECORDS_KEPT_S
+from beamloop.control.epoch_map import EpochMap
+from beamloop.ledger.counting.capture_clock import CaptureClock, Place
+from beamloop.ledger.counting.epoch_entries import SavedBook
+from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
+from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.ingest.log_follower import LogFollower
+from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
+from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.publishing.advice_shown import AdviceShown
+from beamloop.ledger.publishing.published_high_water import Progress
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.net.host import Host
+from beamloop.storage.batch import Lot
+from beamloop.storage.batchset import BatchSet
+
+UNKNOWN_AGE_S = 86_400.0
+PLAUSIBLE_AHEAD_S = 10.0  # No frame is this far ahead of a counter that was read lately.
+READ_LATELY_S = 5.0
+# What a gateway last said that it holds stands for this long. One that is full cannot say more until it can save.
+HELD_FOR_S = 600.0
+SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
+
+
+class LedgerState:
+    def __init__(self, host: Host, cluster: Cluster, reader: FrameClassifier) -> None:
+        self.map = EpochMap(cluster.detector.rate_hz)
+        reader.geometries = self.map.geometries
+        self.clock = CaptureClock()
+        self.tally = tally = EpochJoin(Grid.at(cluster.detector.rate_hz), reader)
+        self.judge = Judge(
+            tally, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
+        )
+        self.instrument = cluster.instrument
+        self.advice = AdviceShown()
+        self.reports = TwoCopyQuorum(BatchSet())
+        self.following = LogFollower(
+            host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full
+        )
+        self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
+        self.on_change: Callable[[Changes], None] | None = None
+        self.on_take: Callable[[Lot], None] | None = None
+        self.on_fold: Callable[[], None] | None = None
+        self.folded_at = host.now()
+        self.batches_taken = 0
+        self._host = host
+        self._window_s = cluster.detector.resend_window_s
+
+    def restore(self, progress: Progress, books: dict[int, tuple[SavedBook, bytes]]) -> None:
+        self.reports.accepted = progress.counted
+        self.tally.aside = progress.strays or self.tally.aside
+        for saved, judged in books.values():
+            self.judge.restore(self.tally.restore(saved), judged)
+        self.tally.expire(progress.expired)
+        self.tally.expire_pixels(progress.pixels_expired)
+
+    def apply_map(self, epochs: list[Epoch]) -> None:
+        """For `EpochMap.follow`."""
+        self.tally.apply_map(epochs, mark := self.map.watermark)
+        if mark:
+            self.clock.hear(mark, self._host.now())
+
+    def fold(self) -> None:
+        self.folded_at = self._host.now()
+        if self.on_fold:
+            self.on_fold()
+        if reached := self.tally.take_reached():
+            self.following.await_again(reached & self.reports.accepted)
+        # A pledge may be read long before the frames that it speaks of.
+        if self.following.caught_up():
+            self.tally.expire(self.tally.expired)
+        changes = self.judge.note(self.tally.fold())
+        self.unsaved.update(changes)
+        if self.on_change:
+            self.on_change(changes)
+
+    def past_resending(self) -> Place | None:
+        """Frames before this can no longer be sent. None while this ledger knows itself to be behind.
+
+        A frame may be saved at any time after its capture, so an unread batch may hold frames of any epoch.
+        """
+        return self._given_up_after(self._window_s)
+
+    def past_sending_pixels(self) -> Place | None:
+        """Like `past_resending`, for the pixels of hits. A lane keeps those for longer than raw frames."""
+        return self._given_up_after(max(self._window_s, RECORDS_KEPT_S))
+
+    def _given_up_after(self, kept_s: float) -> Place | None:
+        if not self.following.caught_up() or self.following.deferred_news:
+            return None
+        place = self.clock.captured_before(self._host.now() - (kept_s + SAVING_SLACK_S))
+        mark = self._watermark_within(HELD_FOR_S)
+        return min(place, Place(*mark.unsaved_from)) if place and mark and mark.unsaved_from else place
+
+    def age_s(self, epoch: int) -> float:
+        """Of the newest 50 ms of frames that are mostly included. An epoch without any is as fresh as the last."""
+        for number in range(epoch, -1, -1):
+            if (book := self.tally.books[number]).full_until:
+                age_s = self.clock.age_s(book.epoch.run, book.full_until, self._host.now())
+                return round(min(age_s, UNKNOWN_AGE_S), 4)
+        return UNKNOWN_AGE_S
+
+    def stray_alarms(self) -> tuple[str, str]:
+        """Only a fresh counter proves that a sender is ahead of it. Otherwise it is the map that is behind."""
+        ahead = ""
+        if (mark := self._watermark_within(READ_LATELY_S)) and mark.lag_s < READ_LATELY_S:
+            margin = round(PLAUSIBLE_AHEAD_S * self.tally.grid.rate_hz)
+            ahead = self.tally.alarm_ahead(Place(mark.run, mark.captured + margin))
+        return ahead, self.tally.aside.alarm_passed()
+
+    def _watermark_within(self, seconds: float) -> Watermark | None:
+        heard_at = self.map.heard_at
+        return self.map.watermark if heard_at is not None and self._host.now() < heard_at + seconds else None
+
+    def _take(self, lot: Lot) -> None:
+        self.batches_taken += len(lot.batches)
+        self.tally.take_lot(lot)
+        if self.on_take:
+            self.on_take(lot)

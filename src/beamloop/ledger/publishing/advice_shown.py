@@ -1,0 +1,49 @@
+"""Which advice a result shows, and what that does to its warnings. No I/O."""
+
+from msgspec.structs import replace
+
+from beamloop.advice.wording import NO_CELL_YET
+from beamloop.control.epoch_map import basis_of
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.publishing.warnings import UNEXPLAINED_LATTICES
+from beamloop.model.results import Advice, Result
+
+KEPT = 64
+# While less than this share of the hits index, a second form is a poor guess. It is held back for so long of an epoch.
+FEW_INDEXED, AWAITED_S = 0.25, 10.0
+
+
+class AdviceShown:
+    """Holds the newest advice. Once that is published it stays in its epoch's result, also under another ledger."""
+
+    def __init__(self) -> None:
+        self.is_expected = False  # This ledger has an advisor.
+        self._given: dict[int, Advice] = {}
+
+    def give(self, advice: Advice) -> None:
+        self._given[advice.epoch] = advice
+        if len(self._given) > KEPT:
+            del self._given[min(self._given)]
+
+    def added_to(self, result: Result, book: EpochEntries, old: Result | None) -> Result:
+        """Advice is shown only with the geometry and cell that it was measured on."""
+        epoch = book.epoch
+        if epoch.kind != "steady":
+            return result
+        # An epoch that is being read or indexed again carries its published warnings over.
+        published = (NO_CELL_YET, *(old.advice.warnings if old and old.advice else ()))
+        warnings = tuple(it for it in result.warnings if it not in published)
+        is_open, basis = epoch.end_frame is None, basis_of(epoch)
+        shown = old.advice if old else None
+        own = [self._given.get(epoch.number), shown if shown and shown.epoch == epoch.number else None]
+        candidates = [*own, *(reversed(self._given.values()) if is_open else ()), shown]
+        if (advice := next((it for it in candidates if it and it.basis == basis), None)) is None:
+            few = result.remote.indexed < FEW_INDEXED * result.remote.hits_refined
+            if self.is_expected and few and is_open and book.captured < AWAITED_S * book.rate_hz:
+                warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
+            return replace(result, warnings=(*warnings, *[NO_CELL_YET] * (not epoch.has_cell)))
+        if advice.offer:
+            warnings = tuple(it for it in warnings if not it.startswith("second_cell:"))
+        elif advice.other_forms:
+            warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
+        return replace(result, advice=advice, warnings=(*warnings, *advice.warnings))

@@ -1,0 +1,194 @@
+"""What a ledger does while it holds the lease: catch up with its predecessor, then publish and give out work.
+
+Its commits go one at a time, each computed after the one before has landed. Viewers see nothing else.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import NoReturn
+
+from beamloop.control import epoch_map
+from beamloop.control.lease import Lease, restored_between
+from beamloop.control.store import Store, Update
+from beamloop.errors import Unreachable
+from beamloop.ledger.indexing.dispatch import Dispatcher
+from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
+from beamloop.ledger.publishing import published
+from beamloop.ledger.publishing.ledger_peers import LedgerPeers
+from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater, progress_in
+from beamloop.ledger.publishing.publisher import Publisher
+from beamloop.ledger.recovery.catch_up import CatchUp
+from beamloop.ledger.recovery.saved_results import ResultSaver
+from beamloop.net.host import Host
+from beamloop.storage.client import LogClient
+
+log = logging.getLogger(__name__)
+
+RETRY_S = 0.02
+COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, or else this much time.
+PENDING_EVERY_S = 0.5
+SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
+UNREAD_AT_ONCE = 100  # Results of unread epochs that are renewed without a pause.
+GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
+
+
+class LedgerLeader:
+    def __init__(
+        self,
+        host: Host,
+        store: Store,
+        address: str,
+        accounts: LedgerState,
+        floor: PublishedHighWater,
+        history: CatchUp,
+        rivals: LedgerPeers,
+        dispatcher: Dispatcher,
+        edge_log: LogClient,
+    ) -> None:
+        self.active = False  # It holds the lease, and has caught up.
+        self._rivals = rivals
+        self._host = host
+        self._store = store
+        self._accounts = accounts
+        self._floor = floor
+        self._history = history
+        self._dispatcher = dispatcher
+        self._edge_log = edge_log
+        self._finals = history.final_results()
+        self._publisher = Publisher(accounts, floor, self._finals, address, host.membership.experiment)
+
+    async def serve(self, lease: Lease) -> None:
+        """Returns only after handing the lease to a fitter ledger."""
+        await self._rivals.work_while_fittest(lease, self._work(lease))
+
+    async def _work(self, lease: Lease) -> None:
+        try:
+            restored = await self._succeed(lease.term)
+            if restored:
+                recalled = await self._history.recall_final_results()
+                async for superseded in self._history.recount_superseded():
+                    self._publisher.restore(superseded)
+            self._publisher.begin(lease.term)
+            self._accounts.on_change = self._publisher.note
+            if restored:
+                await self._renew_results(recalled)
+            while self._floor.unwritten:
+                await lease.commit(writes := self._publisher.prepare_repair())
+                self._publisher.committed(writes)
+            self.active = True
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._dispatcher.run())
+                tasks.create_task(self._keep_noting_dispatch())
+                tasks.create_task(self._finals.run(self._publisher.note_saved))
+                tasks.create_task((saver := self._history.saver()).run())
+                await self._keep_publishing(lease, saver)
+        finally:
+            self.active, self._accounts.on_change = False, None
+
+    async def _succeed(self, term: int) -> bool:
+        """Wait until all that was published before is included here. The predecessor is fenced by now.
+
+        Returns whether the store may have lost some of it.
+        """
+        accounts, floor = self._accounts, self._floor
+        entries = await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
+        charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
+        accounts.apply_map(accounts.map.apply(dict(charted), None))
+        floor.hear(stored := Update(dict(entries), whole=True))
+        # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
+        doubtful = PROGRESS_KEY not in entries or floor.progress.term != term - 1
+        restored = PROGRESS_KEY not in entries or restored_between(floor.progress.term, term)
+        self._history.in_doubt, as_stored = doubtful, progress_in(entries)
+        if doubtful:
+            accounts.following.start_afresh()
+            await self._rivals.hear_floors()
+            floor.hear(stored)
+        if restored:
+            await self._vouch_for_single_copies()
+        progress = floor.progress
+        accounts.following.vouch(progress.counted)
+        give_up_at = self._host.now() + GIVE_UP_S
+        while True:
+            accounts.fold()
+            owed = accounts.reports.owed() - accounts.following.deferred
+            late = self._host.now() > give_up_at
+            read_all = accounts.following.caught_up()
+            complete = (not owed or (late and read_all)) and (
+                not doubtful or (read_all and self._history.covers_forgotten(as_stored))
+            )
+            # A ledger that has just started needs a few beats to tell how old its counts are.
+            dated = late or accounts.age_s(len(accounts.tally.books) - 1) < UNKNOWN_AGE_S
+            if complete and dated and self._publisher.covers_floor() and not accounts.tally.waits_for_pages():
+                break
+            await asyncio.sleep(RETRY_S)
+        if owed:
+            log.error("%d published batches are on no edge node that answers", len(owed))
+        self._history.in_doubt = False
+        accounts.tally.expire(progress.expired)
+        accounts.tally.expire_pixels(progress.pixels_expired)
+        return restored
+
+    async def _renew_results(self, recalled: set[int]) -> None:
+        """The floor has every final result that was ever shown of the `recalled` epochs."""
+        accounts = self._accounts
+        for book in accounts.tally.books[:]:
+            if book.epoch.number % UNREAD_AT_ONCE and accounts.tally.is_unread(book.epoch.number):
+                self._publisher.renew(book, recalled=book.epoch.number in recalled)
+                continue
+            await asyncio.sleep(0)
+            # The map may grow a book during any wait, and only a fold tells the review.
+            accounts.fold()
+            while not accounts.judge.review.is_current(book.epoch.number):
+                await asyncio.sleep(RETRY_S)
+                accounts.fold()
+            self._publisher.renew(book, recalled=book.epoch.number in recalled)
+
+    async def _vouch_for_single_copies(self) -> None:
+        """Nobody may remember what was published. So any batch may have been, whose other copy is now out of reach."""
+        following, reports = self._accounts.following, self._accounts.reports
+        while not following.caught_up() or len(following.down()) > 1:
+            await asyncio.sleep(RETRY_S)
+        single, until = reports.single(), self._host.now() + SECOND_REPORT_S
+        while (single := single - reports.accepted) and self._host.now() < until:
+            await asyncio.sleep(RETRY_S)
+        following.vouch(single)
+
+    async def _keep_publishing(self, lease: Lease, saver: ResultSaver) -> NoReturn:
+        accounts = self._accounts
+        while True:
+            accounts.map.changed.clear()
+            accounts.fold()
+            epochs = len(accounts.tally.books)
+            writes = self._publisher.prepare(saver.uncopied_s)
+            try:
+                await lease.commit(writes)
+            except Unreachable as error:
+                log.debug("results are not published: %s", error)
+                await self._outlast(lease)
+                continue
+            self._publisher.committed(writes)
+            saver.note_commit(self._floor.values, writes)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(COMMIT_WITHIN_S):
+                    await accounts.map.changed.wait()
+                    while self._awaits_delivery() and len(accounts.tally.books) == epochs:
+                        accounts.map.changed.clear()
+                        await accounts.map.changed.wait()
+
+    def _awaits_delivery(self) -> bool:
+        """Many edge nodes deliver less often than the watermark moves, and in between there is nothing to count."""
+        accounts = self._accounts
+        return accounts.following.pause_s > COMMIT_WITHIN_S and not accounts.tally.waiting_bytes
+
+    async def _outlast(self, lease: Lease) -> None:
+        """Wait until a commit whose fate is unknown has landed, or never can. Viewers' ages rest on that order."""
+        while True:
+            await asyncio.sleep(RETRY_S)
+            with suppress(Unreachable):
+                return await lease.commit({})
+
+    async def _keep_noting_dispatch(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(PENDING_EVERY_S)
+            self._publisher.note(self._accounts.judge.dispatched())

@@ -1,0 +1,45 @@
+"""What ledgers ask each other: who is fitter to publish, and what was published before the store lost it."""
+
+from collections.abc import Callable, Sequence, Sized
+
+import msgspec
+
+from beamloop.control.handover import Fitness, Handover
+from beamloop.control.store import Update
+from beamloop.control.store.protocol import ENTRIES
+from beamloop.ledger.publishing.published_high_water import PublishedHighWater
+from beamloop.net.calls import Answer, Router
+from beamloop.net.host import Host
+from beamloop.net.wire import Message
+
+
+class AskFloor(Message, frozen=True):
+    pass
+
+
+class FloorEntries(Message, frozen=True):
+    """They are in the payload, since those of a day are too many for a body."""
+
+
+class LedgerPeers(Handover):
+    def __init__(
+        self,
+        host: Host,
+        addresses: Sequence[str],
+        edge_nodes: Sized,
+        floor: PublishedHighWater,
+        fitness: Callable[[], Fitness],
+    ) -> None:
+        super().__init__(host, addresses, fitness, edge_nodes)
+        self._floor = floor
+
+    def register(self, router: Router) -> None:
+        async def floor(_: AskFloor, __: memoryview) -> Answer:
+            return FloorEntries(), [msgspec.msgpack.encode(self._floor.entries())]
+
+        super().register(router)
+        router.call(AskFloor, floor)
+
+    async def hear_floors(self) -> None:
+        for packet in await self._ask(AskFloor(), FloorEntries):
+            self._floor.hear(Update(ENTRIES.decode(packet.payload), whole=False))

@@ -1,0 +1,214 @@
+"""The most that any ledger is known to have published. Nothing less is ever published again.
+
+A successor normally holds every batch that its predecessor counted, and then the floor changes nothing. It matters
+when records were lost beyond the promise, and when the store steps back. A frame once included stays included, so the
+larger count is still a true one. Only a dispute takes a hit back, so `hits + disputed` never falls.
+"""
+
+import math
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.control.store import Update
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.strays import Strays
+from beamloop.ledger.publishing.published import (
+    HEAD_KEY,
+    RESULTS_PREFIX,
+    decode_result,
+    decode_windows,
+    result_key,
+    windows_key,
+)
+from beamloop.ledger.publishing.tag_results import tags_above
+from beamloop.ledger.publishing.warnings import lost_warning
+from beamloop.model.results import Coverage, PixelCopies, Result, Window
+from beamloop.storage.batchset import BatchSet
+
+PROGRESS_KEY = "ledger/progress"
+_BEFORE_ALL = Place(-1, 0)
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """What a successor must have before it publishes. Committed with every result."""
+
+    counted: BatchSet
+    expired: Place
+    term: int = 0  # Of the ledger that wrote it.
+    strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no book.
+    shown: bool = True  # The stored results and windows hold all of `counted` that lay below the watermark.
+    # For so long ledgers have published since the last copy: see `ResultSaver`. Tenures may be shorter than that.
+    uncopied_s: float = math.inf
+    pixels_expired: Place = _BEFORE_ALL
+
+
+def progress_in(entries: Mapping[str, bytes]) -> Progress | None:
+    return msgspec.msgpack.decode(entries[PROGRESS_KEY], type=Progress) if PROGRESS_KEY in entries else None
+
+
+def coverage(included: int, captured: int, *, closed: bool) -> Coverage:
+    fraction = (included / captured if captured else 1.0) if closed else None
+    return Coverage(included, captured, fraction)
+
+
+def _higher(new: Coverage, old: Coverage) -> Coverage:
+    closed = new.fraction is not None or old.fraction is not None
+    return coverage(max(new.included, old.included), max(new.captured, old.captured), closed=closed)
+
+
+def result_above(new: Result, old: Result | None) -> Result:
+    return tags_above(_counts_above(new, old) if old else new, old)
+
+
+def after_disputes(result: Result, disputed: int) -> Result:
+    """The least that the result can count once so many numbers are disputed: each new one may have been a hit."""
+    edge, remote, more = result.edge, result.remote, disputed - result.edge.disputed
+    if more <= 0:
+        return result
+    hits, refined, indexed = (max(it - more, 0) for it in (edge.hits, remote.hits_refined, remote.indexed))
+    return replace(
+        result,
+        edge=replace(edge, hits=hits, disputed=disputed, pixels=_pixels_of(hits, edge.pixels)),
+        remote=replace(
+            remote, hits_refined=refined, hits_pending=0, hits_shed=hits - refined, indexed=indexed
+        ),
+    )
+
+
+def _pixels_of(hits: int, counted: PixelCopies) -> PixelCopies:
+    """These counts, made to add up to `hits`. Hits beyond them have vanished with their records, so they are lost."""
+    two = min(counted.two, hits)
+    pending = min(counted.pending, hits - two)
+    return PixelCopies(two, pending=pending, lost=hits - two - pending)
+
+
+def _window_after_disputes(window: Window, disputed: int) -> Window:
+    if (more := disputed - window.disputed) <= 0:
+        return window
+    counts = {name: max(window[name] - more, 0) for name in ("hits", "hits_refined", "indexed")}
+    return replace(window, disputed=disputed, **counts)
+
+
+def _counts_above(new: Result, old: Result) -> Result:
+    old = after_disputes(old, new.edge.disputed)
+    if new.state != "final":
+        new = after_disputes(new, old.edge.disputed)
+    edge = replace(new.edge, coverage=_higher(new.edge.coverage, old.edge.coverage))
+    vanished = edge.coverage.included - new.edge.coverage.included
+    if vanished or new.state != "final":
+        missing = min(edge.missing, edge.coverage.captured - edge.coverage.included)
+        edge = replace(edge, hits=max(edge.hits, old.edge.hits), missing=missing)
+    # Hits that have vanished end as failures, as they do on a ledger that saw them go.
+    same_version = new.indexing.version == old.indexing.version
+    all_answered = new.state == "final" and new.indexing.has_cell
+    refined = edge.hits if all_answered else max(new.remote.hits_refined, old.remote.hits_refined)
+    pending = min(new.remote.hits_pending, edge.hits - refined)
+    remote = replace(
+        new.remote,
+        coverage=_higher(new.remote.coverage, old.remote.coverage),
+        hits_refined=refined,
+        hits_pending=pending,
+        hits_shed=edge.hits - refined - pending,
+        indexed=min(refined, max(new.remote.indexed, old.remote.indexed * same_version)),
+    )
+    warnings = (*new.warnings, lost_warning(vanished)) if vanished and new.edge.missing else new.warnings
+    # A pledge that is gone is made again in a moment.
+    done = old.state == "final" and edge.coverage == old.edge.coverage
+    done &= edge.hits == refined or not new.indexing.has_cell
+    # An epoch that a release before 0.3 opened gets an indexer's name without a new version.
+    done &= replace(new.indexing, indexer=old.indexing.indexer, options=old.indexing.options) == old.indexing
+    state = "final" if done and edge.missing == old.edge.missing else new.state
+    pixels = replace(edge.pixels, pending=0) if state == "final" else edge.pixels
+    edge = replace(edge, pixels=_pixels_of(edge.hits, pixels))
+    return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
+
+
+def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
+    pairs = (
+        (_window_after_disputes(a, b.disputed), _window_after_disputes(b, a.disputed))
+        for a, b in zip(new, old, strict=False)
+    )
+    both = [
+        a
+        if a == b
+        else replace(
+            a,
+            end_frame=max(a.end_frame, b.end_frame),
+            edge=_higher(a.edge, b.edge),
+            remote=_higher(a.remote, b.remote),
+            hits=max(a.hits, b.hits),
+            hits_refined=max(a.hits_refined, b.hits_refined),
+            indexed=max((it.indexing_version, it.indexed) for it in (a, b))[1],
+            indexing_version=max(a.indexing_version, b.indexing_version),
+            lost_frames=a.lost_frames if a.edge.included >= b.edge.included else b.lost_frames,
+            no_jet=a.no_jet if a.edge.included >= b.edge.included else b.no_jet,
+        )
+        for a, b in pairs
+    ]
+    return both + new[len(both) :] + old[len(both) :]
+
+
+class PublishedHighWater:
+    def __init__(self) -> None:
+        self.values: dict[str, bytes] = {}  # Results and windows, by key.
+        self.unwritten: dict[str, None] = {}  # Keys for which the store may hold less.
+        self.progress = Progress(BatchSet(), _BEFORE_ALL)
+        self.version = 0
+        self.newest_epoch = -1
+
+    def hear(self, update: Update) -> None:
+        """Take in what the store holds."""
+        for key, value in update.entries.items():
+            if value is None or value == self.values.get(key) or key == HEAD_KEY:
+                continue
+            if key == PROGRESS_KEY:
+                heard = msgspec.msgpack.decode(value, type=Progress)
+                if update.whole or heard.term != self.progress.term:
+                    heard.counted.update(self.progress.counted)
+                self.progress = heard
+            elif key.startswith(RESULTS_PREFIX):
+                self._hear_result(key, decode_result(value))
+            elif known := self.values.get(key):
+                self.values[key] = msgspec.msgpack.encode(
+                    windows_above(decode_windows(value), decode_windows(known))
+                )
+            else:
+                self.values[key] = value
+        if update.whole:
+            behind = (key for key, value in self.values.items() if update.entries.get(key) != value)
+            self.unwritten = dict.fromkeys(behind)
+
+    def restore(self, entries: Mapping[str, bytes]) -> None:
+        """Take in what was once published, and what the store may have lost."""
+        before = {key: self.values.get(key) for key in entries}
+        self.hear(Update(dict(entries), whole=False))
+        self.unwritten |= {key: None for key in entries if self.values[key] != before[key]}
+
+    def entries(self) -> dict[str, bytes]:
+        """As another ledger can `hear` them."""
+        return self.values | {PROGRESS_KEY: msgspec.msgpack.encode(self.progress)}
+
+    def result(self, epoch: int) -> Result | None:
+        value = self.values.get(result_key(epoch))
+        return decode_result(value) if value else None
+
+    def raise_result(self, result: Result) -> None:
+        self._hear_result(key := result_key(result.epoch), result)
+        self.unwritten[key] = None
+
+    def raise_windows(self, epoch: int, page: int, windows: list[Window]) -> None:
+        key = windows_key(epoch, page)
+        known = self.values.get(key)
+        if known and known != msgspec.msgpack.encode(windows):
+            windows = windows_above(windows, decode_windows(known))
+        if windows and (value := msgspec.msgpack.encode(windows)) != known:
+            self.values[key], self.unwritten[key] = value, None
+
+    def _hear_result(self, key: str, result: Result) -> None:
+        known = self.result(result.epoch)
+        if known is None or result.version > known.version:
+            self.values[key] = msgspec.msgpack.encode(result)
+            self.version = max(self.version, result.version)
+            self.newest_epoch = max(self.newest_epoch, result.epoch)

@@ -1,0 +1,415 @@
+"""Turns books into results and windows, and chooses what each commit carries. No I/O.
+
+Every commit rewrites the current epoch's result, and then as many changed older ones as fit, newest first. What a
+commit may have failed to write is written again. All of it passes through the floor.
+
+A viewer must find every epoch before the current one. So after an outage, the current one advances in steps that one
+commit can hold.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+from itertools import accumulate
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.control.store import MAX_COMMIT_BYTES, Writes
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import Changes
+from beamloop.ledger.counting.superseded import Superseded
+from beamloop.ledger.indexing.indexing_watch import RemoteAge
+from beamloop.ledger.judging.assessment import Shown
+from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
+from beamloop.ledger.publishing import reindexing, tag_results
+from beamloop.ledger.publishing.published import (
+    HEAD_KEY,
+    RESULTS_PREFIX,
+    WINDOWS_A_KEY,
+    Head,
+    decode_result,
+    result_key,
+)
+from beamloop.ledger.publishing.published_high_water import (
+    PROGRESS_KEY,
+    Progress,
+    PublishedHighWater,
+    coverage,
+    result_above,
+)
+from beamloop.ledger.publishing.warnings import warnings_of
+from beamloop.ledger.recovery.final_results import FinalResults
+from beamloop.ledger.recovery.held_results import (
+    HeldResults,
+    as_published,
+    pixels_while_unread,
+    warnings_while_unread,
+)
+from beamloop.model.clock_time import unix_time_of
+from beamloop.model.results import (
+    REMOTE_STALE_AFTER_S,
+    STALE_AFTER_S,
+    EdgeResult,
+    Result,
+    TagResult,
+    Verdict,
+    Window,
+)
+
+MAX_EPOCHS_A_COMMIT = 6
+MAX_PAGES_A_COMMIT = 24
+MAX_KEYS_A_COMMIT = 100
+MAX_NEW_EPOCHS_A_COMMIT = 90
+NEW_BYTES_A_COMMIT = MAX_COMMIT_BYTES // 4
+MAX_BYTES_A_COMMIT = MAX_COMMIT_BYTES * 7 // 8  # The rest is for the lease, and for versions that grow.
+LONG_EPOCH_WINDOWS = 600
+# Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
+VERSIONS_A_TERM = 10**6
+
+
+class Publisher:
+    def __init__(
+        self,
+        accounts: LedgerState,
+        floor: PublishedHighWater,
+        finals: FinalResults,
+        address: str,
+        experiment: str,
+    ) -> None:
+        self._experiment = experiment
+        self._accounts = accounts
+        self._tally = accounts.tally
+        self._judge = accounts.judge
+        self._remote_age = RemoteAge(accounts.clock)
+        self._floor = floor
+        self._finals = finals
+        self._carried = HeldResults(accounts.tally, floor)
+        self._upheld: set[int] = (
+            set()
+        )  # Epochs whose published calls the judge has taken over in this tenure.
+        self._address = address
+        self._version = self._term = 0
+        self._stored_epoch = -1  # The store has a result for every epoch up to this one.
+        self._warned: tuple[object, tuple[str, ...]] = None, ()
+        self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
+
+    def begin(self, term: int) -> None:
+        """Start of a tenure: anything may differ from what the store holds."""
+        self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
+        self._carried.begin()
+        self._upheld = set()
+        for number, book in enumerate(self._tally.books):
+            pages = self._due.setdefault(number, set())
+            if not self._tally.is_unread(number):
+                self._uphold(number)
+            if book.included or not self._tally.is_unread(number):
+                pages.update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
+
+    def note(self, changes: Changes) -> None:
+        self._carried.note(changes)
+        for number, slices in changes.items():
+            if number in self._judge.withheld:
+                continue
+            pages = self._due.setdefault(number, set())
+            pages.update(map(self._page_of, slices))
+            # The last window ends with its epoch.
+            pages.add(self._page_of(max(0, self._tally.books[number].slice_count - 1)))
+
+    def note_saved(self, results: list[Result]) -> None:
+        """One that has waited only to be called final need not be worked out again."""
+        for result in results:
+            old = None if (number := result.epoch) in self._due else self._floor.result(number)
+            if (
+                old
+                and old.state != result.state
+                and _content(replace(old, state="final")) == _content(result)
+            ):
+                self._floor.raise_result(replace(old, state="final", version=self._floor.version + 1))
+                self._finals.note_windows(number)
+            else:
+                self.note({number: []})
+
+    def covers_floor(self) -> bool:
+        """Whether this ledger's map has reached the one behind what was published."""
+        books, newest = self._tally.books, self._floor.result(self._floor.newest_epoch)
+        if newest is None:
+            return bool(books)
+        if newest.epoch >= len(books):
+            return False
+        book = books[newest.epoch]
+        return book.captured >= newest.edge.coverage.captured or book.epoch.end_frame is not None
+
+    def prepare(self, uncopied_s: float) -> Writes:
+        """The next commit. Pass it to `committed` once the store has confirmed it."""
+        floor, books = self._floor, self._tally.books
+        current = self._advance()
+        self._due.setdefault(current, set())
+        budget = MAX_PAGES_A_COMMIT
+        for number in sorted((it for it in self._due if it <= current), reverse=True)[:MAX_EPOCHS_A_COMMIT]:
+            self._raise_result(books[number], always=number == current)
+            pages = self._due[number]
+            for page in sorted(pages, reverse=True)[:budget]:
+                floor.raise_windows(number, page, self._windows(books[number], page))
+                pages.remove(page)
+                budget -= 1
+            if not pages:
+                del self._due[number]
+                self._finals.note_windows(number)
+        current_key = result_key(current)
+        new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
+        others = [key for key in reversed(floor.unwritten) if key != current_key]
+        counted = self._accounts.reports.counted()
+        progress = Progress(
+            counted,
+            self._tally.expired,
+            self._term,
+            uncopied_s=uncopied_s,
+            pixels_expired=self._tally.pixels_expired,
+        )
+        taken_bytes = 2 * len(floor.values[current_key]) + len(msgspec.msgpack.encode(progress))
+        keys = self._fitting(sorted(others, key=lambda key: key not in new), taken_bytes)
+        for key in [*sorted(keys), current_key]:
+            if key.startswith(RESULTS_PREFIX):
+                floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
+        head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
+        shown = len(keys) == len(others) and not (
+            self._due or self._tally.unread or self._tally.waits_for_pages()
+        )
+        return (
+            {key: floor.values[key] for key in [*keys, current_key]}
+            | head
+            | {PROGRESS_KEY: msgspec.msgpack.encode(replace(progress, shown=shown))}
+        )
+
+    def restore(self, superseded: Superseded) -> None:
+        """Give the floor the figures that an epoch shows while it is indexed again."""
+        book, shown, tags = superseded
+        if old := self._floor.result(book.epoch.number):
+            shown = shown._replace(hutch=old.hutch, verdict=old.verdict)
+        new = self._composed(book, book.totals, old.edge.missing if old else 0, shown)
+        new = replace(new, state="closed", tags=tag_results.counted(book, tags), warnings=warnings_of(book))
+        new = result_above(new, old)
+        self._floor.raise_result(replace(new, version=self._floor.version + 1))
+        for page in range(self._page_of(max(0, book.slice_count - 1)) + 1):
+            self._floor.raise_windows(new.epoch, page, self._windows(book, page))
+
+    def renew(self, book: EpochEntries, *, recalled: bool) -> None:
+        """A forgotten commit may have had any version and counts. So this result must be written before any head.
+
+        Unless its final results are all `recalled`, it may have been shown as final, and cannot wait to be saved.
+        """
+        number = book.epoch.number
+        new = self._result(book, old := self._floor.result(number))
+        if not self._finals.may_show(new, old) and recalled and new.state == "final":
+            new = replace(new, state="closed")
+        self._floor.raise_result(replace(new, version=self._next()))
+        for page in self._due.pop(number, ()):
+            self._floor.raise_windows(number, page, self._windows(book, page))
+
+    def prepare_repair(self) -> Writes:
+        """A commit without a head, of what the store has lost. The API waits for a new head, so these go first.
+
+        It leaves the progress alone, so that a successor, too, knows that the store was restored.
+        """
+        keys = self._fitting(sorted(self._floor.unwritten), 0)
+        return {key: self._floor.values[key] for key in keys}
+
+    def committed(self, writes: Writes) -> None:
+        for key, value in writes.items():
+            if self._floor.values.get(key) == value:
+                self._floor.unwritten.pop(key, None)
+
+    def _advance(self) -> int:
+        """The epoch that the next commit makes the current one. The floor gets a result for each before it."""
+        floor, books, new_bytes = self._floor, self._tally.books, 0
+        while (key := result_key(self._stored_epoch + 1)) in floor.values and key not in floor.unwritten:
+            self._stored_epoch += 1
+        last = min(len(books) - 1, max(self._stored_epoch + MAX_NEW_EPOCHS_A_COMMIT, floor.newest_epoch))
+        for number in range(self._stored_epoch + 1, last):
+            if new_bytes > NEW_BYTES_A_COMMIT and number >= floor.newest_epoch:
+                return number
+            if (key := result_key(number)) not in floor.values:
+                self._raise_result(books[number], always=True)
+            new_bytes += len(floor.values[key])
+        return last
+
+    def _fitting(self, keys: list[str], taken_bytes: int) -> list[str]:
+        """The first of them, as many as a commit has room for."""
+        keys = keys[:MAX_KEYS_A_COMMIT]
+        totals = accumulate(len(key) + len(self._floor.values[key]) for key in keys)
+        return keys[: sum(taken_bytes + total <= MAX_BYTES_A_COMMIT for total in totals)]
+
+    def _uphold(self, number: int) -> None:
+        self._upheld.add(number)
+        if published := self._floor.result(number):
+            self._judge.uphold(published)
+
+    def _next(self) -> int:
+        self._version = max(self._version, self._floor.version) + 1
+        return self._version
+
+    def _page_of(self, index: int) -> int:
+        return index // (self._tally.grid.window_slices * WINDOWS_A_KEY)
+
+    def _raise_result(self, book: EpochEntries, *, always: bool) -> None:
+        old = self._floor.result(book.epoch.number)
+        new = self._result(book, old)
+        if not self._finals.may_show(new, old):
+            if old and old.indexing.version != new.indexing.version:
+                new = self._result(book, old, changes_over=False)
+            new = replace(new, state="closed")
+        if old and old.indexing.version != new.indexing.version:
+            self._due[new.epoch].update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
+        if always or old is None or _content(new) != _content(old):
+            self._floor.raise_result(replace(new, version=self._floor.version + 1))
+
+    def _result(self, book: EpochEntries, old: Result | None, *, changes_over: bool = True) -> Result:
+        """Never below `old`."""
+        new = self._newest(book, old)
+        if old and old.indexing.version != book.epoch.indexing.version:
+            ready = not self._tally.is_unread(book.epoch.number) and self._judge.has_weighed(book)
+            new = reindexing.shown(new, old, book, ready=ready and changes_over)
+        return result_above(self._accounts.advice.added_to(new, book, old), old)
+
+    def _newest(self, book: EpochEntries, old: Result | None) -> Result:
+        """Under the epoch's newest indexing version."""
+        number = book.epoch.number
+        if self._tally.is_unread(number):
+            totals = self._carried.totals(book, old)
+            missing = min(old.edge.missing, max(book.captured - totals["included"], 0)) if old else 0
+            new = self._composed(book, totals, missing, as_published(book, totals, old))
+            best = old.best_epoch if old else None
+            tags = tag_results.counted(book, old.tags if old else ())
+            new = replace(new, edge=replace(new.edge, pixels=pixels_while_unread(book, totals["hits"], old)))
+            return replace(new, warnings=warnings_while_unread(book, old), best_epoch=best, tags=tags)
+        if number not in self._upheld:
+            self._uphold(number)
+        totals, shown = book.totals, self._judge.show(book)
+        if self._judge.review.is_superseded(book):
+            shown = shown._replace(verdict=Verdict())  # Its evidence is still that of an earlier version.
+        elif old and self._carried.stands(book, old):
+            shown = as_published(book, totals, old)
+        elif (
+            old
+            and shown.hutch is None
+            and number < self._judge.first_recent
+            and old.indexing.version == book.epoch.indexing.version
+        ):
+            shown = shown._replace(hutch=old.hutch)
+        new = self._composed(book, totals, book.missing, shown)
+        if book.epoch.tagging.names:
+            new = replace(new, tags=tag_results.counted(book, self._tag_figures(book, new, old)))
+        return replace(new, warnings=self._warnings(book), best_epoch=self._judge.best.so_far(book))
+
+    def _tag_figures(self, book: EpochEntries, new: Result, old: Result | None) -> Sequence[TagResult]:
+        if self._judge.review.is_superseded(book):
+            return tag_results.without_outcomes(self._judge.tags(replace(new, verdict=Verdict()), None))
+        if old and self._carried.stands(book, old):
+            return old.tags
+        figures = self._judge.tags(new, old)
+        return figures if book.epoch.has_cell else tag_results.without_outcomes(figures)
+
+    def _composed(self, book: EpochEntries, totals: dict[str, int], missing: int, shown: Shown) -> Result:
+        epoch = book.epoch
+        closed = epoch.end_frame is not None
+        final = self._judge.is_final(epoch.number) and not self._tally.is_unread(epoch.number)
+        age_s = UNKNOWN_AGE_S if epoch.number in self._judge.withheld else self._accounts.age_s(epoch.number)
+        mark = self._accounts.map.watermark
+        clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.rate_hz)
+        hit_rate, remote, hutch, verdict, jet_steps = shown
+        remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
+        centre_stale = remote_age_s > REMOTE_STALE_AFTER_S
+        stands_in = centre_stale and not closed and hutch and hutch.yield_ and not hutch.stale
+        return Result(
+            version=0,
+            epoch=epoch.number,
+            kind=epoch.kind,
+            state="open" if not closed else "final" if final else "closed",
+            setting=epoch.setting,
+            run=epoch.run,
+            first_frame=epoch.first_frame,
+            end_frame=epoch.first_frame + book.captured if closed else None,
+            edge=EdgeResult(
+                coverage(totals["included"], book.captured, closed=book.fixed),
+                missing,
+                age_s,
+                age_s > STALE_AFTER_S,
+                totals["hits"],
+                hit_rate,
+                totals["disputed"],
+                book.pixels,
+            ),
+            remote=replace(remote, age_s=remote_age_s, stale=centre_stale),
+            hutch=hutch,
+            indexer="hutch" if stands_in else verdict.indexer,
+            verdict=verdict,
+            jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
+            leap=book.sparse,
+            cell=self._tally.reader.unit_cell_of(epoch),
+            geometry=reindexing.geometry_shown(epoch),
+            indexing=reindexing.state_of(epoch),
+            experiment=self._experiment,
+            began_unix_s=clock_time(epoch.first_frame),
+            frame_times=epoch.frame_times,
+            rate_hz=epoch.rate_hz,
+            cause=epoch.cause,
+            readback=mark.readback if mark and not closed else {},
+            targets=mark.targets if mark and not closed else {},
+        )
+
+    def _warnings(self, book: EpochEntries) -> tuple[str, ...]:
+        """They take a pass over the whole epoch, so a long open one gets them once a window."""
+        if book.epoch.end_frame is not None or len(book.notes) < LONG_EPOCH_WINDOWS:
+            return warnings_of(book)
+        if self._warned[0] != (key := (book.epoch, len(book.notes))):
+            self._warned = key, warnings_of(book)
+        return self._warned[1]
+
+    def _windows(self, book: EpochEntries, page: int) -> list[Window]:
+        grid = book.grid
+        finished = book.captured // grid.window_frames * grid.window_slices
+        end = book.slice_count if book.fixed else finished
+        first = page * WINDOWS_A_KEY * grid.window_slices
+        end = min(end, first + WINDOWS_A_KEY * grid.window_slices)
+        if end <= first or book.sparse:
+            return []
+        slices, starts = book.slices[first:end], np.arange(0, end - first, grid.window_slices)
+        columns = [slices[name] for name in ("covered", "captured", "included", "hits", "refined", "indexed")]
+        columns += slices["no_beam"], slices["no_jet"], slices["disputed"]
+        sums = np.add.reduceat(np.stack(columns, axis=1), starts)
+        windows = [
+            Window(
+                second,
+                first_frame := book.epoch.first_frame + second * grid.window_frames,
+                first_frame + captured,
+                coverage(included, captured, closed=True),
+                coverage(sampled, captured, closed=True),
+                hits,
+                refined,
+                indexed,
+                dark + no_jet,
+                disputed=disputed,
+                no_jet=no_jet,
+            )
+            for second, (
+                sampled,
+                captured,
+                included,
+                hits,
+                refined,
+                indexed,
+                dark,
+                no_jet,
+                disputed,
+            ) in enumerate(sums.tolist(), page * WINDOWS_A_KEY)
+        ]
+        return reindexing.windows_shown(windows, book, self._floor) if book.epoch.superseded else windows
+
+
+def _content(result: Result) -> Result:
+    edge, remote = (
+        replace(result.edge, age_s=0.0, stale=False),
+        replace(result.remote, age_s=0.0, stale=False),
+    )
+    return replace(result, version=0, edge=edge, remote=remote)

@@ -1,0 +1,179 @@
+"""What a scientist should know about an epoch's counts. Each warning is "condition: a sentence"."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.publishing.tag_results import tag_warnings
+from beamloop.model.entries import FINDINGS_SHIFT, Mark
+from beamloop.model.records import Reason
+from beamloop.refine.protocol import MISHAPS
+from beamloop.science.screening.screening import Finding, warnings_for
+from beamloop.verdicts.comparability import Screened
+
+RECENT_WINDOWS = 4
+OTHER_RATE = 1.25  # A frame rate that is off by this factor is pointed out.
+LEAST_LOST_S = 0.25
+LEAST_FOREIGN = 4
+LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
+LEAST_OTHER_REDUCTION_SHARE = 0.05  # A few are normal just after a change of mask or thresholds.
+LEAST_RECOVERED_SHARE = 0.02  # Of the indexed frames.
+UNEXPLAINED_LATTICES = (
+    "second_cell: many hits that fail to index lie on another lattice than the given cell. The beam centre, the "
+    "distance or the cell file may be wrong, or the sample may have a second crystal form."
+)
+_NEED_THE_DISTANCE = Finding.ICE | Finding.SALT | Finding.NO_JET
+
+
+def warnings_of(book: EpochEntries) -> tuple[str, ...]:
+    return (
+        *_on_pixels(book),
+        *book.epoch.warnings,
+        *_on_screening(book),
+        *book.findings.energies.warnings(book.epoch),
+        *_on_counts(book),
+        *_on_coverage(book),
+        *_on_lattices(book),
+        *_on_indexer(book),
+        *tag_warnings(book),
+    )
+
+
+def knows_its_setting(book: EpochEntries) -> bool:
+    """A transition is read with one distance and cell, though its frames were taken on the way between two. So nothing
+    that rests on those says anything about the sample."""
+    return book.epoch.kind == "steady"
+
+
+def lost_warning(frames: int) -> str:
+    return (
+        f"lost: {frames:,} counted frames are on no edge node that answers: both their copies are gone. "
+        "The epoch's lists of lost and missing frames name them."
+    )
+
+
+def _on_pixels(book: EpochEntries) -> Iterator[str]:
+    """Pixels that are a moment behind their rows are normal. Those that have outlasted the resend window are not."""
+    if not (rows_alone := book.totals["rows_alone"]):
+        return
+    cause = "Check the edge nodes' disks and network with `beamloop status`."
+    if lost := rows_alone - book.pixels.pending:
+        yield (
+            f"lost pixels: {lost:,} hits are counted, but their pixels were never saved, so they cannot be exported "
+            f"or merged. The epoch's list of frames without pixels names them. {cause}"
+        )
+    if (late := int(book.slices["rows_alone"][: book.expired_slices].sum()) - lost) > 0:
+        yield f"pixels: {late:,} hits are counted, but their pixels are not saved yet, and may be lost. {cause}"
+
+
+def _on_screening(book: EpochEntries) -> Iterator[str]:
+    """A fault that began a moment ago is a small share of a long epoch, so the last seconds are judged too."""
+    seen = np.flatnonzero(book.notes["marked"][:, FINDINGS_SHIFT:].any(axis=0))
+    totals = book.totals
+    if (
+        knows_its_setting(book)
+        and Screened.of(book.epoch).is_superseded
+        and totals["refined"] > totals["indexed"]
+    ):
+        yield (
+            "screening: its geometry was corrected after its hits were screened, so those that do not index may "
+            "be ice or salt. The limits of its hit rate and indexing rate allow for that, and its yield is unaffected."
+        )
+    if totals["recovered"] > LEAST_RECOVERED_SHARE * totals["indexed"]:
+        yield (
+            f"screening: {totals['recovered']:,} frames that looked like salt or ice have a lattice. They are "
+            "among the hits and in exports, but in no rate or verdict, so the yield reads too low."
+        )
+    rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
+    first = max(0, len(rejected) - RECENT_WINDOWS)
+    recent = book.slices[first * book.grid.window_slices :]
+    for finding in [Finding(1 << bit) for bit in seen.tolist()]:
+        if finding in _NEED_THE_DISTANCE and not knows_its_setting(book):
+            continue
+        counts = book.marked(finding << FINDINGS_SHIFT)
+        count = int(counts.sum())
+        found = warnings_for(
+            {finding: count}, totals["included"], totals["hits"] - totals["recovered"] + int(rejected.sum())
+        )
+        if not found and book.epoch.end_frame is None:
+            frames, hits = (
+                int(recent["included"].sum()),
+                int(recent["hits"].sum() - recent["recovered"].sum() + rejected[first:].sum()),
+            )
+            lately = warnings_for({finding: int(counts[first:].sum())}, frames, hits)
+            found = [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
+        yield from found
+
+
+def _on_counts(book: EpochEntries) -> Iterator[str]:
+    totals, rate_hz = book.totals, book.rate_hz
+    if not 1 / OTHER_RATE < book.rate_hz / book.grid.rate_hz < OTHER_RATE:
+        yield (
+            f"rate: the detector takes {book.rate_hz:g} frames a second, and the cluster file's rate_hz is "
+            f"{book.grid.rate_hz:g}. Times allow for that, but a window lasts "
+            f"{book.grid.window_frames / book.rate_hz:.3g} s instead of one. Check the detector's setting."
+        )
+    if disputed := totals["disputed"]:
+        yield (
+            f"identity: {disputed:,} frame numbers each came with different frames. All are saved, but such a number "
+            "counts as neither hit nor blank. Check that the detector was not restarted or armed without "
+            "beamloop seeing it."
+        )
+    if (lost_s := totals["no_beam"] / rate_hz) >= LEAST_LOST_S:
+        yield f"beam off: {lost_s:.1f} s without beam. Those frames are left out of the verdicts."
+    other = totals["other_reduction"]
+    if book.epoch.kind == "steady" and other > LEAST_OTHER_REDUCTION_SHARE * totals["included"]:
+        yield (
+            f"reduction: {other:,} frames were reduced with another mask, calibration or threshold than this "
+            "epoch's, and are left out of the verdicts. Check that every edge node has loaded the change."
+        )
+
+
+def _on_coverage(book: EpochEntries) -> Iterator[str]:
+    if lost := int(book.marked(Mark.LOST).sum()):
+        yield lost_warning(lost)
+    if book.sparse:
+        yield (
+            f"leap: the detector's counter leapt, so that this epoch spans {book.captured:,} frame numbers. Those "
+            "that never arrive are listed as missing. Check the detector's counter."
+        )
+        return
+    if not (missing := book.missing):
+        return
+    width = book.grid.window_slices
+    slices = book.slices[: book.expired_slices]
+    if book.expired_slices < book.slice_count:
+        slices = slices[: len(slices) // width * width]
+    starts = np.arange(0, len(slices), width)
+    captured, included = (np.add.reduceat(slices[name], starts) for name in ("captured", "included"))
+    absent, alone = captured - included, book.notes["absent_alone"][: len(starts)]
+    # Clients of one PUSH socket are served in turn, so what another takes is never two frames running.
+    in_turn = (absent >= np.maximum(3, 0.05 * captured)) & (alone >= absent - 1 - absent // 50)
+    if in_turn.any():
+        yield (
+            f"coverage: one frame in {captured[in_turn].sum() / absent[in_turn].sum():.0f} never arrived, "
+            f"{missing:,} in all. A second client is probably attached to the detector's stream and takes "
+            "its turn of the images: disconnect it. Otherwise one lane is dark."
+        )
+    else:
+        yield (
+            f"coverage: {missing:,} captured frames never arrived. Check the detector's lanes. A lane or gateway "
+            "that has fallen silent may still hold them, and they are added if it sends them."
+        )
+
+
+def _on_lattices(book: EpochEntries) -> Iterator[str]:
+    if not knows_its_setting(book):
+        return
+    reasons = book.notes["reasons"].sum(axis=0)
+    foreign = reasons[Reason.OTHER_LATTICE]
+    if share := book.findings.second_form_share:
+        yield f"second_cell: {share:.0%} of the crystals have a cell of their own. See the cell histograms."
+    elif foreign >= max(LEAST_FOREIGN, LEAST_FOREIGN_SHARE * (foreign + reasons[Reason.NO_LATTICE])):
+        yield UNEXPLAINED_LATTICES
+
+
+def _on_indexer(book: EpochEntries) -> Iterator[str]:
+    if poisoned := int(book.notes["reasons"][:, list(MISHAPS)].sum()):
+        yield f"indexer: {poisoned:,} hits hung or killed it. The epoch's list of failed frames names them."

@@ -1,0 +1,1 @@
+"""Questions that the active ledger answers, and their answers."""

@@ -1,0 +1,109 @@
+"""An epoch's summary: lost time, lattices, and how far its data set is from a target number of indexed frames."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.ledger.counting import plots
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.data_sets import data_set_of
+from beamloop.ledger.judging.best_setting import of_same_sample
+from beamloop.ledger.judging.hutch_review import ENOUGH_HITS
+from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.publishing.warnings import knows_its_setting
+from beamloop.ledger.queries.latest_rate import SPANS_S, latest_over_mean
+from beamloop.model.insights import Summary
+from beamloop.model.records import Table
+from beamloop.model.results import Interval
+
+
+def summary_of(
+    book: EpochEntries,
+    drawn: Table,
+    tally: EpochJoin,
+    judge: Judge,
+    instrument: InstrumentConfig,
+    target_indexed: int,
+) -> Summary:
+    totals, rate_hz = book.totals, book.rate_hz
+    books = of_same_sample(tally.books[: book.epoch.number + 1], book)
+    indexed, expected = indexed_and_expected(data_set_of(book, books, instrument).books, judge)
+    return Summary(
+        epoch=book.epoch.number,
+        beam_s=(book.included if book.sparse else book.captured) / rate_hz,
+        no_beam_s=totals["no_beam"] / rate_hz,
+        no_jet_s=totals["no_jet"] / rate_hz,
+        multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
+        cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)) if knows_its_setting(book) else {},
+        second_form_share=plots.second_form_share(drawn) if knows_its_setting(book) else 0.0,
+        best_epoch=judge.best.among(each.epoch.number for each in books),
+        indexed_so_far=indexed,
+        indexed_expected=round(expected),
+        target_indexed=target_indexed,
+        beam_time_needed_s=beam_time_needed_s(book, judge, target_indexed - expected),
+    )
+
+
+def indexed_and_expected(books: Sequence[EpochEntries], judge: Judge) -> tuple[int, float]:
+    """The indexed frames with saved pixels now, and once the shed hits have been indexed too."""
+    # An epoch that is being indexed again counts as before, until the new version has caught up.
+    counts = [
+        max((it.totals["refined"], it.totals["indexed"]), it.findings.earlier, key=lambda pair: pair[0])
+        for it in books
+    ]
+    all_refined, indexed = (sum(each[place] for each in counts) for place in (0, 1))
+    with_pixels, expected = 0, 0.0
+    for book, (refined, its) in zip(books, counts, strict=True):
+        totals = book.totals
+        saved_share = 1 - totals["without_pixels"] / max(totals["hits"], 1)
+        is_current = refined == totals["refined"]
+        with_pixels += its - totals["indexed_without_pixels"] if is_current else round(its * saved_share)
+        if shed := (totals["hits"] - refined) * saved_share:
+            # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
+            found = judge.hutch.findings(book.epoch.number) if judge.hutch and refined < ENOUGH_HITS else None
+            sampled = (found.result.hits_sampled, found.result.indexed) if found else (0, 0)
+            tried, good = max((refined, its), sampled)
+            expected += shed * (good / tried if tried else indexed / max(all_refined, 1))
+    return with_pixels, with_pixels + expected
+
+
+def beam_time_needed_s(book: EpochEntries, judge: Judge, more_indexed: float) -> Interval | None:
+    """The time that so many more indexed frames take, at this epoch's latest rate. None while that may be zero."""
+    if more_indexed <= 0:
+        return Interval(0.0, 0.0, 0.0)
+    if (rate_hz := _latest_indexed_hz(book, judge)) is None or not rate_hz.low:
+        return None
+    return Interval(*(more_indexed / each for each in (rate_hz.value, rate_hz.high, rate_hz.low)))
+
+
+def _latest_indexed_hz(book: EpochEntries, judge: Judge) -> Interval | None:
+    """The epoch's mean, times what its hits a second and its indexing rate have done lately."""
+    shown, totals = judge.show(book), book.totals
+    hutch = shown.hutch if shown.verdict.indexer == "hutch" else None
+    yield_, hit_rate = (hutch or shown.remote).yield_, shown.hit_rate
+    if not (yield_ and hit_rate and hit_rate.value):
+        return None
+    # Frames that are lost or go missing now will be in future too.
+    frames = max(1, totals["included"] + book.missing)
+    first = max(book.slice_count - math.ceil(SPANS_S[-1] / book.slice_s), 0)
+    slices = book.slices[first:]
+    has_expired = np.arange(first, book.slice_count) < book.expired_slices
+    due = np.where(has_expired, slices["captured"], slices["included"])
+    of_hits = latest_over_mean(slices["hits"], due, book.slice_s, totals["hits"] / frames)
+    if hutch and judge.hutch:
+        tallies = judge.hutch.tallies(book.epoch.number, first, book.slice_count)
+        outcomes, mean = (tallies["indexed"], tallies["answered"]), hutch.indexed / max(hutch.hits_sampled, 1)
+    else:
+        outcomes, mean = (slices["indexed"], slices["refined"]), totals["indexed"] / max(totals["refined"], 1)
+    of_indexing = latest_over_mean(*outcomes, book.slice_s, mean)
+    # The rates leave some frames out, but the hits among those are indexed too.
+    frames_hz = book.rate_hz * totals["hits"] / frames / hit_rate.value
+    # Hits add to the data set only with their pixels, which may follow within the resend window.
+    older = slices[has_expired]
+    frames_hz *= 1 - int(older["without_pixels"].sum()) / max(int(older["hits"].sum()), 1)
+    return Interval(
+        *(frames_hz * yield_[it] * of_hits[it] * of_indexing[it] for it in ("value", "low", "high"))
+    )

@@ -1,0 +1,398 @@
+"""A ledger that is far behind counts new batches at once, and reads the stored ones behind them.
+
+It reads backwards until it has the epochs of the current verdict, or their last minutes, and then forwards from the
+start. Meanwhile an epoch is *unread*: nothing is concluded from what its book lacks, and `HeldResults` replaces it.
+An unread epoch that is older than those of the current verdict is also kept from the review, and so from the scheduler.
+"""
+
+import asyncio
+import heapq
+import logging
+import math
+from bisect import bisect_right
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from contextlib import closing, suppress
+from functools import partial
+from itertools import accumulate
+
+from beamloop.config.cluster import Cluster
+from beamloop.control import epoch_map
+from beamloop.control.store import Store
+from beamloop.errors import Unreachable
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.page_cache import SAVE_AT_BYTES
+from beamloop.ledger.counting.superseded import Superseded, count_version
+from beamloop.ledger.ingest.loss_rescan import of_kind
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.publishing import reindexing
+from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
+from beamloop.ledger.publishing.published_high_water import (
+    PROGRESS_KEY,
+    Progress,
+    PublishedHighWater,
+    progress_in,
+)
+from beamloop.ledger.recovery import final_results, saved_results
+from beamloop.ledger.recovery.batch_merge import Merge, Reading
+from beamloop.ledger.recovery.held_results import shortfall_of
+from beamloop.ledger.recovery.stale_windows import StaleWindows
+from beamloop.model.records import FRAME_KINDS, Kind
+from beamloop.net.calls import Caller
+from beamloop.net.host import Host
+from beamloop.net.members import ByNode
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
+from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.protocol import AskRange
+
+log = logging.getLogger(__name__)
+
+LEAST_BATCHES = 5000  # Fewer are read in about a second, along with the new ones.
+TAIL_S = 90.0  # Of a long epoch, so much is read first. Its level at the next move rests on less.
+HOLDINGS_TIMEOUT_S = 0.5
+LOOK_EVERY_S = 0.05
+PATIENCE_S = 30.0  # For batches that several silent nodes may hold.
+BATCHES_A_FOLD, ROWS_A_FOLD = 1000, 30_000
+IDLE_SHARE = 0.2  # Of the time that a fold took, so that results and questions get their turns.
+UNCHANGED_AT_ONCE = 100
+MAX_UNSAVED_BYTES = 4 * SAVE_AT_BYTES
+
+
+class CatchUp:
+    """Call `plan` before the logs are followed, and then `run`."""
+
+    def __init__(
+        self,
+        host: Host,
+        cluster: Cluster,
+        accounts: LedgerState,
+        edge_log: LogClient,
+        floor: PublishedHighWater,
+    ) -> None:
+        self.in_doubt = False  # The first result waits for `covers_forgotten`.
+        self._host = host
+        self._nodes = cluster.nodes("edge")
+        self._verdicts = cluster.verdicts
+        self._members = host.membership.members
+        self._accounts = accounts
+        self._tally = accounts.tally
+        self._following = accounts.following
+        self._edge_log = edge_log
+        self._floor = floor
+        # A batch seldom holds frames that are more than this older than those of the batch before it.
+        self._disorder_s = cluster.detector.resend_window_s + 1.0
+        self._position = _Positions([])
+        self._read_from = math.inf  # The stored frames from here on are counted, but see `_is_counted`.
+        self._read_to = -math.inf  # And all before this one.
+        self._news: StaleWindows | None = None  # If it is known what the store's results held at the start.
+        self._batches_at_first = 0
+        self._recalled = False  # The store was lost, and the floor has the saved copy of its results instead.
+
+    @property
+    def reading(self) -> bool:
+        return self._tally.unread is not None
+
+    def alarm(self) -> str:
+        if not self.reading:
+            return ""
+        share = 1 - len(self._following.deferred) / self._batches_at_first
+        return (
+            f"history: this ledger started without the earlier counts, and has read {share:.0%} of them again. "
+            "Until it is done, earlier epochs keep their results, and their shed hits wait."
+        )
+
+    async def plan(self, store: Store) -> None:
+        accepted, progress = self._accounts.reports.accepted, progress_in(await _scan(store, PROGRESS_KEY))
+        once, twice = BatchSet(), BatchSet()
+        for batches in (await self._held()).values():
+            twice.update(once & batches)
+            once.update(batches)
+        if len((twice | progress.counted if progress else twice) - accepted) < LEAST_BATCHES:
+            return
+        progress = progress_in(entries := await _scan(store, PROGRESS_KEY, RESULTS_PREFIX, epoch_map.PREFIX))
+        charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
+        self._accounts.apply_map(self._accounts.map.apply(dict(charted), None))
+        if self._tally.books and progress is None:
+            entries = await saved_results.recall(
+                self._host, list(self._following.nodes.values()), once, self._accounts.map
+            )
+            progress, self._recalled = progress_in(entries), bool(entries)
+            self.in_doubt = self._recalled
+            self._floor.restore({key: it for key, it in entries.items() if key != PROGRESS_KEY})
+        published = progress.counted if progress else BatchSet()
+        if not self._tally.books or not (deferred := (published | twice) - accepted):
+            return
+        log.warning("reading %d stored batches behind the new ones", len(deferred))
+        self._following.deferred, self._batches_at_first = deferred, len(deferred)
+        self._following.deferred_news = of_kind(deferred - published, *FRAME_KINDS)
+        self._tally.unread = set(range(len(self._tally.books)))
+        self._accounts.judge.withhold()
+        self._position = _Positions(self._tally.books)
+        newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
+        if newest and progress and progress.shown and accepted <= published:
+            self._news = StaleWindows(self._tally.books, published, decode_result(entries[newest]))
+            self._accounts.on_take = self._news.note
+        self._accounts.on_fold = self._finish_epochs
+
+    def saver(self) -> saved_results.ResultSaver:
+        """What the latest copy lacks then lies within the tail, which is read first anyway."""
+        uncopied_s = self._floor.progress.uncopied_s
+        return saved_results.ResultSaver(self._host, self._edge_log, TAIL_S / 3, LEAST_BATCHES, uncopied_s)
+
+    def final_results(self) -> final_results.FinalResults:
+        return final_results.FinalResults(self._accounts.reports, self._floor, self._edge_log)
+
+    async def recall_final_results(self) -> set[int]:
+        """For a store that may have lost some. Call it once `covers_forgotten`. See `final_results.recall`."""
+        accounts, down = self._accounts, self._following.down()
+        if all(book.epoch.end_frame is None for book in accounts.tally.books):
+            return set()
+        held = accounts.reports.accepted | self._following.deferred
+        nodes = [node for name, node in self._following.nodes.items() if name not in down]
+        is_left_behind = partial(
+            reindexing.is_left_behind, epochs=accounts.map.epochs, reader=self._tally.reader
+        )
+        return await final_results.recall(self._host, nodes, held, accounts.map, self._floor, is_left_behind)
+
+    async def recount_superseded(self) -> AsyncIterator[Superseded]:
+        """The figures of epochs that are being indexed again, where `recall_final_results` may not have them all."""
+        with closing(RangeReader(self._host, list(self._following.nodes.values()))) as ranges:
+            ranges.silent.update(self._following.down())
+            for book in self._tally.books[:]:
+                known = self._floor.result(book.epoch.number) if book.epoch.superseded else None
+                if (version := reindexing.version_to_recount(book, known)) is not None:
+                    yield await count_version(ranges, self._tally.reader, self._verdicts, book, version)
+
+    async def run(self) -> None:
+        if not self.reading:
+            return
+        began = self._host.now()
+        callers = ByNode(self._members, self._nodes, lambda node: Caller(self._host, node.address))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                news = tasks.create_task(self._keep_reading_news(callers))
+                await self._read(callers, lambda: of_kind(self._following.deferred, Kind.WITNESS))
+                await self._read(callers, self._following.deferred.copy, backwards=True)
+                await self._read(callers, self._following.deferred.copy, forwards=True)
+                news.cancel()
+        finally:
+            for caller in callers.ever():
+                caller.close()
+        if self._following.deferred:
+            self._following.undefer()
+        while not self._following.caught_up():
+            await asyncio.sleep(LOOK_EVERY_S)
+        self._read_from, self._read_to = -math.inf, math.inf
+        while self._tally.unread:
+            self._accounts.fold()
+            await asyncio.sleep(LOOK_EVERY_S / 5)
+        self._tally.unread = self._accounts.on_take = self._accounts.on_fold = None
+        log.info("read the stored batches in %.0f s", self._host.now() - began)
+
+    def covers_forgotten(self, stored: Progress | None) -> bool:
+        """Whether `held_results` reaches whatever was published after the commit that wrote `stored`.
+
+        Such a result rested on the stored one's batches and some others. So it is enough to have counted all of the
+        others, and every window that they touch. The results that became final since are saved, unless an earlier
+        release showed them in a short history.
+        """
+        if not self.reading:
+            return True
+        if (news := self._news) is None or len(news.stored) < LEAST_BATCHES:
+            return False
+        if not (self._recalled or (stored and news.stored <= stored.counted)):
+            return False
+        return not self._needed_first(news) and news.is_read
+
+    async def _keep_reading_news(self, callers: Mapping[str, Caller]) -> None:
+        """What `covers_forgotten` waits for, wherever it lies in the logs."""
+        while news := self._news:
+            if self.in_doubt:
+                await self._read(callers, partial(self._needed_first, news))
+                await self._read_ranges(callers, news.unread())
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    def _needed_first(self, news: StaleWindows) -> BatchSet:
+        deferred = self._following.deferred
+        return (deferred - news.stored) | of_kind(deferred, Kind.WITNESS)
+
+    async def _read_ranges(self, callers: Mapping[str, Caller], ranges: list[AskRange]) -> None:
+        """Empties the list, unless something of them is out of reach."""
+        if not ranges:
+            return
+        located = BatchSet()
+        with closing(RangeReader(self._host, list(self._following.nodes.values()))) as index:
+            index.silent.update(self._following.down())
+            for request in ranges:
+                located.update(BatchSet.union((await index.locate(request)).values()))
+        await self._read(callers, lambda: located & self._following.deferred)
+        if len(index.silent) <= 1 and not located & self._following.deferred:
+            ranges.clear()
+
+    async def _held(self) -> dict[str, BatchSet]:
+        holdings = await self._edge_log.holdings(HOLDINGS_TIMEOUT_S)
+        return {name: held.batches for name, held in holdings.items() if held}
+
+    async def _read(
+        self,
+        callers: Mapping[str, Caller],
+        wanted: Callable[[], BatchSet],
+        *,
+        backwards: bool = False,
+        forwards: bool = False,
+    ) -> None:
+        """Tries again after a fault. With neither direction, the order is of no account."""
+        give_up_at, left = math.inf, math.inf
+        while batches := wanted():
+            if len(batches) < left:
+                give_up_at, left = self._host.now() + PATIENCE_S, len(batches)
+            elif self._host.now() > give_up_at:
+                return
+            held = await self._held()
+            available = batches & BatchSet.union(held.values())
+            all_there = available == batches or len(held) >= len(callers) - 1
+            with (
+                suppress(Unreachable),
+                closing(Merge(Reading(callers, held, self._position.of, backwards), available)) as merge,
+            ):
+                await merge.start()
+                while await self._take_some(merge):
+                    if all_there and forwards:
+                        self._read_to = merge.reached - self._disorder_s
+                    if all_there and backwards:
+                        self._read_from = min(self._read_from, merge.reached + self._disorder_s)
+                        if self._has_the_recent():
+                            return
+                if all_there:
+                    return
+            await asyncio.sleep(HOLDINGS_TIMEOUT_S)
+
+    async def _take_some(self, merge: Merge) -> bool:
+        """Returns once they are folded, and whether there were any."""
+        accounts, tally, batches, rows = self._accounts, self._tally, 0, 0
+        while batches < BATCHES_A_FOLD and rows < ROWS_A_FOLD and (piece := await merge.take()):
+            self._following.take_deferred(piece)
+            batches, rows = batches + len(piece), rows + sum(len(records.rows) for _, records in piece)
+        began = self._host.now()
+        accounts.fold()
+        await asyncio.sleep(IDLE_SHARE * (self._host.now() - began))
+        while tally.waits_for_pages() or tally.full or self._waits_for_the_disk():
+            await asyncio.sleep(LOOK_EVERY_S / 10)
+        return batches > 0
+
+    def _waits_for_the_disk(self) -> bool:
+        pages = self._tally.pages
+        return pages.unsaved_bytes > MAX_UNSAVED_BYTES and not pages.cannot_save
+
+    def _has_the_recent(self) -> bool:
+        """Whether reading backwards has gone far enough."""
+        books = self._tally.books
+        steady = [
+            it for it in books[self._accounts.judge.first_recent :] if it.epoch.kind == "steady"
+        ] or books
+        start, end = self._position.span_of(steady[-1])
+        target = end - TAIL_S if end - start > TAIL_S else self._tail_of(steady[-2:][0])
+        return self._read_from <= target and not (self._news and self._following.deferred_news)
+
+    def _tail_of(self, book: EpochEntries) -> float:
+        start, end = self._position.span_of(book)
+        return max(start, end - TAIL_S)
+
+    def _finish_epochs(self) -> None:
+        """Before each fold: bring the oldest unread epoch into the review, and let those go that are read."""
+        tally, judge = self._tally, self._accounts.judge
+        if not tally.unread:
+            return
+        # Those that a checkpoint held, and that have not changed since, need no work.
+        for number in heapq.nsmallest(UNCHANGED_AT_ONCE, tally.unread)[:-1]:
+            if (
+                number not in judge.withheld
+                or number not in judge.retired
+                or not self._is_counted(tally.books[number])
+            ):
+                break
+            judge.admit(number)
+            self._let_go(number)
+        oldest, recent = min(tally.unread), range(judge.first_recent, len(tally.books))
+        for number in sorted({oldest, *tally.unread.intersection(recent)}):
+            if not self._is_counted(tally.books[number]):
+                continue
+            if number in judge.withheld:
+                judge.admit(number)
+                tally.touch(number)
+            elif judge.review.is_current(number) and (number == oldest or self._has_reference(number)):
+                judge.review.catch_up(number)
+                self._let_go(number)
+        tally.expire(tally.expired)
+
+    def _let_go(self, number: int) -> None:
+        tally = self._tally
+        if tally.unread:
+            tally.unread.remove(number)
+        tally.touch(number)
+
+    def _is_counted(self, book: EpochEntries) -> bool:
+        if self._read_to == math.inf and self._read_from == -math.inf:
+            return True
+        start, end = self._position.span_of(book)
+        if self._read_from > start and (book.epoch.end_frame is None or self._read_to < end):
+            return False
+        shown, totals = self._floor.result(book.epoch.number), book.totals
+        if shown is None:
+            return True
+        same_version = shown.indexing.version == book.epoch.indexing.version
+        if totals["included"] < shown.edge.coverage.included or totals["disputed"] < shown.edge.disputed:
+            return False
+        if same_version and totals["refined"] < shown.remote.hits_refined:
+            return False
+        # Very late batches can hide others from the merge, and newer frames can make up the totals.
+        lacking = shortfall_of(book, self._floor)
+        return not (lacking["included"] or lacking["disputed"] or (same_version and lacking["refined"]))
+
+    def _has_reference(self, number: int) -> bool:
+        """Whether the epoch that this one is compared with is read, at least near its end."""
+        tally, judge = self._tally, self._accounts.judge
+        if tally.books[number].epoch.kind != "steady":
+            return True
+        for book in (tally.books[n] for n in range(number - 1, -1, -1)):
+            if book.epoch.kind != "steady":
+                continue
+            if tally.is_unread(earlier := book.epoch.number):
+                start, _ = self._position.span_of(book)
+                tail = self._tail_of(book)
+                counted = self._is_counted(book) if tail == start else self._read_from <= tail
+                if earlier in judge.withheld or not counted or not judge.review.is_current(earlier):
+                    return False
+                judge.review.catch_up(earlier)
+            if book.totals["usable"]:
+                break
+        return True
+
+
+async def _scan(store: Store, *prefixes: str) -> dict[str, bytes]:
+    """Nothing can be counted without the store's map, so there is no harm in waiting for it."""
+    while True:
+        with suppress(Unreachable):
+            return await store.scan(*prefixes)
+        await asyncio.sleep(LOOK_EVERY_S)
+
+
+class _Positions:
+    """Lays the runs end to end, as the map had them at the start. A leap of the counter takes no time."""
+
+    def __init__(self, books: Sequence[EpochEntries]) -> None:
+        self._rate_hz = books[0].grid.rate_hz if books else 1.0
+        self._firsts = [(book.epoch.run, book.epoch.first_frame) for book in books]
+        lengths = [0 if book.sparse else book.captured for book in books[:-1]]
+        self._starts = [*accumulate(lengths, initial=0), math.inf]
+
+    def of(self, run: int, frame: int) -> float:
+        """In seconds."""
+        if (index := bisect_right(self._firsts, (run, frame)) - 1) < 0:
+            return 0.0
+        within = frame - self._firsts[index][1] if run == self._firsts[index][0] else math.inf
+        return min(self._starts[index] + within, self._starts[index + 1]) / self._rate_hz
+
+    def span_of(self, book: EpochEntries) -> tuple[float, float]:
+        run, first = book.epoch.run, book.epoch.first_frame
+        return self.of(run, first), self.of(run, first + book.captured)

@@ -1,0 +1,178 @@
+"""Carries the published results of the epochs that a ledger is reading again: see `catch_up`. No I/O.
+
+Counts go on rising, because each window counts with the larger of what was published and what has been read. Windows do
+not overlap, so the sum is never too high. Intervals and verdicts stay as they were published.
+"""
+
+import numpy as np
+import numpy.typing as npt
+from msgspec.structs import replace
+
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
+from beamloop.ledger.judging.assessment import Shown
+from beamloop.ledger.publishing.published import WINDOWS_A_KEY, decode_windows, windows_key
+from beamloop.ledger.publishing.published_high_water import PublishedHighWater, coverage
+from beamloop.model.results import Interval, PixelCopies, RemoteResult, Result, Verdict
+
+WARNING = (
+    "history: the ledger is reading this epoch's records again. Until it is done, the counts may be too low, and the "
+    "verdict, yield and resolution do not move."
+)
+_COUNTS = "included", "hits", "covered", "refined", "indexed", "disputed"
+_LOWERED_BY_DISPUTES = np.isin(_COUNTS, ["hits", "refined", "indexed"])
+
+
+class HeldResults:
+    def __init__(self, tally: EpochJoin, floor: PublishedHighWater) -> None:
+        self._tally = tally
+        self._floor = floor
+        self._as_found: dict[int, Result] = {}  # What was published of final or closed, unread epochs.
+        self._shortfalls: dict[int, _Shortfall] = {}
+
+    def begin(self) -> None:
+        """Start a tenure. A ledger that has read a final epoch before now may have judged it by newer rules."""
+        self._shortfalls = {}
+        for number in range(len(self._tally.books)):
+            old = self._floor.result(number)
+            if old and old.end_frame is not None and (old.state == "final" or self._tally.is_unread(number)):
+                self._as_found[number] = old
+
+    def note(self, changes: Changes) -> None:
+        for number in changes.keys() & self._shortfalls.keys():
+            if self._tally.is_unread(number):
+                self._shortfalls[number].update(changes[number])
+            else:
+                del self._shortfalls[number]
+
+    def totals(self, book: EpochEntries, old: Result | None) -> dict[str, int]:
+        """Of an unread epoch."""
+        number, totals = book.epoch.number, book.totals
+        if old is None:
+            return totals
+        counts = _rising([totals[name] for name in _COUNTS])
+        if totals["included"]:
+            if number not in self._shortfalls:
+                self._shortfalls[number] = _Shortfall(book, self._floor)
+            counts += self._shortfalls[number].total
+        if old.indexing.version != book.epoch.indexing.version:
+            counts[_COUNTS.index("indexed")] = old.remote.indexed + old.edge.disputed
+        counts = np.maximum(counts, _rising(_counts_of(old)))
+        counts = np.maximum(counts - counts[-1] * _LOWERED_BY_DISPUTES, 0)
+        return totals | dict(zip(_COUNTS, counts.tolist(), strict=True))
+
+    def stands(self, book: EpochEntries, old: Result) -> bool:
+        """Whether reading a closed epoch again has brought no news, for it or for the one that it is compared with."""
+        against = old.verdict.against
+        return self._is_as_found(book) and (against is None or self._is_as_found(self._tally.books[against]))
+
+    def _is_as_found(self, book: EpochEntries) -> bool:
+        if (found := self._as_found.get(book.epoch.number)) is None:
+            return False
+        own, counts = book.totals, zip(_COUNTS, _counts_of(found), strict=True)
+        same_version = found.indexing.version == book.epoch.indexing.version
+        return same_version and all(own[name] == n for name, n in counts if name != "covered")
+
+
+def shortfall_of(book: EpochEntries, floor: PublishedHighWater) -> dict[str, int]:
+    """What the book lacks of its published windows, by the names of its totals."""
+    return dict(zip(_COUNTS, _Shortfall(book, floor).total.tolist(), strict=True))
+
+
+def as_published(book: EpochEntries, totals: dict[str, int], old: Result | None) -> Shown:
+    """The old figures with these counts."""
+    remote = RemoteResult(
+        coverage(totals["covered"], book.captured, closed=book.fixed),
+        totals["refined"],
+        0,
+        totals["hits"] - totals["refined"],
+        totals["indexed"],
+        old.remote.index_rate if old else None,
+        old.remote.yield_ if old else None,
+        old.remote.resolution_a if old else None,
+    )
+    if old is None:
+        return Shown(None, remote, None, Verdict(), ())
+    return Shown(_hit_rate(totals, old), remote, old.hutch, old.verdict, old.jet_steps)
+
+
+def pixels_while_unread(book: EpochEntries, hits: int, old: Result | None) -> PixelCopies:
+    """The published counts. Further hits are pending, unless every hit that has been read has its pixels."""
+    pixels, more = (old.edge.pixels, max(hits - old.edge.hits, 0)) if old else (PixelCopies(), hits)
+    if book.totals["without_pixels"]:
+        return replace(pixels, pending=pixels.pending + more)
+    return replace(pixels, two=pixels.two + more)
+
+
+def warnings_while_unread(book: EpochEntries, old: Result | None) -> tuple[str, ...]:
+    if old and old.end_frame is not None:
+        return old.warnings
+    return tuple(dict.fromkeys([*(old.warnings if old else book.epoch.warnings), WARNING]))
+
+
+def _hit_rate(totals: dict[str, int], old: Result) -> Interval | None:
+    """It is a mean over the epoch, so it follows the counts. Its limits keep their ratios to it."""
+    rate, included, hits = old.edge.hit_rate, old.edge.coverage.included, old.edge.hits
+    if rate is None or not hits or (included, hits) == (totals["included"], totals["hits"]):
+        return rate
+    factor = totals["hits"] / totals["included"] / (hits / included)
+    return replace(rate, **{name: min(rate[name] * factor, 1.0) for name in ("value", "low", "high")})
+
+
+def _counts_of(result: Result) -> tuple[int, ...]:
+    edge, remote = result.edge, result.remote
+    return (
+        edge.coverage.included,
+        edge.hits,
+        remote.coverage.included,
+        remote.hits_refined,
+        remote.indexed,
+        edge.disputed,
+    )
+
+
+def _rising(counts: npt.ArrayLike) -> npt.NDArray[np.int64]:
+    """Rows of `_COUNTS`, with the disputed numbers added to those that a dispute lowers. No record lowers these."""
+    counts = np.asarray(counts, np.int64)
+    return np.asarray(counts + counts[..., -1:] * _LOWERED_BY_DISPUTES)
+
+
+class _Shortfall:
+    """How far a book's counts lie below those of its published windows."""
+
+    def __init__(self, book: EpochEntries, floor: PublishedHighWater) -> None:
+        self._book, version = book, book.epoch.indexing.version
+        self._published = np.zeros((len(book.notes), len(_COUNTS)), np.int64)
+        for page in range(0 if book.sparse else -(-len(book.notes) // WINDOWS_A_KEY)):
+            if value := floor.values.get(windows_key(book.epoch.number, page)):
+                windows = [it for it in decode_windows(value) if it.second < len(book.notes)]
+                self._published[page * WINDOWS_A_KEY :][: len(windows)] = np.reshape(
+                    [
+                        (
+                            it.edge.included,
+                            it.hits,
+                            it.remote.included,
+                            it.hits_refined,
+                            it.indexed * (it.indexing_version == version),
+                            it.disputed,
+                        )
+                        for it in windows
+                    ],
+                    (-1, len(_COUNTS)),
+                )
+        self._lacking = np.zeros_like(self._published)
+        self.total = np.zeros(len(_COUNTS), np.int64)
+        self._recount(np.arange(len(self._published)))
+
+    def update(self, slices: list[int]) -> None:
+        windows = np.unique(np.array(slices, np.int64) // self._book.grid.window_slices)
+        self._recount(windows[windows < len(self._published)])
+
+    def _recount(self, windows: npt.NDArray[np.int64]) -> None:
+        slices, width = self._book.slices, self._book.grid.window_slices
+        indices = windows[:, None] * width + np.arange(width)
+        begun = indices < len(slices)
+        own = np.stack([(slices[name][indices * begun] * begun).sum(axis=1) for name in _COUNTS], axis=1)
+        lacking = np.maximum(_rising(self._published[windows] - own), 0)
+        self.total += (lacking - self._lacking[windows]).sum(axis=0)
+        self._lacking[windows] = lacking

@@ -1,0 +1,108 @@
+"""A `Connection` that receives gigabytes a second, and digests them on a thread of its own.
+
+What it sends is small, and goes straight into the socket. A peer that lets the socket fill up is disconnected.
+"""
+
+import asyncio
+import logging
+import socket
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from beamloop.errors import BeamloopError
+from beamloop.net import wire
+from beamloop.net.corruption import note_corruption
+from beamloop.net.host import Digest
+from beamloop.net.transport.inbox import Inbox
+
+log = logging.getLogger(__name__)
+
+MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
+CHUNK_BYTES = 512 << 10  # It is hashed while it is still in the core's own cache.
+
+# The buffers that no connection is using, latest last. Fresh memory is slow, and most connections are idle.
+_spare: list[npt.NDArray[np.uint8]] = []
+
+
+class DigestingConnection:
+    def __init__(self, sock: socket.socket, peer: str, digest: Digest) -> None:
+        sock.setblocking(True)
+        self._socket, self._peer, self._digest = sock, peer, digest
+        self._loop = asyncio.get_running_loop()
+        self._inbox = Inbox()
+        self._room = threading.Semaphore(MAX_WAITING_PACKETS)
+        threading.Thread(target=self._read, name=f"read {peer}", daemon=True).start()
+
+    def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
+        data = b"".join(wire.encode(message, payload, call))
+        with suppress(OSError):
+            if self._socket.send(data, socket.MSG_DONTWAIT) == len(data):
+                return
+        self.close()
+
+    async def drain(self) -> None:
+        self._inbox.check_open()
+
+    async def receive(self) -> wire.Packet:
+        packet = await self._inbox.get()
+        self._room.release()
+        return packet
+
+    def close(self) -> None:
+        self._inbox.end(f"The connection to {self._peer} is closed.")
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self._room.release()
+
+    def _read(self) -> None:
+        with suppress(RuntimeError):  # The loop has ended.
+            try:
+                with suppress(OSError, EOFError):
+                    self._read_packets()
+            except BeamloopError as error:
+                log.warning("%s: %s", self._peer, error)
+                self._loop.call_soon_threadsafe(note_corruption, error)
+            finally:
+                self._loop.call_soon_threadsafe(self.close)
+                self._loop.call_soon_threadsafe(self._socket.close)
+
+    def _read_packets(self) -> None:
+        header = memoryview(bytearray(wire.HEADER_BYTES))
+        while self._room.acquire() and not self._inbox.ended:
+            self._fill(header)
+            with _buffer(wire.bytes_after(header)) as buffer:
+                rest, checksum = buffer.data, xxhash.xxh3_64(header[: wire.FIELD_BYTES])
+                whole = int.from_bytes(header[2:4], "little") != wire.SELF_CHECKED  # Its version.
+                for start in range(0, len(rest), CHUNK_BYTES):
+                    self._fill(chunk := rest[start : start + CHUNK_BYTES])
+                    if whole:
+                        checksum.update(chunk)
+                digested = self._digest(wire.decode(header, rest, checksum.intdigest() if whole else None))
+            self._loop.call_soon_threadsafe(self._inbox.put, digested)
+
+    def _fill(self, left: memoryview) -> None:
+        while left:
+            if not (count := self._socket.recv_into(left, 0, socket.MSG_WAITALL)):
+                raise EOFError
+            left = left[count:]
+
+
+def _new_buffer(size_bytes: int) -> npt.NDArray[np.uint8]:
+    return np.empty(4 * size_bytes, np.uint8)  # Blocks vary in size, and unused pages cost nothing.
+
+
+@contextmanager
+def _buffer(size_bytes: int) -> Iterator[npt.NDArray[np.uint8]]:
+    try:
+        buffer = _spare.pop()
+    except IndexError:
+        buffer = np.empty(0, np.uint8)
+    if len(buffer) < size_bytes:
+        buffer = _new_buffer(size_bytes)
+    yield buffer[:size_bytes]
+    _spare.append(buffer)

@@ -1,0 +1,174 @@
+"""A cluster's secrets: one folder, made once. Each machine gets the files of its rank and of those below."""
+
+import datetime
+import hmac
+import ipaddress
+import os
+import secrets
+import ssl
+from collections.abc import Container, Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from beamloop.errors import InputError
+from beamloop.net.trust.ranks import Trust
+
+HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
+_STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker"}
+_VALID_DAYS = 3650
+
+
+@dataclass(frozen=True)
+class Credentials:
+    folder: Path
+    centre: Container[str] = frozenset()  # The addresses of nodes that need not know the hutch's secret.
+
+    @cached_property
+    def rank(self) -> Trust:
+        """The highest whose secret this user can read."""
+        readable = (
+            rank for rank, stem in _STEMS.items() if os.access(self.folder / f"{stem}.secret", os.R_OK)
+        )
+        return max(readable, default=Trust.HUTCH)
+
+    def rank_towards(self, address: str) -> Trust:
+        return min(self.rank, Trust.CENTRE if address in self.centre else Trust.HUTCH)
+
+    @property
+    def authority(self) -> Path:
+        """The certificate that clients trust. It is the only file that is not secret, besides `certificate`."""
+        return self.folder / "authority.pem"
+
+    @property
+    def certificate(self) -> Path:
+        return self.folder / f"{_STEMS[self.rank]}.pem"
+
+    def certified_hosts(self) -> list[str]:
+        from cryptography import x509
+
+        extensions = x509.load_pem_x509_certificate(self._read(self.certificate.name).encode()).extensions
+        return [
+            str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        ]
+
+    @property
+    def key(self) -> Path:
+        return self.folder / f"{_STEMS[self.rank]}.key"
+
+    @cached_property
+    def secrets(self) -> dict[Trust, bytes]:
+        return _secrets_from(self.rank, self._read(f"{_STEMS[self.rank]}.secret").encode())
+
+    @cached_property
+    def view_token(self) -> str:
+        return self._read("view.token")
+
+    @cached_property
+    def steer_token(self) -> str:
+        return self._read("steer.token")
+
+    @cached_property
+    def dialling_tls(self) -> ssl.SSLContext:
+        return self._mutual_tls(ssl.PROTOCOL_TLS_CLIENT)
+
+    @cached_property
+    def listening_tls(self) -> ssl.SSLContext:
+        return self._mutual_tls(ssl.PROTOCOL_TLS_SERVER)
+
+    def _mutual_tls(self, side: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # The authority signs for this cluster only, so any name that it vouches for is one of ours.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        try:
+            context.load_verify_locations(self.authority)
+            context.load_cert_chain(self.certificate, self.key)
+        except OSError as error:
+            raise InputError(f"Cannot load the certificates in {self.folder}: {error}. {_REMEDY}") from None
+        return context
+
+    def _read(self, name: str) -> str:
+        path = self.folder / name
+        try:
+            secret = path.read_text().strip()
+        except OSError as error:
+            raise InputError(f"Cannot read {path}: {error.strerror}. {_REMEDY}") from None
+        if not secret:
+            raise InputError(f"{path} is empty. {_REMEDY}")
+        return secret
+
+
+_REMEDY = "Copy the credentials folder from the machine where `beamloop init` made it."
+
+
+def _secrets_from(rank: Trust, secret: bytes) -> dict[Trust, bytes]:
+    lesser = hmac.new(secret, b"beamloop: one rank down", "sha256").hexdigest().encode()
+    return {rank: secret} | (_secrets_from(Trust(rank - 1), lesser) if rank else {})
+
+
+def make_credentials(folder: Path, hosts: Iterable[str] = ()) -> Credentials:
+    """Write new secrets, and a certificate for `hosts` and loopback. The authority's key is not kept."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    files = {name: secrets.token_urlsafe(32).encode() + b"\n" for name in ("view.token", "steer.token")}
+    for rank, secret in _secrets_from(Trust.HUTCH, secrets.token_urlsafe(32).encode()).items():
+        files[f"{_STEMS[rank]}.secret"] = secret + b"\n"
+    for name, content in (files | _certificates({*hosts, "localhost", "127.0.0.1"})).items():
+        with os.fdopen(os.open(folder / name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(content)
+    return Credentials(folder)
+
+
+def _certificates(hosts: set[str]) -> dict[str, bytes]:
+    from cryptography import x509
+    from cryptography.hazmat.primitives import hashes, serialization
+    from cryptography.hazmat.primitives.asymmetric import ec
+
+    def alternative_name(host: str) -> x509.GeneralName:
+        try:
+            return x509.IPAddress(ipaddress.ip_address(host))
+        except ValueError:
+            return x509.DNSName(host)
+
+    def signed(
+        name: str, key: ec.EllipticCurvePrivateKey, *extensions: tuple[x509.ExtensionType, bool]
+    ) -> bytes:
+        builder = x509.CertificateBuilder(
+            issuer_name=x509.Name.from_rfc4514_string("CN=beamloop authority"),
+            subject_name=x509.Name.from_rfc4514_string(f"CN=beamloop {name}"),
+            public_key=key.public_key(),
+            serial_number=x509.random_serial_number(),
+            not_valid_before=today - datetime.timedelta(days=2),
+            not_valid_after=today + datetime.timedelta(days=_VALID_DAYS),
+        )
+        for extension, critical in (
+            *extensions,
+            (x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False),
+            (x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()), False),
+        ):
+            builder = builder.add_extension(extension, critical)
+        return builder.sign(authority_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+
+    today = datetime.datetime.now(datetime.UTC)
+    authority_key = ec.generate_private_key(ec.SECP256R1())
+    signs_certificates = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+    both_ends = [x509.oid.ExtendedKeyUsageOID.SERVER_AUTH, x509.oid.ExtendedKeyUsageOID.CLIENT_AUTH]
+    files = {
+        "authority.pem": signed(
+            "authority", authority_key, (x509.BasicConstraints(True, 0), True), (signs_certificates, True)
+        )
+    }
+    # The centre's names no machine, so it cannot pose as the API. etcd asks for the hutch's common name.
+    for stem, names in ("node", sorted(hosts)), ("centre", ["centre.invalid"]):
+        key = ec.generate_private_key(ec.SECP256R1())
+        files[f"{stem}.pem"] = signed(
+            stem,
+            key,
+            (x509.SubjectAlternativeName(map(alternative_name, names)), False),
+            (x509.ExtendedKeyUsage(both_ends), False),
+        )
+        files[f"{stem}.key"] = key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+    return files

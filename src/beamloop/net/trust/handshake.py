@@ -1,0 +1,122 @@
+"""The first bytes of every connection: each end proves that it knows the secret of the rank that the dialler names.
+
+Nothing else is read from a peer before its proof. The proofs cover the dialler's request for TLS, so it cannot be
+stripped on the way. A cluster without credentials has no secret, and admits only its own user.
+
+Then the dialler, and after it the listener, shows its badge, which says what experiment it belongs to.
+"""
+
+import asyncio
+import hmac
+import secrets
+import socket
+from typing import NamedTuple
+
+import msgspec
+
+from beamloop.errors import Unreachable
+from beamloop.net.experiment import Badge
+from beamloop.net.trust.credentials import Credentials
+from beamloop.net.trust.local_user import is_held, is_own_user
+from beamloop.net.trust.ranks import Trust
+
+
+class Transport(NamedTuple):
+    tls: bool
+    bulk: bool = False  # It will carry pixels.
+
+
+_TRANSPORTS = {
+    b"p": Transport(False),
+    b"t": Transport(True),
+    b"P": Transport(False, True),
+    b"T": Transport(True, True),
+}
+_GREETINGS = {
+    b"BL" + name + letter: (transport, rank)
+    for name, transport in _TRANSPORTS.items()
+    for letter, rank in ((b"1", Trust.HUTCH), (b"c", Trust.CENTRE), (b"w", Trust.WORKER))
+}
+_GREETING_BYTES = 4
+_NONCE_BYTES, _PROOF_BYTES = 16, 32
+_BADGE = b"BX"
+
+
+class Stranger(Unreachable):
+    """The peer is not a member of this cluster."""
+
+
+async def introduce(
+    sock: socket.socket, credentials: Credentials | None, address: str, transport: Transport, badge: Badge
+) -> Badge:
+    """Returns the listener's badge."""
+    loop = asyncio.get_running_loop()
+    rank = credentials.rank_towards(address) if credentials else Trust.HUTCH
+    secret = credentials.secrets[rank] if credentials else b""
+    hello = next(greeting for greeting, asks in _GREETINGS.items() if asks == (transport, rank))
+    hello += secrets.token_bytes(_NONCE_BYTES)
+    await loop.sock_sendall(sock, hello)
+    said = hello + await _read(sock, _NONCE_BYTES)
+    _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
+    await loop.sock_sendall(sock, _proof(secret, b"dialler", said) + _shown(badge, secret, b"dialler", said))
+    return await _read_badge(sock, secret, b"listener", said)
+
+
+async def admit(
+    sock: socket.socket, credentials: Credentials | None, least: Trust, badge: Badge
+) -> tuple[Transport, Trust, Badge]:
+    """Returns what follows, and the peer's rank and badge."""
+    hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
+    if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
+        raise Stranger("it does not speak beamloop's protocol")
+    if credentials is None and not is_own_user(*(ends := (sock.getpeername(), sock.getsockname()))):
+        if not is_held(*ends):
+            raise Unreachable("it closed the connection")
+        raise Stranger("it belongs to another user, and the cluster has no credentials")
+    _, rank = asked
+    if rank < least or (credentials and rank not in credentials.secrets):
+        raise Stranger(f"this port does not take the {rank.name.lower()}'s secret")
+    secret = credentials.secrets[rank] if credentials else b""
+    nonce = secrets.token_bytes(_NONCE_BYTES)
+    await asyncio.get_running_loop().sock_sendall(sock, nonce + _proof(secret, b"listener", hello + nonce))
+    _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"dialler", hello + nonce))
+    theirs = await _read_badge(sock, secret, b"dialler", hello + nonce)
+    await asyncio.get_running_loop().sock_sendall(sock, _shown(badge, secret, b"listener", hello + nonce))
+    return *asked, theirs
+
+
+def _shown(badge: Badge, secret: bytes, side: bytes, said: bytes) -> bytes:
+    body = msgspec.msgpack.encode(badge)
+    return _BADGE + len(body).to_bytes(2, "little") + body + _proof(secret, b"badge of " + side, said + body)
+
+
+async def _read_badge(sock: socket.socket, secret: bytes, side: bytes, said: bytes) -> Badge:
+    head = await _read(sock, len(_BADGE) + 2)
+    if not head.startswith(_BADGE):
+        raise Stranger("it names no experiment, so it runs a release before 0.3. Upgrade it")
+    body = await _read(sock, int.from_bytes(head[len(_BADGE) :], "little"))
+    _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"badge of " + side, said + body))
+    try:
+        return msgspec.msgpack.decode(body, type=Badge)
+    except msgspec.DecodeError:
+        raise Stranger("its badge cannot be read") from None
+
+
+def _proof(secret: bytes, side: bytes, said: bytes) -> bytes:
+    return hmac.digest(secret, side + said, "sha256")
+
+
+def _check(given: bytes, wanted: bytes) -> None:
+    if not hmac.compare_digest(given, wanted):
+        raise Stranger(
+            "it has other credentials; every machine needs its files from the same credentials folder"
+        )
+
+
+async def _read(sock: socket.socket, size: int) -> bytes:
+    data = b""
+    while len(data) < size:
+        if not (more := await asyncio.get_running_loop().sock_recv(sock, size - len(data))):
+            raise Unreachable("it closed the connection")
+        data += more
+    return data

@@ -1,0 +1,47 @@
+"""What a peer may ask, by the secret that it proved. Only the hutch's secret can send a command or commit.
+
+The centre is still trusted with frames and outcomes: an edge log takes any that it copies there.
+"""
+
+from enum import IntEnum
+
+from beamloop.errors import Refused
+from beamloop.net.host import Connection
+from beamloop.net.wire import Buffer, Message, Packet
+
+
+class Trust(IntEnum):
+    """Each secret is derived from the one above it."""
+
+    WORKER = 0
+    CENTRE = 1
+    HUTCH = 2
+
+
+def least_rank(kind: type[Message]) -> Trust:
+    """Who may send this message: the hutch, unless its own class sets `least_rank`. That is not inherited."""
+    rank: Trust = vars(kind).get("least_rank", Trust.HUTCH)
+    return rank
+
+
+class Restricted:
+    """The listener's end of a connection. A message above the peer's rank closes it."""
+
+    def __init__(self, connection: Connection, rank: Trust) -> None:
+        self._connection, self._rank = connection, rank
+
+    async def receive(self) -> Packet:
+        packet = await self._connection.receive()
+        if least_rank(kind := type(packet.message)) > self._rank:
+            self.close()
+            raise Refused(f"The {self._rank.name.lower()}'s secret does not allow {kind.__name__}.")
+        return packet
+
+    def send(self, message: Message, *payload: Buffer, call: int = 0) -> None:
+        self._connection.send(message, *payload, call=call)
+
+    async def drain(self) -> None:
+        await self._connection.drain()
+
+    def close(self) -> None:
+        self._connection.close()

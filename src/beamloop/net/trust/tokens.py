@@ -1,0 +1,46 @@
+"""Each experiment's own tokens, so that the last team can neither watch nor steer the next.
+
+They follow from the hutch's secret and the experiment's name, so every machine arrives at the same ones by itself.
+"""
+
+import hmac
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.file import replace_file
+from beamloop.errors import InputError
+from beamloop.net.access import credentials_of
+from beamloop.net.trust.ranks import Trust
+
+OWNER_FILE = (
+    "tokens.experiment"  # Names the experiment of the tokens. Without it, they are the cluster's first one's.
+)
+
+
+def renew_tokens(cluster: Cluster) -> bool:
+    """Replace this hutch machine's tokens if they are another experiment's, and return whether they were.
+
+    Raises `InputError` if they cannot be written.
+    """
+    credentials = credentials_of(cluster)
+    if (
+        not credentials
+        or credentials.rank != Trust.HUTCH
+        or not (credentials.folder / "steer.token").exists()
+    ):
+        return False
+    owner_file = credentials.folder / OWNER_FILE
+    first = (*cluster.earlier_experiments, cluster.experiment)[0]
+    try:
+        if (owner_file.read_text().strip() if owner_file.exists() else first) == cluster.experiment:
+            return False
+        for name in "view.token", "steer.token":
+            purpose = f"beamloop: {name} of {cluster.experiment}".encode()
+            token = hmac.new(credentials.secrets[Trust.HUTCH], purpose, "sha256").hexdigest()
+            replace_file(credentials.folder / name, f"{token}\n".encode())
+        replace_file(owner_file, f"{cluster.experiment}\n".encode())
+    except OSError as error:
+        raise InputError(
+            f"The tokens in {credentials.folder} are an earlier experiment's, and cannot be replaced: "
+            f"{error.strerror}. Let this user write there, or copy the folder from a machine that has the new ones."
+        ) from None
+    return True

@@ -1,0 +1,1 @@
+"""Encodings of pixels, and the text formats of peaks and crystals."""

@@ -1,0 +1,1 @@
+"""The steps of the reducer: photons, masks, peaks and profiles."""

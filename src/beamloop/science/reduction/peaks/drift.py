@@ -1,0 +1,95 @@
+"""How far the pedestal has moved, in photons, from the sample that gave a frame's background.
+
+Photons come whole, so the phase of the pixels' values gives the fraction. The rest is where those values begin. A drift
+is zero unless the frame shows it beyond doubt.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.science.compile.jit import step
+from beamloop.science.compile.simd import WIDTH, filled, load, magnitude, rounded, total, where
+from beamloop.science.geometry import Geometry
+from beamloop.science.reduction.peaks.background import MOST_DRIFT, Background, pooled
+from beamloop.science.reduction.peaks.plan import Plan
+from beamloop.science.reduction.photons import Array
+from beamloop.science.screening.screening import DRIFT_PHOTONS
+
+_SAMPLES, _SAMPLES_A_PANEL, _LEAST_SAMPLES = 4096, 384, 128
+_LEAST_DRIFT = 0.04
+_FEW_PHOTONS = 2.5  # Beyond these, an error in a panel's gain would shift the phase too.
+
+
+class PanelSamples(NamedTuple):
+    slots: Array  # (panels, samples): places in the background's sample, or -1.
+    photons: Array  # Room for one panel's.
+
+
+def panel_samples(geometry: Geometry, plan: Plan) -> PanelSamples:
+    panel = np.where(plan.slot_pixel >= 0, geometry.panel_map.ravel()[plan.slot_pixel], -1)
+    slots = np.full((len(geometry.panels), _SAMPLES_A_PANEL), -1, np.int32)
+    for number, own in enumerate(slots):
+        first = np.flatnonzero(panel == number)[:_SAMPLES_A_PANEL]
+        own[: len(first)] = first
+    return PanelSamples(slots, np.zeros(_SAMPLES_A_PANEL, np.float32))
+
+
+@step()
+def pedestal_offset(background: Background) -> float:
+    """Of the whole frame."""
+    samples = background.samples[:_SAMPLES]
+    fraction, count = _phase(samples, MOST_DRIFT)
+    if not count:
+        return 0.0
+    # Only on a faint background are there sure to be pixels with no photon.
+    _, _, variance = pooled(background.running, 0, len(background.mean))
+    if variance > 2:
+        return fraction
+    # Noise spills a few of them into the count below.
+    whole, spill = 0, 0.07 * count
+    while whole > -MOST_DRIFT and _count_below(samples, whole + fraction - 0.5) > spill:
+        whole -= 1
+    while whole < MOST_DRIFT and _count_below(samples, whole + fraction + 0.5) < spill:
+        whole += 1
+    return whole + fraction if abs(whole) < MOST_DRIFT else fraction
+
+
+@step()
+def find_panel_drifts(background: Background, offset: float, panels: PanelSamples, drifts: Array) -> bool:
+    """Fill in each panel's fraction of a photon on top of `offset`. True if any is worth a warning."""
+    drifted = False
+    for panel, slots in enumerate(panels.slots):
+        for i, slot in enumerate(slots):
+            panels.photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
+        drifts[panel], _ = _phase(panels.photons, _FEW_PHOTONS)
+        drifted |= abs(drifts[panel]) > DRIFT_PHOTONS
+    return drifted
+
+
+@step()
+def _phase(samples: Array, most_photons: float) -> tuple[float, float]:
+    """The fraction of a photon at which the values gather, and how many show it. Zeros if they do not."""
+    counts = cosine = sine = filled(0)
+    for slot in range(0, len(samples), WIDTH):
+        photons = load(samples, slot)
+        known = magnitude(photons) < most_photons
+        # Triangle waves stand in for the cosine and the sine of the phase.
+        counts += where(known, 1, 0)
+        cosine += where(known, 1 - 4 * magnitude(photons - rounded(photons)), 0)
+        sine += where(known, 1 - 4 * magnitude(photons - 0.25 - rounded(photons - 0.25)), 0)
+    count, length = total(counts) + 0.0, math.hypot(total(cosine), total(sine))
+    # The second bound is six times what chance gives.
+    if count < _LEAST_SAMPLES or length < max(0.15 * count, 3.5 * math.sqrt(count)):
+        return 0.0, 0.0
+    fraction = math.atan2(total(sine), total(cosine)) / (2 * math.pi)
+    return fraction if abs(fraction) > _LEAST_DRIFT else 0.0, count
+
+
+@step()
+def _count_below(samples: Array, photons: float) -> float:
+    counts = filled(0)
+    for slot in range(0, len(samples), WIDTH):
+        counts += where(load(samples, slot) < photons, 1, 0)
+    return float(total(counts))

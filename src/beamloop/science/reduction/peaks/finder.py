@@ -1,0 +1,223 @@
+"""Finds the peaks of a batch of frames in one call that holds no lock. A frame's result depends on it alone."""
+
+import threading
+from statistics import NormalDist
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from beamloop.model.records import PEAK, RowFlag, Table
+from beamloop.science.compile.jit import kernel, step
+from beamloop.science.formats.planes import bring
+from beamloop.science.geometry import Geometry
+from beamloop.science.reduction.peaks.background import (
+    Background,
+    count_dark_panels,
+    estimate_background,
+    least_photons,
+    mean_photons,
+    new_background,
+    sample_conversion,
+    solvent_height,
+)
+from beamloop.science.reduction.peaks.broad import Blocks, add_broad_spots, new_blocks
+from beamloop.science.reduction.peaks.drift import (
+    PanelSamples,
+    find_panel_drifts,
+    panel_samples,
+    pedestal_offset,
+)
+from beamloop.science.reduction.peaks.evenness import neighbours_in_sample, uneven_noise
+from beamloop.science.reduction.peaks.local_measure import Surroundings, measure_locally, new_surroundings
+from beamloop.science.reduction.peaks.local_scan import (
+    Boxes,
+    find_local_candidates,
+    find_local_tops,
+    new_boxes,
+)
+from beamloop.science.reduction.peaks.measure import Patch, Shape, measure, new_patch
+from beamloop.science.reduction.peaks.plan import Plan, make_plan
+from beamloop.science.reduction.peaks.saturated import join_saturated
+from beamloop.science.reduction.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
+from beamloop.science.reduction.peaks.sieve import Sieve, units_a_photon
+from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, for_frame, frame_of
+from beamloop.science.reduction.quantised_calibration import Rough
+
+MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
+
+FOUND = np.dtype([*PEAK.descr, ("shape", "u1"), ("frame", "<u4")], align=True)
+"""`shape` is a `Shape`; `frame` counts from the start of the batch."""
+
+_SCAN_MARGIN_SIGMAS = 1.3  # A sharp or a broad spot stands out less in the scan's 3 x 3 sum than in its own.
+_PIXELS_A_CANDIDATE = 8192  # Unshuffling that many in a row takes as long as fetching one patch from planes.
+
+
+class _Workspace(NamedTuple):
+    background: Background
+    scan: Scan
+    sieve: Sieve
+    patch: Patch
+    found: Table
+    neighbours: Array
+    boxes: Boxes
+    surroundings: Surroundings
+    tops: Scan  # Candidates that may lie on a broad spot.
+    blocks: Blocks
+    panels: PanelSamples
+
+
+def _new_workspace(geometry: Geometry, plan: Plan) -> _Workspace:
+    scan, sieve = new_scan(plan)
+    return _Workspace(
+        new_background(len(plan.bin_share)),
+        scan,
+        sieve,
+        new_patch(),
+        np.zeros(2 * len(scan.place) + 4 * MAX_PEAKS, FOUND),  # Pages that stay unused cost nothing.
+        neighbours_in_sample(plan),
+        new_boxes(plan),
+        new_surroundings(plan),
+        new_scan(plan)[0],
+        new_blocks(),
+        panel_samples(geometry, plan),
+    )
+
+
+class PeakFinder:
+    def __init__(self, geometry: Geometry, converter: Converter, false_peaks: float) -> None:
+        """`false_peaks`: how many peaks photon noise may give in a frame, on average."""
+        self._geometry, self._converter = geometry, converter
+        self._plan = make_plan(geometry, converter)
+        self._sigmas = -NormalDist().inv_cdf(min(false_peaks / max(converter.usable.sum(), 1), 1e-3))
+        self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
+        self._thread = threading.local()
+
+    def conversion(self, dtype: np.dtype[Any]) -> Conversion:
+        if dtype not in self._conversions:
+            conversion = self._converter.conversion(dtype)
+            self._conversions[dtype] = conversion, sample_conversion(conversion, self._plan)
+        return self._conversions[dtype][0]
+
+    def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> tuple[Table, Array]:
+        """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent.
+
+        With it come the pedestal drifts of each frame's panels, on top of its row's `offset`.
+        """
+        if (work := getattr(self._thread, "work", None)) is None:
+            work = self._thread.work = _new_workspace(self._geometry, self._plan)
+        conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
+        parts, done, drifts = [], 0, np.zeros((len(rows), len(self._geometry.panels)), np.float32)
+        while done < len(rows):
+            done, n_found = _find(
+                frames,
+                done,
+                conversion,
+                sample,
+                self._converter.rough,
+                self._plan,
+                self._sigmas,
+                work,
+                rows,
+                drifts,
+            )
+            parts.append(work.found[:n_found].copy())
+        return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts
+
+
+def within_limit(found: Table, *doubts: Array) -> Array | slice:
+    """Selects at most `MAX_PEAKS` of each frame's. It drops by each doubt in turn, and then the faintest."""
+    if len(found) <= MAX_PEAKS or np.bincount(found["frame"]).max() <= MAX_PEAKS:
+        return slice(None)
+    order = np.lexsort((-found["intensity"], *reversed(doubts), found["frame"]))
+    rank = np.arange(len(found)) - np.searchsorted(found["frame"], found["frame"])
+    return np.sort(order[rank < MAX_PEAKS])
+
+
+@kernel(_nrt=False)
+def _find(
+    frames: Raw,
+    first: int,
+    conversion: Conversion,
+    sample: Conversion,
+    rough: Rough,
+    plan: Plan,
+    sigmas: float,
+    work: _Workspace,
+    rows: Array,
+    drifts: Array,
+) -> tuple[int, int]:
+    """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
+    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, panels = work
+    count, scan_sigmas, (n_rows, n_columns) = 0, sigmas - _SCAN_MARGIN_SIGMAS, plan.bins.shape
+    for number in range(first, len(rows)):
+        if count + 2 * len(scan.place) > len(found):
+            return number, count
+        frame, signal, begin = frame_of(frames, number), rows[number], count
+        estimate_background(frame, for_frame(sample, signal["photon_ev"], -np.inf), plan, background)
+        sound = for_frame(conversion, signal["photon_ev"], least_photons(background))
+        signal["flags"], signal["offset"] = 0, 0.0
+        if len(conversion.pedestal):
+            signal["offset"] = pedestal_offset(background)
+            if drifts.shape[1] > 1 and find_panel_drifts(
+                background, signal["offset"], panels, drifts[number]
+            ):
+                signal["flags"] = RowFlag.MODULE_DRIFT.value
+        signal["background"] = mean_photons(plan, background) - signal["offset"]
+        signal["solvent"] = solvent_height(background)
+        signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
+        noise = uneven_noise(plan.bin_share, neighbours, background)
+        # A background that is radial but very bright is scanned locally, and still measured against its rings.
+        scan_noise = noise or saturated_noise(plan.bin_share, background, units_a_photon(frame, sound, rough))
+        if scan_noise:
+            n_candidates = find_local_candidates(
+                frame, sound, n_rows, n_columns, scan_noise, scan_sigmas, scan, boxes
+            )
+        else:
+            n_candidates = find_candidates(frame, sound, rough, plan, background, scan_sigmas, scan, sieve)
+        n_tops = find_local_tops(boxes.coarse, scan_noise, scan_sigmas, tops) if scan_noise else 0
+        if n_candidates * _PIXELS_A_CANDIDATE > plan.bins.size:
+            bring(frame.planes, 0, plan.bins.size)
+        for at, candidate in enumerate(scan.place[:n_candidates]):
+            row, column = candidate >> ROW_SHIFT, candidate & (1 << ROW_SHIFT) - 1
+            (shape, fs, ss, intensity), lit = (
+                (measure_locally(frame, sound, plan.bins, sigmas, row, column, surroundings, patch), False)
+                if noise
+                else measure(frame, sound, plan, background, sigmas, row, column, patch)
+            )
+            if lit and not scan_noise and shape in (Shape.NOTHING, Shape.STREAK):
+                tops.place[n_tops], tops.height[n_tops], n_tops = candidate, scan.height[at], n_tops + 1
+            if shape != Shape.NOTHING:
+                peak, count = found[count], count + 1
+                peak["fs"], peak["ss"], peak["intensity"], peak["shape"] = fs, ss, intensity, shape.value
+        if n_tops:
+            count = begin + add_broad_spots(
+                frame,
+                sound,
+                plan.bins,
+                background,
+                sigmas,
+                tops,
+                n_tops,
+                blocks,
+                found[begin:],
+                count - begin,
+            )
+        join_saturated(frame, sound, (n_rows, n_columns), found[begin:count])
+        count = begin + _set_streaks_aside(found[begin:count], number, signal)
+    return len(rows), count
+
+
+@step()
+def _set_streaks_aside(found: Table, number: int, signal: Any) -> int:
+    """Move one frame's peaks to the front, and return how many they are. Parts of lines only flag its row."""
+    count = n_spots = n_streak = 0
+    for peak in found:
+        if peak["shape"] == Shape.STREAK.value:
+            n_streak += 1
+        elif peak["shape"] != Shape.NOTHING.value:
+            n_spots += peak["shape"] != Shape.LONE.value
+            peak["frame"] = number
+            found[count], count = peak, count + 1
+    # A few of a rich pattern's spots always look like parts of a line.
+    signal["flags"] |= RowFlag.STREAK.value * (n_streak >= 4 + n_spots // 16)
+    return count

@@ -1,0 +1,1 @@
+"""Tells salt, ice and other false hits from crystals of the sample."""

@@ -1,0 +1,244 @@
+"""A log's chores, off the path that saves: indexes and parity, trimming, and coming back from damage and disk errors.
+
+A segment is removed only after what is kept of it is durable in another, unless the disk has no room for that and the
+archive holds it twice. Pixels are left out only if the archive has just said that it holds them twice. Rows, peaks
+and outcomes are never left out, so results can be rebuilt, and shed hits indexed, without the link.
+"""
+
+import asyncio
+import logging
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import chain
+from typing import NoReturn
+
+import numpy as np
+
+from beamloop.errors import Corrupt
+from beamloop.storage import segment as files
+from beamloop.storage.batch import Batch, parse_all
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.copies import WORD_LASTS_S
+from beamloop.storage.log import PROBE_NAME, Log
+from beamloop.storage.segment import Segment
+from beamloop.storage.segments.parity import PAGE_BYTES
+from beamloop.storage.upkeep.retention import pinned_bytes, to_merge, to_trim
+
+logger = logging.getLogger(__name__)
+
+PERIOD_S = 0.5
+OPEN_PARITY_S = 5.0  # How often a segment that is slow to fill has its parity so far written down.
+LONGEST_RETRY_S = 60.0
+FAILURES_BEFORE_ALARM = 4  # Of one chore, in a row.
+BATCHES_A_STEP = 512  # Of a rewrite. Many more at once would stall the loop, and so would collecting them.
+
+
+class Upkeep:
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._host, self._volumes = log.host, log.volumes
+        self._trim_from = 0  # A place.
+        self._word, self._word_at = BatchSet(), -math.inf  # The newest from the archive.
+        self._had_word = False
+        self.trimmed_bytes = 0
+        self._failures: dict[str, tuple[int, str]] = {}  # By chore: how many in a row, and the newest reason.
+        self._retry_at, self._retry_s = 0.0, PERIOD_S  # For segments that withhold batches.
+        self._open_parity = ("", 0, 0.0)  # The segment, its size when last written down, and when.
+
+    @property
+    def archived(self) -> BatchSet:
+        """What the archive holds twice. Nothing, unless it has said so lately."""
+        return self._word if self._host.now() < self._word_at + WORD_LASTS_S else BatchSet()
+
+    def hear_archive(self, archived: BatchSet, after_s: float) -> None:
+        """The archive said this at some time after `after_s`, by this node's clock."""
+        if 0 <= self._host.now() - after_s < WORD_LASTS_S:
+            self._word, self._word_at = archived, after_s
+
+    def alarms(self) -> list[str]:
+        return [
+            f"disk: {name} keeps failing ({reason}). Check or replace the disk."
+            for name, (count, reason) in self._failures.items()
+            if count >= FAILURES_BEFORE_ALARM
+        ]
+
+    async def run(self) -> NoReturn:
+        chores = {
+            "Checking the disk": self._check_disk,
+            "Sealing full segments": self.seal,
+            "Writing parity": self._guard_open,
+            "Trimming archived pixels": self._trim,
+            "Rewriting damaged segments": self._renew,
+            "Merging small segments": self._merge,
+            "Summarising volumes": self._volumes.summarise,
+            "Checking volumes": self._volumes.check_one,
+        }
+        while True:
+            for name, chore in chores.items():
+                try:
+                    await chore()
+                except (OSError, Corrupt) as error:
+                    count = self._failures.get(name, (0, ""))[0] + 1
+                    self._failures[name] = count, str(error)
+                    level = logging.WARNING if count == FAILURES_BEFORE_ALARM else logging.DEBUG
+                    logger.log(
+                        level, "%s: %s failed, and will be tried again: %s", self._host.name, name, error
+                    )
+                else:
+                    self._failures.pop(name, None)
+            await asyncio.sleep(PERIOD_S)
+
+    async def close(self) -> None:
+        """At an orderly stop, write down the parity that is still in memory."""
+        for segment in list(self._volumes.unsettled):
+            if segment.parity and segment.size_bytes and not self._log.hung:
+                with suppress(OSError):
+                    await self._host.offload(
+                        files.write_parity, self._host.disk, segment.name, segment.parity
+                    )
+
+    async def _check_disk(self) -> None:
+        log, disk = self._log, self._host.disk
+        log.space.free_bytes = await self._host.offload(disk.free_bytes)
+        archived = self.archived
+        if self._had_word != bool(archived):
+            self._had_word = bool(archived)
+            log.space.forget_trend()
+        log.space.observe(pinned_bytes(log.segments.root, log.whole - archived), self._host.now())
+        if self._volumes.unreadable:
+            await self._volumes.retry()
+        if log.disk_error:
+            await self._host.offload(disk.replace, PROBE_NAME, bytes(4096))
+            await self._host.offload(disk.read, PROBE_NAME)
+            log.clear_error()
+
+    async def seal(self) -> None:
+        for segment in self._closed():
+            if segment.parity:
+                await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
+                segment.parity = None
+            if (entries := segment.unindexed) is not None and not segment.recovered:
+                await self._host.offload(files.write_index, self._host.disk, segment.name, bytes(entries))
+                if segment.unindexed is entries:
+                    segment.unindexed = None
+                    self._log.cache_index(segment, np.frombuffer(entries, files.ENTRY))
+            if segment.settled:
+                segment.batches, segment.whole = segment.batches.frozen(), segment.whole.frozen()
+                self._volumes.unsettled.pop(segment, None)
+
+    async def _guard_open(self) -> None:
+        """Until then its parity is only in memory, and would end with this process."""
+        segment, now = self._volumes.open_segment, self._host.now()
+        name, size_bytes, since = self._open_parity
+        if segment is None or segment.parity is None:
+            return
+        if segment.name != name:
+            self._open_parity = segment.name, 0, now
+        elif segment.size_bytes > size_bytes and now >= since + OPEN_PARITY_S:
+            size_bytes = segment.size_bytes
+            await self._host.offload(files.write_parity, self._host.disk, name, segment.parity)
+            self._open_parity = name, size_bytes, now
+
+    async def _trim(self) -> None:
+        log = self._log
+        while True:
+            parts, self._trim_from = to_trim(
+                log.segments.root,
+                self._volumes.open_segment,
+                self._trim_from,
+                self.archived,
+                log.space.excess_bytes,
+            )
+            group = [part for part in parts if isinstance(part, Segment)]
+            if parts and not group:
+                await self._volumes.load(self._trim_from // files.VOLUME_PLACES)
+            if not group or not await self._rewrite(group, pixels=False):
+                return
+            self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
+            await self._check_disk()
+            await self.seal()
+
+    async def _renew(self) -> None:
+        """After a failed sync, the page cache can show a later process bytes that never reached the disk."""
+        segments = self._readable()
+        if len(segments) == len(self._closed()):
+            self._retry_s = PERIOD_S
+        elif self._host.now() >= self._retry_at:
+            segments, self._retry_s = self._closed(), min(1.5 * self._retry_s, LONGEST_RETRY_S)
+            self._retry_at = self._host.now() + self._retry_s
+        for segment in segments:
+            if segment.recovered or segment.damaged:
+                await self.renew(segment)
+
+    async def renew(self, segment: Segment) -> bool:
+        """Whether it could be written anew. An earlier try may have got as far as writing the new file."""
+        return segment.stored_bytes < self._log.space.free_bytes and await self._rewrite(
+            [segment], pixels=True, leaving_out=self._held_in_sound_files(segment.batches)
+        )
+
+    def _held_in_sound_files(self, batches: BatchSet) -> BatchSet:
+        parts = self._log.segments.root.search(lambda part: part.whole.overlaps(batches))
+        return BatchSet.union(
+            one.whole for one in parts if isinstance(one, Segment) and not (one.recovered or one.damaged)
+        )
+
+    async def _merge(self) -> None:
+        for number in self._volumes.changed():
+            async with self._volumes.using(number) as segments:
+                if group := to_merge(one for one in segments if one is not self._volumes.open_segment):
+                    await self._rewrite(group, pixels=False)
+
+    async def _rewrite(
+        self, old: Sequence[Segment], *, pixels: bool, leaving_out: BatchSet | None = None
+    ) -> bool:
+        """False if a batch could not be read, and this node has no other copy. Nothing is removed then."""
+        log, disk, packed, read = self._log, self._host.disk, [], BatchSet()
+        for segment in filter(log.segments.__contains__, old):
+            self._volumes.note_change(segment)  # So that it stays loaded.
+        for segment in old:
+            entries = await log.entries(segment)
+            entries = entries[~files.among(entries, leaving_out or BatchSet())]
+            for first in range(0, len(entries), BATCHES_A_STEP):
+                batches = await log.read_entries(
+                    segment, entries[first : first + BATCHES_A_STEP], pixels=pixels
+                )
+                read.update(BatchSet.of(batch.header.id for batch in batches))
+                packed.append(
+                    await self._host.offload(_pack, batches, BatchSet() if pixels else self.archived)
+                )
+        kept = log.batches | read
+        if not all(segment in log.segments and segment.withheld <= kept for segment in old):
+            return False
+        if (
+            not pixels
+            and log.space.free_bytes < 2 * sum(map(len, packed)) + PAGE_BYTES
+            and read <= self.archived
+        ):
+            # Something else has filled the disk. The archive's copies stand in until the new file is written.
+            await self._replace(old, [])
+        name = log.new_name(files.place_of(old[0].name))
+        new = (
+            [await self._host.offload(files.write, disk, name, chain.from_iterable(map(parse_all, packed)))]
+            if read
+            else []
+        )
+        await self._replace(old, new)
+        return True
+
+    async def _replace(self, old: Sequence[Segment], new: Sequence[Segment]) -> None:
+        self._volumes.exchange([segment for segment in old if segment in self._log.segments], new)
+        for segment in old:
+            await self._host.offload(files.remove, self._host.disk, segment.name)
+
+    def _readable(self) -> list[Segment]:
+        return [segment for segment in self._closed() if not segment.withheld]
+
+    def _closed(self) -> list[Segment]:
+        """Of those that are not settled."""
+        return [segment for segment in self._volumes.unsettled if segment is not self._volumes.open_segment]
+
+
+def _pack(batches: Sequence[Batch], archived: BatchSet) -> bytes:
+    kept = (batch.trimmed() if batch.header.id in archived else batch for batch in batches)
+    return b"".join(part for batch in kept for part in batch.stored)

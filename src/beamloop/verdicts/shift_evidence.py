@@ -1,0 +1,317 @@
+"""The evidence of every epoch of a shift, and the verdicts between any two of them."""
+
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Hashable, Iterable
+from functools import cache, lru_cache
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.header import DetectorHeader
+from beamloop.model.indexing import NO_CELL
+from beamloop.model.results import Call, Interval, Verdict
+from beamloop.verdicts.best import Merit, Ranking, merit_of
+from beamloop.verdicts.between import NOTHING_BETWEEN, Between, Course
+from beamloop.verdicts.comparability import (
+    Indexed,
+    as_far_as_alike,
+    unless_hidden_by_rings,
+    with_unscreened_ice,
+)
+from beamloop.verdicts.comparison import Pair, Terms, judge
+from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
+from beamloop.verdicts.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
+from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.reversals import Jump
+from beamloop.verdicts.upset import wait_for
+
+UNPACKED_EPOCHS = 96
+
+_MIRRORED: dict[Call, Call] = {"better": "worse", "worse": "better"}
+_NO_EVIDENCE = Evidence()
+
+
+class Span(msgspec.Struct, frozen=True):
+    """What comparisons need of an epoch besides its evidence."""
+
+    steady: bool
+    first_frame: int
+    seconds: float
+    is_open: bool
+    unix_s: tuple[float, float] | None  # Of its first frame and its last.
+    resolution_doubt: float
+    header: DetectorHeader | None
+    indexed: Indexed = Indexed()
+    has_frames: bool | None = None  # With beam and jet. Checkpoints of 0.3.0 leave that to the evidence.
+    setting: dict[str, float | str] = {}
+    recovered: float = 0.0  # Frames that only a lattice told from salt or ice, for each one in its yield.
+
+
+class Part(NamedTuple):
+    """Some of the frames of two epochs, such as those with one tag."""
+
+    earlier: Evidence
+    later: Evidence
+    last: Verdict
+    strictness: float
+
+
+class _Holds(NamedTuple):
+    """What an epoch's evidence has, so that it need not be unpacked to find out."""
+
+    yield_: bool
+    end: bool
+
+
+class ShiftEvidence:
+    """Judges epochs against each other, and remembers each one's own verdict so that its calls can stand."""
+
+    def __init__(self, config: VerdictConfig, memory: KnobMemory | None = None) -> None:
+        self.memory = memory or KnobMemory()
+        self.spans: dict[int, Span] = {}
+        self.standing: dict[int, Verdict] = {}
+        self._config = config
+        self._steady: list[int] = []  # In rising order.
+        self._evidence: dict[int, Evidence | bytes] = {}
+        # Of a superseded version, for its lessons, until the epoch is packed with the outcomes of the new one.
+        self._former: dict[int, Evidence | bytes] = {}
+        self._unpack = lru_cache(maxsize=UNPACKED_EPOCHS)(_unpack)
+        self._holdings: dict[int, _Holds] = {}
+        self._merits: dict[int, Merit | None] = {}
+        self._ranking = Ranking(config)
+        self._changed_at: dict[int, int] = {}  # By a count of all changes to spans and evidence.
+        self._changes = 0
+        self._starts_s = [0.0]  # For each of the first epochs, the seconds of all before it.
+        self._stays: dict[int, tuple[Hashable, Between]] = {}  # Of each steady epoch, with what it rests on.
+        self._totals = [NOTHING_BETWEEN]  # For each of the first epochs, the sums over all stays before it.
+        self._judge = lru_cache(maxsize=128)(judge)
+
+    def enter(self, number: int, span: Span) -> None:
+        if span.steady and number not in self.spans:
+            insort(self._steady, number)
+        if self.spans.get(number) != span:
+            self.spans[number] = span
+            del self._starts_s[number + 1 :]
+            self._note_change(number)
+
+    def record(self, number: int, evidence: Evidence | bytes) -> None:
+        """Bytes are what `packed` gave."""
+        self._evidence[number] = evidence
+        self._merits.pop(number, None)
+        self._holdings.pop(number, None)
+        self._note_change(number)
+
+    def _note_change(self, number: int) -> None:
+        self._changed_at[number] = self._changes = self._changes + 1
+        del self._totals[number + 1 :]
+
+    def forget(self, number: int) -> None:
+        """Its evidence is of a superseded indexing version."""
+        if number in self._evidence:
+            self._former.setdefault(number, self._evidence[number])
+        self.record(number, _NO_EVIDENCE)
+        del self._evidence[number]
+
+    def differences(self, number: int, other: int) -> list[str]:
+        """What the two were not indexed alike with."""
+        known = number in self.spans and other in self.spans
+        return self.spans[number].indexed.differences(self.spans[other].indexed) if known else []
+
+    def packed(self, number: int) -> bytes:
+        evidence = self._evidence.get(number, _NO_EVIDENCE)
+        return evidence if isinstance(evidence, bytes) else pack(evidence)
+
+    def pack(self, number: int) -> None:
+        """Keep an epoch's evidence in a fraction of the room, since it will seldom be needed again."""
+        self._evidence[number] = self.packed(number)
+        self._former.pop(number, None)
+
+    def has_yield(self, number: int) -> bool:
+        return self._holds(number).yield_
+
+    def has_evidence(self, number: int) -> bool:
+        return number in self._evidence
+
+    def evidence(self, number: int | None) -> Evidence:
+        return self._unpacked(_NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE))
+
+    def _unpacked(self, evidence: Evidence | bytes) -> Evidence:
+        return self._unpack(evidence) if isinstance(evidence, bytes) else evidence
+
+    def intervals(self, number: int, evidence: Evidence) -> list[Interval | None]:
+        """For each metric, from the evidence of this epoch or of a part of it."""
+        found = _intervals(evidence)
+        return with_unscreened_ice(found) if self.spans[number].indexed.screened.is_superseded else found
+
+    def lessons_before(self, number: int) -> Lessons:
+        if (reference := self.reference_of(number)) in self._former:
+            return self._unpacked(self._former[reference]).lessons
+        return self.evidence(reference).lessons
+
+    def upset_s(self, number: int) -> float:
+        """For how long the move that led to this epoch may have upset the jet."""
+        return self.memory.upset_s(knobs, number) if (knobs := self._moved(number)) else 0.0
+
+    def learn_from(self, number: int, evidence: Evidence) -> None:
+        """Tell the memory what became of this epoch's jumps. A short stay teaches nothing unless one went back.
+
+        Of knobs that moved together, it speaks only of those that were waited for, unless a jump outlasted that wait.
+        """
+        last = max(evidence.jumps, key=lambda jump: (jump.held_s, jump.sudden), default=Jump(""))
+        if not last.held_s and evidence.seconds < wait_for(PRESUMED_UPSET_S):
+            return
+        knobs: Iterable[str] = self._moved(number)
+        if last.held_s <= evidence.wait_s:
+            knobs = [it for it in knobs if wait_for(self.memory.upset_s([it], number)) >= evidence.wait_s]
+        move = Move(
+            min(evidence.seconds // 1, LATE_S), bool(evidence.jumps), last.held_s, last.sudden, last.rose
+        )
+        self.memory.learn({knob: {number: move} for knob in knobs})
+
+    def _moved(self, number: int) -> tuple[str, ...]:
+        """The knobs whose move led to this epoch. None for a transition, or for the first epoch with frames."""
+        if not self.is_steady(number) or (reference := self.reference_of(number)) is None:
+            return ()
+        return self.memory.moved(self.spans[reference].setting, self.spans[number].setting)
+
+    def is_steady(self, number: int) -> bool:
+        return number in self.spans and self.spans[number].steady
+
+    def steady_before(self, number: int) -> int | None:
+        place = bisect_left(self._steady, number)
+        return self._steady[place - 1] if place else None
+
+    def reference_of(self, number: int) -> int | None:
+        """The last steady epoch before it that had any beam and jet."""
+        against = self.steady_before(number)
+        while against is not None and not self._has_frames(against):
+            against = self.steady_before(against)
+        return against
+
+    def judged_against(self, number: int) -> list[int]:
+        """The inverse of `reference_of`: the steady epochs whose reference this is, or would be if it had frames."""
+        later: list[int] = []
+        for place in range(bisect_right(self._steady, number), len(self._steady)):
+            later.append(self._steady[place])
+            if self._has_frames(later[-1]):
+                break
+        return later
+
+    def _has_frames(self, number: int) -> bool:
+        known = self.spans[number].has_frames
+        return self._holds(number).end if known is None else known
+
+    def _holds(self, number: int) -> _Holds:
+        if number not in self._holdings:
+            evidence = self.evidence(number)
+            self._holdings[number] = _Holds("yield" in evidence.mean.estimates, bool(evidence.end.estimates))
+        return self._holdings[number]
+
+    def verdict(self, number: int, against: int, part: Part | None = None) -> Verdict:
+        """Undecided throughout unless the epochs are two, and both steady. Swapping them mirrors the verdict."""
+        if number == against or not (self.is_steady(number) and self.is_steady(against)):
+            return Verdict(against)
+        earlier, later = sorted((number, against))
+        last = part.last if part else self.standing.get(later, Verdict())
+        first, second = self.spans[earlier], self.spans[later]
+        versions = second.indexed.indexing.version, first.indexed.indexing.version
+        stands = (last.against, last.indexing_versions) == (earlier, versions)
+        calls: list[Call] = [last[metric] if stands else "undecided" for metric in STANDARDS]
+        # An error of the geometry that is the same in both epochs cancels.
+        same_error = (first.header, first.resolution_doubt) == (second.header, second.resolution_doubt)
+        terms = Terms(
+            against,
+            tuple(_MIRRORED.get(call, call) if number < against else call for call in calls),
+            resolution_doubt=0.0 if same_error else first.resolution_doubt + second.resolution_doubt,
+            backwards=number < against,
+            is_open=second.is_open,
+            hits_differ=first.indexed.screened.differs_from(second.indexed.screened),
+        )
+        pair = self._pair(earlier, later)
+        if part:
+            pair = pair._replace(earlier=part.earlier, later=part.later)
+            terms = terms._replace(strictness=part.strictness)
+        verdict = self._judge(pair, terms, self._config)
+        verdict = as_far_as_alike(verdict, first.indexed, second.indexed)
+        more = (1 + second.recovered) / (1 + first.recovered)
+        verdict = unless_hidden_by_rings(verdict, more, backwards=terms.backwards)
+        if any(versions):
+            verdict = replace(
+                verdict, indexing_versions=versions if number == later else (versions[1], versions[0])
+            )
+        return verdict
+
+    def best(self, among: Iterable[int]) -> int | None:
+        """Of those that were indexed like the newest."""
+        merits, steady = (
+            {},
+            sorted(n for n in among if self.is_steady(n) and self.spans[n].indexed.cell != NO_CELL),
+        )
+        unlike = cache(lambda indexed: indexed.differences(self.spans[steady[-1]].indexed))
+        for number in (n for n in steady if not unlike(self.spans[n].indexed)):
+            if number not in self._merits:
+                self._merits[number] = merit_of(self.evidence(number))
+            if merit := self._merits[number]:
+                merits[number] = merit
+        return self._ranking.best(merits, self)
+
+    def is_same_setting(self, number: int, other: int) -> bool:
+        """False if their knobs are not known."""
+        one, two = self.spans[number].setting, self.spans[other].setting
+        return bool(one and two) and self.memory.moved(one, two) == (NO_KNOB,)
+
+    def between(self, earlier: int, later: int) -> Between:
+        """The sums over the stays that lie between two epochs."""
+        if (
+            self.reference_of(later) or 0
+        ) <= earlier:  # A live verdict must not wait for old epochs to be unpacked.
+            return NOTHING_BETWEEN
+        return self._total_before(later).less(self._total_before(earlier + 1))
+
+    def yield_between(self, earlier: int, later: int) -> Course:
+        """The yield's part of `between`, for a quarter of the work."""
+        return self._total_before(later).of("yield").less(self._total_before(earlier + 1).of("yield"))
+
+    def _total_before(self, end: int) -> Between:
+        totals = self._totals
+        for number in range(len(totals) - 1, end):
+            totals.append(totals[-1].plus(self._stay(number)) if self.is_steady(number) else totals[-1])
+        return totals[end]
+
+    def _stay(self, number: int) -> Between:
+        reference = self.reference_of(number)
+        basis = self._changed_at[number], 0 if reference is None else self._changed_at[reference]
+        if number not in self._stays or self._stays[number][0] != basis:
+            self._stays[number] = basis, Between.of_stay(self.evidence(number), self.evidence(reference))
+        return self._stays[number][1]
+
+    def seconds_between(self, earlier: int, later: int) -> float:
+        starts_s = self._starts_s
+        for number in range(len(starts_s) - 1, later):
+            starts_s.append(starts_s[-1] + (self.spans[number].seconds if number in self.spans else 0.0))
+        return round(starts_s[later] - starts_s[earlier + 1], 6)
+
+    def basis(self, earlier: int, later: int) -> Hashable:
+        """It changes with anything that their comparison rests on."""
+        last = self.standing.get(later)
+        calls = [last[metric] for metric in STANDARDS] if last and last.against == earlier else []
+        changed_at = max(self._changed_at.get(n, 0) for n in (earlier, later))
+        return changed_at, self.seconds_between(earlier, later), self.between(earlier, later), *calls
+
+    def _pair(self, earlier: int, later: int) -> Pair:
+        """The gap is the longer of what the frames and the clock say: a detector may pause, or a clock be wrong."""
+        gap_s = self.seconds_between(earlier, later)
+        if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
+            gap_s = max(gap_s, after[0] - before[1])
+        return Pair(self.evidence(earlier), self.evidence(later), gap_s, self.between(earlier, later))
+
+
+@lru_cache(maxsize=64)
+def _intervals(evidence: Evidence) -> list[Interval | None]:
+    return list(map(evidence.interval, STANDARDS))
+
+
+def _unpack(packed: bytes) -> Evidence:
+    return unpack(packed, Evidence)
