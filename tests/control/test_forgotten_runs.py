@@ -99,7 +99,7 @@ def test_two_starts_from_one_undated_backup_share_no_run(later_s):
 
 
 def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_missed(monkeypatch):
-    site, add = Site(), control_log.Testimony.add
+    site, add = Site(), control_log.ControlLogContents.add
 
     async def story():
         before = await site.take_a_run()
@@ -114,7 +114,7 @@ def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_miss
             if (entry.place[:2], entry.sequence) != missed:
                 add(testimony, entry)
 
-        monkeypatch.setattr(control_log.Testimony, "add", add_others)
+        monkeypatch.setattr(control_log.ControlLogContents, "add", add_others)
         site.up(*CENTRE, *HUTCH)
         await asyncio.sleep(30)
         assert site.run_given > 1
@@ -132,7 +132,7 @@ def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_miss
 
 
 def test_a_recovery_from_an_archive_that_missed_the_first_entry_begins_beyond_its_runs(monkeypatch):
-    site, add = Site(), control_log.Testimony.add
+    site, add = Site(), control_log.ControlLogContents.add
 
     async def story():
         await site.take_a_run()
@@ -140,7 +140,7 @@ def test_a_recovery_from_an_archive_that_missed_the_first_entry_begins_beyond_it
         missed = testimony.after(0)[0].place
         site.lose_hutch(EDGES)
         monkeypatch.setattr(
-            control_log.Testimony, "add", lambda self, it: it.place == missed or add(self, it)
+            control_log.ControlLogContents, "add", lambda self, it: it.place == missed or add(self, it)
         )
         site.up(*CENTRE, *HUTCH)
         await asyncio.sleep(30)
@@ -157,7 +157,7 @@ def test_a_recovery_from_an_archive_that_missed_the_first_entry_begins_beyond_it
 
 @pytest.mark.parametrize("has_entries", [False, True])
 def test_the_watermark_of_a_node_that_was_not_put_back_stretches_no_epoch(monkeypatch, has_entries):
-    site, add = Site(), control_log.Testimony.add
+    site, add = Site(), control_log.ControlLogContents.add
 
     async def story():
         before = await site.take_a_run()
@@ -174,7 +174,7 @@ def test_the_watermark_of_a_node_that_was_not_put_back_stretches_no_epoch(monkey
             if (entry.place[:2], entry.sequence) != missed:
                 add(testimony, entry)
 
-        monkeypatch.setattr(control_log.Testimony, "add", add_others)
+        monkeypatch.setattr(control_log.ControlLogContents, "add", add_others)
         backup["edge2"] = later["edge2"] if has_entries else backup["edge2"] | {FILE: later["edge2"][FILE]}
         if has_entries:
             backup["edge1"] = later["edge1"]

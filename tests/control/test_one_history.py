@@ -139,7 +139,7 @@ def test_a_witness_that_two_stores_have_written_follows_the_later_one():
 
 
 def test_a_noted_watermark_counts_only_if_no_boundary_below_it_is_missing():
-    testimony, mark = control_log.Testimony(), Watermark(1, 900, 900, 0.0, 7)
+    testimony, mark = control_log.ControlLogContents(), Watermark(1, 900, 900, 0.0, 7)
     testimony.add(Entry(1, 1, 1, {}))
     testimony.add(Entry(1, 2, 0, map_writes([], mark)))
     assert testimony.watermark is None
@@ -290,7 +290,7 @@ def test_a_current_store_opens_without_one_edge_node_though_another_stopped_befo
 
 @pytest.mark.parametrize("committed", [False, True])
 def test_one_entry_that_another_past_has_displaced_is_set_apart(committed):
-    testimony = control_log.Testimony()
+    testimony = control_log.ControlLogContents()
     testimony.add(Entry(1, 1, 1, {}, opened=1))
     testimony.add(Entry(1, 1, 2, {"revision": b""}, opened=1))
     testimony.add(Entry(10_001, 2, 2, {}, opened=2))
@@ -301,7 +301,7 @@ def test_one_entry_that_another_past_has_displaced_is_set_apart(committed):
 
 def test_the_version_of_one_displaced_entry_is_not_used_again(monkeypatch):
     monkeypatch.setattr("beamloop.control.log.contents.highest_version_in", len)
-    testimony = control_log.Testimony()
+    testimony = control_log.ControlLogContents()
     testimony.add(Entry(1, 1, 1, {"revision": b""}, opened=1))
     testimony.add(Entry(10_001, 1, 1, {}, opened=2))
     assert testimony.highest_version_apart == 1

@@ -19,7 +19,7 @@ from tests.control.stores import patiently
 
 
 def chain(*entries, after=0):
-    testimony = control_log.Testimony()
+    testimony = control_log.ControlLogContents()
     for term, first, sequence in reversed(entries):
         testimony.add(Entry(term, first, sequence, {}))
     return [(entry.term, entry.sequence) for entry in testimony.after(after)]
