@@ -75,7 +75,7 @@ SLICE = np.dtype(
         ("other_reduction", "<i4"),
         ("usable", "<i4"),
         ("usable_hits", "<i4"),
-        ("usable_refined", "<i4"),
+        ("usable_refined", "<i4"),  # This and the next take in the frames with `Fact.TO_RECHECK`.
         ("usable_indexed", "<i4"),
         ("settled", "<i4"),  # Included frames that have an outcome, or a record that needs none.
         ("settled_run", "<i4"),  # How many of its first frames are settled, without a gap.
@@ -84,7 +84,7 @@ SLICE = np.dtype(
         ("disputed", "<i4"),
         ("to_recheck", "<i4"),  # Frames with `Fact.TO_RECHECK`.
         ("rechecked", "<i4"),  # Those of them that have an outcome.
-        ("recovered", "<i4"),  # Hits that only a lattice has made hits. They are in no sample.
+        ("recovered", "<i4"),  # Hits that only a lattice has made hits. They are in the yield, but not in the hit rate.
         ("recovered_refined", "<i4"),
         ("rows_alone", "<i4"),  # Hits with `Fact.ROW_ALONE` that are not lost. Their pixels may still come.
         ("without_pixels", "<i4"),  # Those, and the hits with `Mark.LOST`.

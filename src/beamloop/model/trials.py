@@ -57,6 +57,15 @@ class Trial(Snapshot, frozen=True):
     busy_unix_s: float = 0.0  # The clock time at which it last took a turn, or had a move under way.
 
 
+class ScreenedCounts(Snapshot, frozen=True):
+    """A stay's frames with beam and jet that screening took for salt or ice. The counts are like those of its hits."""
+
+    frames: int = 0
+    sampled: int = 0
+    answered: int = 0
+    indexed: int = 0
+
+
 class Stay(Snapshot, frozen=True):
     """The counts of one turn at one setting. From `usable` to `resolution_a`, of frames with beam and jet."""
 
@@ -68,9 +77,10 @@ class Stay(Snapshot, frozen=True):
     sampled: int  # Hits that were sent for indexing, which is decided without looking at them.
     answered: int
     indexed: int
-    resolution_a: float | None  # The median.
+    resolution_a: float | None  # The median, also over the crystals in screened frames.
     no_jet: int = 0  # Frames with beam, and without jet.
     no_jet_hits: int = 0  # Those of them that were hits all the same.
+    screened: ScreenedCounts = ScreenedCounts()
 
 
 def command_id(trial_id: str, move: int | str) -> str:
