@@ -84,7 +84,7 @@ SLICE = np.dtype(
         ("disputed", "<i4"),
         ("to_recheck", "<i4"),  # Frames with `Fact.TO_RECHECK`.
         ("rechecked", "<i4"),  # Those of them that have an outcome.
-        ("recovered", "<i4"),  # Hits that only a lattice has made hits. They are in the yield, but not in the hit rate.
+        ("recovered", "<i4"),  # Hits that only a lattice has made hits. They are not in the hit rate.
         ("recovered_refined", "<i4"),
         ("rows_alone", "<i4"),  # Hits with `Fact.ROW_ALONE` that are not lost. Their pixels may still come.
         ("without_pixels", "<i4"),  # Those, and the hits with `Mark.LOST`.

@@ -73,7 +73,9 @@ class RowFlag(IntFlag):
     NO_SOLVENT = 4  # The blanks just before showed no jet: see `science.reduction.solvent`.
     ARTEFACTS = 8  # Other recent hits, too, had nearly all their peaks on rings or on a line.
     KNOWN_RINGS = 16  # Nearly all its peaks lie on the very rings that those hits had.
-    JET_UNKNOWN = 16  # In a blank with NO_SOLVENT: a jet or sample that gives no crystals would look the same.
+    JET_UNKNOWN = (
+        16  # In a blank with NO_SOLVENT: a jet or sample that gives no crystals would look the same.
+    )
     HOT_PIXELS = 32  # Stored as a hit, with all its peaks, but it has too few besides those that seem stuck.
     MODULE_DRIFT = (
         64  # A module's pedestal has drifted apart from `offset`. That too is off the stored pixels.
