@@ -1,0 +1,51 @@
+"""Are the data good? The figures of one data set's merged intensities."""
+
+from typing import Literal
+
+from beamloop.model.results import Snapshot
+
+USEFUL_CC_HALF = 0.3
+
+# `none`: the crystals can be indexed in only one way. `unresolved`: the merge may be twinned.
+Ambiguity = Literal["none", "resolved", "unresolved"]
+
+
+class MergedShell(Snapshot, frozen=True):
+    """A figure is None while too few reflections have been measured for it."""
+
+    d_max_a: float | None  # None: it begins at the beam.
+    d_min_a: float
+    reflections: int  # Unique ones that exist, with Friedel mates merged and systematic absences left out.
+    completeness: float
+    multiplicity: float  # Observations for each reflection that has any.
+    cc_half: float | None  # Without the fall of intensity with resolution, which would flatter it.
+    r_split: float | None
+    i_over_sigma: float | None
+
+
+class Difference(Snapshot, frozen=True):
+    """Whether two tags' intensities differ, as when a laser has changed the structure."""
+
+    tags: tuple[int, int]
+    crystals: tuple[int, int]
+    cc: float  # Between the differences that the two halves of the crystals show.
+    shuffled_cc: float  # The rms of the same with the tags shuffled.
+    sigmas: float  # How far `cc` stands out.
+    has_signal: bool  # However often it is looked at, this is true for well under 1% of pairs of equal tags.
+
+
+class Quality(Snapshot, frozen=True):
+    crystals: int  # Merged.
+    rejected: int  # Integrated, but without the signal to be scaled.
+    symmetry: str  # The space group, or the Laue class if that is assumed.
+    symmetry_assumed: bool
+    ambiguity: Ambiguity
+    symmetry_advice: str  # What space group to give, if it is missing or the intensities contradict it.
+    overall: MergedShell
+    shells: list[MergedShell]  # Of equal volume, from low resolution to high.
+    resolution_a: float | None  # Where CC1/2 falls to `USEFUL_CC_HALF`. None: it is lower everywhere.
+    signal_at_edge: bool  # It never falls so far, and `resolution_a` is only where the measurements end.
+    growth: list[tuple[int, float | None]]  # `resolution_a` as predicted for fewer and for more crystals.
+    aimed_resolution_a: float
+    is_enough: bool  # Up to there, every shell has a useful CC1/2 and meets the aim, and the symmetry holds.
+    differences: list[Difference]  # For each pair of tags.
