@@ -42,7 +42,7 @@ Under screening rules 2, a frame that is dropped for its rings goes to backfill,
 | Sample screened frames along with the hits | Unbiased, but an iced jet would fill the urgent sample with frames that cost 3 to 60 hits each |
 | **Never** | Chosen. Every epoch's rates rest on the screen alone. The yield reads low by the recovered share, and a warning says so from 2% |
 
-These three were rejected by argument, and not built.
+These three were rejected by argument, and not built. The choice was wrong, and screened-frames-in-the-yield.md replaces it and the next paragraph.
 
 Screened frames hold no ticket, so the sample's front never waits for them, and they get no share of urgent work. A slice's turn comes only after all its hits
 are answered. Otherwise an outcome would raise the threshold from which remote coverage is counted. `final` waits for them.

@@ -69,7 +69,6 @@ class Stay:
             "usable": self._sums["frames"][slices],
             "usable_refined": self._sums["answered"][settled],
             "usable_indexed": self._sums["indexed"][settled],
-            "recovered": 0,
         }
 
     def close(self) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
 from beamloop.config.detector import DetectorConfig
 from beamloop.ledger.counting.capture_clock import Place
@@ -18,7 +19,7 @@ from beamloop.ledger.indexing.hutch_indexing import BUSY_SHARE
 from beamloop.ledger.indexing.scheduler import Scheduler
 from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.verdict_state import Report, VerdictState
-from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.epochs import SCREENING, Epoch, Watermark
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records, RowFlag, Status
 from beamloop.model.tags import Tagging
 from beamloop.science.cell import Cell
@@ -39,10 +40,14 @@ _NO_PEAKS, _NO_CRYSTALS = np.zeros(0, PEAK), np.zeros(0, CRYSTAL)
 _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
 
 
+def _is_answered(totals: dict[str, int]) -> bool:
+    return totals["hits"] == totals["refined"] and totals["to_recheck"] == totals["rechecked"]
+
+
 class Shift(WatchedShift):
     """All of a ledger's judging and scheduling, with a model of the compute centre and of the hutch's indexer."""
 
-    tagging = Tagging()
+    tagging, classifier = Tagging(), FrameClassifier
 
     def __init__(
         self,
@@ -56,7 +61,7 @@ class Shift(WatchedShift):
         super().__init__(seed, rate_hz, every_look, declared_s)
         self.centre = Centre(indexer, self.jet.random)
         self.tally, self.review = (
-            EpochJoin(self.grid, FrameClassifier(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
+            EpochJoin(self.grid, self.classifier(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
             VerdictState(self.grid, memory=self.memory),
         )
         self.scheduler = Scheduler(self.review)
@@ -101,7 +106,7 @@ class Shift(WatchedShift):
             if not changed and number <= self.review.newest and number not in self.review.samples:
                 continue
             self.review.update(book, changed)
-            if book.epoch.end_frame is not None and book.totals["hits"] == book.totals["refined"]:
+            if book.epoch.end_frame is not None and _is_answered(book.totals):
                 self.review.retire(number)
         if self.hutch:
             self.hutch.update((self.tally.books[number], changed) for number, changed in changes.items())
@@ -144,23 +149,11 @@ class Shift(WatchedShift):
         self._leaderless_until_s = self.now_s + FAILOVER_S
 
     def _open(self, kind: str) -> None:
-        number, closed = 0, []
-        if old := self._epoch:
-            number, closed = (
-                old.number + 1,
-                [
-                    Epoch(
-                        old.number,
-                        old.kind,
-                        1,
-                        old.first_frame,
-                        self._captured,
-                        old.setting,
-                        tagging=self.tagging,
-                    )
-                ],
-            )
-        self._epoch = Epoch(number, kind, 1, self._captured, None, {"knob": number}, tagging=self.tagging)
+        closed = [structs.replace(self._epoch, end_frame=self._captured)] if self._epoch else []
+        number = closed[0].number + 1 if closed else 0
+        self._epoch = Epoch(
+            number, kind, 1, self._captured, None, {"knob": number}, tagging=self.tagging, screening=SCREENING
+        )
         self.tally.apply_map([*closed, self._epoch], None)
 
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:

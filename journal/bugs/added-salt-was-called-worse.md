@@ -8,4 +8,4 @@ the same rule for a rise would withhold true calls whenever both epochs have sal
 
 What is left: while backfill lags, the wrong call is made, and withdrawn only later. A move that only removes salt is called better. The best setting ignores recovered frames.
 
-Test: `tests/ledger/test_rechecks.py::test_a_move_that_adds_salt_is_called_worse_only_if_it_costs_crystals`.
+This rule and its test were later replaced: see ../screened-frames-in-the-yield.md.

@@ -1,4 +1,4 @@
-"""Frames that screening takes for salt or ice are indexed too. A lattice makes one a hit, but enters no sample."""
+"""Frames that screening takes for salt or ice are indexed too. A lattice makes one a hit, and adds to the yield."""
 
 import asyncio
 
@@ -15,7 +15,7 @@ from beamloop.ledger.indexing.scheduler import Scheduler
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import SCREENING, Epoch
-from beamloop.model.indexing import Indexing, Revision
+from beamloop.model.indexing import NO_CELL, Indexing, Revision
 from beamloop.model.records import PEAK, ROW, BatchId, Kind, Reason, Records, RowFlag
 from beamloop.refine import protocol
 from beamloop.refine.protocol import Priority
@@ -23,6 +23,7 @@ from beamloop.science.cell import Cell
 from beamloop.science.indexing import Indexer
 from beamloop.science.reduction.history import Artefacts
 from beamloop.science.screening.screening import Finding, Screener
+from beamloop.verdicts.ratios import STANDARDS
 from tests.ledger.hutch import Hutch, is_hit, is_indexable
 from tests.ledger.test_audit import audit
 from tests.ledger.test_history import run_epochs, wipe_ledger
@@ -71,9 +72,9 @@ def counted(patterns, rules=SCREENING):
     totals = book.totals
     assert recount.counts() == [Counts(len(patterns), totals["hits"], totals["hits"], totals["indexed"])]
     sampled = review.samples[0].tallies
-    assert (
-        urgent == sampled["hits"].sum() == sampled["answered"].sum() == totals["hits"] - totals["recovered"]
-    )
+    assert sampled["hits"].sum() == sampled["answered"].sum() == totals["hits"] - totals["recovered"]
+    assert sampled["screened"]["indexed"].sum() == totals["recovered"]
+    assert urgent == sampled["hits"].sum() + totals["to_recheck"]
     return totals
 
 
@@ -103,7 +104,7 @@ def test_salt_alone_does_not_come_back_as_hits():
 
 
 @pytest.mark.parametrize("fault", ["none", "ledger wiped", "reindexed"])
-def test_recovered_hits_are_published_and_audited_but_leave_the_rates_alone(monkeypatch, fault):
+def test_recovered_hits_are_published_and_audited_and_are_in_the_yield(monkeypatch, fault):
     def every_other_hit_is_salt(_, rows, *__):
         return ((rows["n_peaks"] > 0) * (rows["frame"] % 2) * (Finding.SALT | Finding.NOT_A_CRYSTAL)).astype(
             "u1"
@@ -128,26 +129,32 @@ def test_recovered_hits_are_published_and_audited_but_leave_the_rates_alone(monk
         passed, indexed = is_hit(frames) & (frames % 2 == 0), is_hit(frames) & is_indexable(frames)
         assert (result.edge.hits, result.remote.indexed) == ((passed | indexed).sum(), indexed.sum())
         assert result.edge.hit_rate.value == pytest.approx(passed.mean(), rel=0.02)
-        assert result.remote.yield_.value == pytest.approx((passed & indexed).mean(), rel=0.02)
-        assert any(it.startswith("screening:") for it in result.warnings) and (await audit(hutch)).agrees
+        assert result.remote.yield_.value == pytest.approx(indexed.mean(), rel=0.02)
+        assert (await audit(hutch)).agrees
 
     hutch.run(story)
 
 
-@pytest.mark.parametrize(("with_crystals", "call"), [(True, "undecided"), (False, "worse")])
-def test_a_move_that_adds_salt_is_called_worse_only_if_it_costs_crystals(monkeypatch, with_crystals, call):
+@pytest.mark.parametrize(
+    ("salted_epoch", "with_crystals", "call"),
+    [(1, True, None), (0, True, None), (1, False, "worse"), (0, False, "better")],
+)
+def test_a_move_of_salt_is_called_only_if_it_changes_the_crystals(
+    monkeypatch, salted_epoch, with_crystals, call
+):
     hutch = Hutch(ledgers=1)
     hutch.epochs[0] = replace(hutch.epochs[0], screening=SCREENING)
 
     def has_salt(frames):
-        return (np.asarray(frames) >= (hutch.epochs[0].end_frame or np.inf)) & (np.asarray(frames) % 5 < 2)
+        is_later = np.asarray(frames) >= (hutch.epochs[0].end_frame or np.inf)
+        return (is_later == salted_epoch) & (np.asarray(frames) % 5 < 2)
 
     def screen(_, rows, *__):
         salted = (rows["n_peaks"] > 0) & has_salt(rows["frame"])
         return (salted * (Finding.SALT | Finding.NOT_A_CRYSTAL)).astype("u1")
 
     def has_lattice(frame):
-        return is_indexable(frame) and (with_crystals or not has_salt(frame) or frame % 25 == 0)
+        return is_indexable(frame) and (with_crystals or not has_salt(frame))
 
     monkeypatch.setattr(Screener, "screen", screen)
     monkeypatch.setattr("tests.ledger.hutch.is_indexable", has_lattice)
@@ -158,7 +165,31 @@ def test_a_move_that_adds_salt_is_called_worse_only_if_it_costs_crystals(monkeyp
             hutch.change(screening=SCREENING)
         await hutch.until(lambda: hutch.seen.results[1].state == "final")
         verdict = hutch.seen.results[1].verdict
-        assert (verdict.hit_rate, verdict.yield_) == (call, call)
-        assert {head.current.verdict.yield_ for _, head in hutch.commits} == {"undecided", call}
+        shown = [head.current.verdict for _, head in hutch.commits]
+        called = {it[metric] for it in shown for metric in STANDARDS} & {"better", "worse"}
+        assert called == {call} - {None}
+        if call:
+            assert (verdict.hit_rate, verdict.yield_) == (call, call)
+        else:
+            assert verdict.change["yield"].value == pytest.approx(1, abs=0.1)
+
+    hutch.run(story)
+
+
+def test_without_a_cell_the_hit_rate_is_judged_under_ice_by_the_screen_alone(monkeypatch):
+    hutch = Hutch(ledgers=1)
+    hutch.epochs[0] = replace(hutch.epochs[0], screening=SCREENING, cell=NO_CELL)
+
+    def screen(_, rows, *__):
+        is_later = rows["frame"] >= (hutch.epochs[0].end_frame or np.inf)
+        iced = (rows["n_peaks"] > 0) & (rows["frame"] % 5 < 1 + 2 * is_later)
+        return (iced * (Finding.ICE | Finding.NOT_A_CRYSTAL)).astype("u1")
+
+    monkeypatch.setattr(Screener, "screen", screen)
+
+    async def story():
+        await asyncio.sleep(15)
+        hutch.change(screening=SCREENING, cell=NO_CELL)
+        await hutch.until(lambda: hutch.seen.current.verdict.hit_rate == "worse")
 
     hutch.run(story)

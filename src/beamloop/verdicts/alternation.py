@@ -8,11 +8,12 @@ jet does. If drop-outs recur, the second decides once it has a direction or thei
 first does, with limits that reach to what the recurring drop-outs would make of it.
 """
 
+from operator import add
 from random import Random
 from typing import Literal, NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.entries import SLICE
@@ -77,6 +78,7 @@ class Alternation:
         self._stays[turn.is_new].append(stay)
         self._in_order.append((turn, stay))
         self._indexed += stay.hits * stay.indexed / max(stay.answered, 1)
+        self._indexed += _indexed_range(*astuple(stay.screened))[0]
         self._seconds += turn.stay_s
         if len(self._stays[False]) != len(self._stays[True]):
             return
@@ -179,14 +181,18 @@ def winner_of(verdict: Verdict) -> Literal["old", "new"] | None:
 
 def yield_of(stay: Stay, shared_loss: float = 0.0) -> Reading:
     """An unanswered hit may be indexed or not, and so may scattered loss beyond the share that both stays suffered."""
-    unanswered = stay.sampled - stay.answered
-    least, most = 0.0, 1.0
-    if stay.sampled:
-        least, most = stay.indexed / stay.sampled, (stay.indexed + unanswered) / stay.sampled
+    of_hits = _indexed_range(stay.hits, stay.sampled, stay.answered, stay.indexed)
+    least, most = map(add, of_hits, _indexed_range(*astuple(stay.screened)))
     suspects = max(stay.scattered - shared_loss * stay.captured, 0.0)
     frames = stay.usable + suspects
-    value = max(stay.hits * (least + most) / 2, 0.5) / stay.usable
-    return Reading(value, stay.hits * least / frames, (stay.hits * most + suspects) / frames)
+    return Reading(max((least + most) / 2, 0.5) / stay.usable, least / frames, (most + suspects) / frames)
+
+
+def _indexed_range(frames: int, sampled: int, answered: int, indexed: int) -> tuple[float, float]:
+    """How many of the frames have a lattice, if all the unanswered of their sample fail, and if none does."""
+    if not sampled:
+        return 0.0, frames
+    return frames * indexed / sampled, frames * (indexed + sampled - answered) / sampled
 
 
 def resolution_of(stay: Stay) -> Reading | None:
@@ -199,7 +205,8 @@ def resolution_of(stay: Stay) -> Reading | None:
 def is_ready(stay: Stay, age_s: float) -> bool:
     """Whether to stop waiting for the frames and outcomes of a stay that ended this long ago."""
     complete = stay.included == stay.captured and stay.sampled >= min(stay.hits, ENOUGH_SAMPLED)
-    answered = stay.answered >= max(0.99 * stay.sampled, min(stay.hits, 1))
+    sampled, screened = stay.sampled + stay.screened.sampled, stay.screened.answered
+    answered = stay.answered >= max(0.99 * sampled - screened, min(stay.hits, 1))
     return age_s >= READ_WITHIN_S or (answered and (complete or age_s >= COMPLETE_WITHIN_S))
 
 

@@ -16,10 +16,6 @@ from beamloop.verdicts.headline import TOO_EARLY
 
 NOT_COMPARABLE = "Not comparable"
 _BY_HIT_RATE = {"better": "More hits", "worse": "Fewer hits", "same": "Same hit rate", "undecided": TOO_EARLY}
-_HIDDEN_BY_RINGS = (
-    "More of the later epoch's crystals share their frames with salt or ice. Rates leave those frames out, which "
-    "explains most of the difference. Compare the two epochs' counts of indexed frames once both are final."
-)
 _SCREENED_UNLIKE = (
     "The two were screened for ice and salt with different geometries, so hit rate and indexing rate are not "
     "compared."
@@ -106,22 +102,6 @@ def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdic
     return (
         replace(verdict, detail=f"{verdict.detail} {_SCREENED_UNLIKE}".lstrip()) if hits_differ else verdict
     )
-
-
-def unless_hidden_by_rings(verdict: Verdict, factor: float, *, backwards: bool) -> Verdict:
-    """The verdict, without calls if crystals in frames of salt or ice make up half of what the later epoch has lost.
-
-    With those frames, the later epoch's yield over the earlier one's would be `factor` times higher.
-    Backfill goes oldest first, so its lag lowers the factor. With `backwards`, the verdict is on the earlier epoch.
-    """
-    fell = ("better" if backwards else "worse") in (verdict.hit_rate, verdict.yield_)
-    if not (fell and (change := verdict.change.get("yield")) and change.value):
-        return verdict
-    ratio = 1 / change.value if backwards else change.value
-    if not ratio < (1 + ratio) / 2 <= ratio * factor:
-        return verdict
-    verdict = _on_hit_rate_alone(verdict, "Salt or ice hides crystals", _HIDDEN_BY_RINGS)
-    return replace(verdict, hit_rate="undecided", change={})
 
 
 def with_unscreened_ice(intervals: Sequence[Interval | None]) -> list[Interval | None]:

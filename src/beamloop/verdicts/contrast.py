@@ -17,9 +17,11 @@ from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.estimate import Estimate, Side, Standard
 from beamloop.verdicts.levels import USUAL_SPREAD
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.outcomes import MIN_CRYSTALS
-from beamloop.verdicts.rates import hit_counts, hit_rate
+from beamloop.verdicts.outcomes import MIN_CRYSTALS, SENT, Outcomes
+from beamloop.verdicts.rates import hit_counts, hit_rate, log_share
 from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.screened import Recovered, allowing_for_screening
+from beamloop.verdicts.tally import screened_weight
 
 LEAST_GROUPS = 8  # Fewer say too little of their own scatter.
 FAIR_SHARE = 0.5  # In a group, no tag has less than this part of what its usual share would give it.
@@ -33,7 +35,7 @@ _NO_WANDER = Errors.normal(0.0)
 
 def tag_ratios(own: Table, other: Table) -> dict[str, Estimate]:
     """For each metric that both have enough of, one tag's value over the other's. The slices are the same."""
-    a, b = _groups(own, other)
+    a, b = _groups(own, other, screened_weight(own), screened_weight(other))
     found = {
         "hit_rate": _rate_ratio(a[_HITS], a[_FRAMES], b[_HITS], b[_FRAMES]),
         "index_rate": _rate_ratio(a[_INDEXED], a[_ANSWERED], b[_INDEXED], b[_ANSWERED]),
@@ -44,6 +46,11 @@ def tag_ratios(own: Table, other: Table) -> dict[str, Estimate]:
         ratios["hit_rate"] = ratios["hit_rate"].reaching(_hidden(other), _hidden(own))
     if {"hit_rate", "index_rate"} <= ratios.keys():
         ratios["yield"] = ratios["hit_rate"].times(ratios["index_rate"])
+    if own["screened"]["hits"].any() or other["screened"]["hits"].any():
+        (hits, yield_), (other_hits, other_yield) = _screening_factors(own), _screening_factors(other)
+        ratios = allowing_for_screening(ratios, hits, other_hits)
+        if "yield" in ratios:
+            ratios["yield"] = ratios["yield"].times(yield_).times(other_yield.inverse())
     return ratios
 
 
@@ -71,6 +78,22 @@ def has_changed(earlier: Mapping[str, Estimate], later: Mapping[str, Estimate], 
         if standard.call(later[metric].times(earlier[metric].inverse()), 0.0, "undecided")[0] != "undecided":
             return True
     return False
+
+
+def _screening_factors(tallies: Table) -> tuple[Estimate, Estimate]:
+    """By how much the crystals in a tag's screened frames raise its hit rate, and its yield."""
+    frames, hits, answered, indexed = (
+        int(tallies[it].sum()) for it in ("frames", "hits", "answered", "indexed")
+    )
+    screened, outcomes = (
+        int(tallies["screened"]["hits"].sum()),
+        Outcomes(tallies, np.zeros(0, SENT), 1.0, screened=True),
+    )
+    recovered = Recovered.of(screened / max(frames, 1), 1 / max(screened, 1), outcomes, np.ones(len(tallies)))
+    rate, index_rate = (
+        math.exp(log_share(a / max(n, 1), n)) for a, n in ((hits, frames), (indexed, answered))
+    )
+    return recovered.factor_on_hits(rate, index_rate), recovered.factor_on(rate * index_rate)
 
 
 def _hidden(tallies: Table) -> float:
@@ -126,8 +149,11 @@ def _estimate(log_value: float, counting: float, scatter: Floats, groups: int) -
 
 
 @kernel()
-def _groups(own: Table, other: Table) -> Floats:
-    """For each tag, its sums in each group. Where groups end depends on the numbers of frames alone."""
+def _groups(own: Table, other: Table, own_weight: float, other_weight: float) -> Floats:
+    """For each tag, its sums in each group. Where groups end depends on the numbers of frames alone.
+
+    The weights are each tag's `screened_weight`.
+    """
     sums, count = np.zeros((2, 6, len(own) + 1)), 0
     totals = max(own["frames"].sum(), 1), max(other["frames"].sum(), 1)
     for index in range(len(own)):
@@ -142,6 +168,9 @@ def _groups(own: Table, other: Table) -> Floats:
                 group[_INDEXED] += tally["indexed"]
                 group[_MEASURED] += tally["measured"]
                 group[_LOG_RESOLUTIONS] += tally["measured"] * np.float64(tally["log_resolution"])
+                recovered = tally["screened"]["measured"] * (other_weight if side else own_weight)
+                group[_MEASURED] += recovered
+                group[_LOG_RESOLUTIONS] += recovered * tally["screened"]["log_resolution"]
         ours, theirs = sums[0, _FRAMES, count] / totals[0], sums[1, _FRAMES, count] / totals[1]
         count += min(ours, theirs) >= FAIR_SHARE * max(ours, theirs) > 0
     return sums[:, :, :count]

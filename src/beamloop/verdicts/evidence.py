@@ -284,7 +284,8 @@ def _allow_for_absent_strata(mean: Levels, profile: Profile) -> Levels:
         estimates[metric] = estimate.reaching(lower, higher).widened(variance=variance)
     if "yield" in estimates:
         rate = estimates["hit_rate"]
-        estimates["yield"] = rate.times(estimates["index_rate"]) if "index_rate" in estimates else rate
+        passed = rate.times(estimates["index_rate"]) if "index_rate" in estimates else rate
+        estimates["yield"] = mean.recovered.added_to(passed)
     return replace(mean, estimates=estimates)
 
 

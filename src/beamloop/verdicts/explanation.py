@@ -122,6 +122,10 @@ def _waiting_helps(question: Question) -> bool:
     outcomes = question.ratios.get("index_rate")
     if outcomes and max(outcomes.below.unknown, outcomes.above.unknown) > math.sqrt(ratio.variance):
         return True  # Hits are still being indexed.
+    for levels in later, question.earlier.end:
+        unknown = levels.recovered.most - levels.recovered.least
+        if unknown > math.exp(levels.estimates["yield"].log_value) * math.sqrt(ratio.variance):
+            return True  # So are frames of salt or ice.
     if not question.is_open:
         return False
     if dropouts.may_come_to_count(later.dropouts, question.earlier.end.dropouts):

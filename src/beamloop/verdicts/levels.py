@@ -6,6 +6,7 @@ that the move has plainly upset count less. Every estimate is a weighted ratio o
 noise, and what is left of an upset in that ratio.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, partial
@@ -20,8 +21,9 @@ from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.loss import Delivery
 from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.moves import Beliefs
-from beamloop.verdicts.outcomes import RESOLUTION_WANDER, Outcomes
+from beamloop.verdicts.outcomes import RESOLUTION_WANDER, Crystals, Outcomes
 from beamloop.verdicts.rates import hit_rate
+from beamloop.verdicts.screened import Recovered
 from beamloop.verdicts.steps import Counts, fit_share
 from beamloop.verdicts.strata import Profile, exposures, mix_of
 from beamloop.verdicts.upset import SHAPE_OF, TOLERATED, Upsets
@@ -83,6 +85,13 @@ class Levels:
     seconds: float = 0.0  # With beam and jet.
     ends_at_step: bool = False
     dropouts: Dropouts = field(default_factory=Dropouts)  # The estimates leave them out.
+    recovered: Recovered = field(default_factory=Recovered)  # Its yield takes them in.
+
+    def screening_factor(self) -> Estimate:
+        """By how much the crystals in screened frames would raise its hit rate."""
+        indexing = self.estimates.get("index_rate")
+        hit_rate = math.exp(self.estimates["hit_rate"].log_value)
+        return self.recovered.factor_on_hits(hit_rate, math.exp(indexing.log_value) if indexing else 1.0)
 
 
 @dataclass(frozen=True)
@@ -176,6 +185,9 @@ class Stretch:
         )
         estimates = {"hit_rate": weighting.finished(rate, least)}
         mixes, spread = [mix_of(self.tallies, factors)], 0.0
+        recovered, crystals = self._recovered(
+            noise, weighting, factors, estimates["hit_rate"].log_value - rate.log_value
+        )
         if (outcomes := self._outcomes).has_answers:
             variance = outcomes.sample_dispersion * (1 / outcomes.rate_guess - 1)
             factors, least = weighting.factors(noise.index_rate, outcomes.sampled, variance)
@@ -184,17 +196,42 @@ class Stretch:
             # Hits that are still to be indexed can help even when no more frames will.
             least = min(least, indexed.variance * float(outcomes.sampled.sum()) / max(outcomes.hits, 1))
             estimates["index_rate"] = weighting.finished(indexed, least)
-            estimates["yield"] = estimates["hit_rate"].times(estimates["index_rate"])
+            passed = estimates["hit_rate"].times(estimates["index_rate"])
+            estimates["yield"] = recovered.added_to(passed)
+            others = crystals and crystals.times(math.exp(-passed.log_value))
             mixes.append(mix_of(self.tallies, factors))
             variance = (USUAL_SPREAD / RESOLUTION_WANDER) ** 2 / outcomes.rate_guess
             factors, _ = weighting.factors(noise.resolution, outcomes.sampled, variance)
             errors = partial(weighting.errors, noise.resolution)
-            if resolution := outcomes.resolution(factors, delivery.hidden_hits, errors):
+            if resolution := outcomes.resolution(factors, delivery.hidden_hits, errors, others):
                 estimates["resolution"], spread = weighting.finished(resolution[0], np.inf), resolution[1]
         elif rate.none_seen:
-            estimates["yield"] = estimates["hit_rate"]  # No yield can exceed the hit rate.
+            estimates["yield"] = recovered.added_to(
+                estimates["hit_rate"]
+            )  # No more hits can have been indexed.
         seconds = np.count_nonzero(frames) * self.slice_s
-        return Levels(estimates, delivery, tuple(mixes), spread, n_frames, seconds)
+        return Levels(estimates, delivery, tuple(mixes), spread, n_frames, seconds, recovered=recovered)
+
+    def _recovered(
+        self, noise: Noise, weighting: "_Mean | _AtMove", jet_factors: Floats, log_factor: float
+    ) -> tuple[Recovered, Crystals | None]:
+        """Screened frames are weighted like the hits, and `log_factor` takes the same upset out of their share.
+
+        Also returns their crystals, if there are any such frames.
+        """
+        _, frames, dispersion = self.hits
+        screened = self.tallies["screened"]["hits"] * (frames > 0)
+        if not (weighted := float((jet_factors * screened).sum())):
+            return Recovered(), None
+        share = weighted / float((jet_factors * frames).sum())
+        variance = dispersion * (1 - share) * float((jet_factors**2 * screened).sum()) / weighted**2
+        outcomes = Outcomes(self.tallies, self.sent, self.outcome_dispersion, screened=True)
+        factors = np.ones(len(self))
+        if outcomes.has_answers:
+            of_one = outcomes.sample_dispersion * (1 / outcomes.rate_guess - 1)
+            factors, _ = weighting.factors(noise.index_rate, outcomes.sampled, of_one)
+        found = Recovered.of(share * math.exp(log_factor), max(variance, 0.0), outcomes, factors)
+        return found, found.crystals(outcomes, factors)
 
 
 def _shares(counts: Counts) -> Series:

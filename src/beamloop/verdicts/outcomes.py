@@ -18,11 +18,13 @@ from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.rates import EARLIER_HITS, counting_limit, log_share, variance_out_to
 from beamloop.verdicts.steps import Counts
-from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES
+from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES, as_hits
 from beamloop.verdicts.wander import Series, effective_count
 
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
-# `usable` is 0 for one that counts for nothing here, and otherwise one more than its tag.
+# `usable` is 0 for one that counts for nothing here, and otherwise one more than its tag. It has `SCREENED`
+# added for a frame that screening took for salt or ice.
+SCREENED = 128
 SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "u1"), ("resolution", "<u2")], align=True)
 
 MIN_PREFIX = 40  # A shorter one would be chosen only for a lucky run of quick outcomes.
@@ -49,6 +51,17 @@ class Prefix(NamedTuple):
     unanswered: float
     trials: float  # The number of independent hits that would tell as much.
     slices: float  # The number of slices of equal weight that would.
+
+
+class Crystals(NamedTuple):
+    """The resolutions in a sample."""
+
+    weights: Floats  # For each code.
+    squares: float  # The sum of the squares of the crystals' weights.
+    unknown: float = 0.0  # The weight that unanswered frames may add.
+
+    def times(self, factor: float) -> "Crystals":
+        return Crystals(self.weights * factor, self.squares * factor**2, self.unknown * factor)
 
 
 # Gives the errors that wander leaves in an average with these weights for the slices.
@@ -117,9 +130,12 @@ def dispersion_of(tallies: Table, agreement: float) -> float:
 class Outcomes:
     """The sample of some consecutive slices. Each estimate takes a factor by which each slice is to count."""
 
-    def __init__(self, tallies: Table, sent: Table, dispersion: float) -> None:
-        """`dispersion` is that of the outcomes, if all hits had one."""
-        self._tallies, self._sent, self._dispersion = tallies, sent.compress(sent["usable"]), dispersion
+    def __init__(self, tallies: Table, sent: Table, dispersion: float, *, screened: bool = False) -> None:
+        """`dispersion` is that of the outcomes, if all hits had one. With `screened`, such frames are its hits."""
+        if screened:
+            tallies = as_hits(tallies["screened"])
+        own = sent["usable"] > SCREENED if screened else (sent["usable"] > 0) & (sent["usable"] < SCREENED)
+        self._tallies, self._sent, self._dispersion = tallies, sent.compress(own), dispersion
         self._counts = _columns(tallies)
         self.hits, _, answered, indexed = self._counts.sum(axis=1).tolist()
         self.has_answers = bool(answered or self._sent["status"].any())
@@ -129,6 +145,10 @@ class Outcomes:
         self._lengths = _best_lengths(self._sent, answered, indexed, TYPICAL_DEVIATIONS)
         self._prefixes = {length: _prefix(self._counts, self._sent[:length]) for length in set(self._lengths)}
         self.sampled: Floats = self._prefixes[self._lengths[1]][_SAMPLED]  # For each slice.
+
+    @property
+    def has_crystals(self) -> bool:
+        return bool(self._prefixes[self._lengths[1]][_SUCCESSES].any())
 
     def index_counts(self) -> Counts:
         # What has finished in a slice that is still open says little about its rate.
@@ -160,20 +180,31 @@ class Outcomes:
         narrowest = lower if lower.slices <= upper.slices else upper
         return Estimate(centre, below, above, errors_of(narrowest.stands_for), most == 0)
 
+    def crystals(self, factors: Floats) -> Crystals:
+        """The resolutions of its crystals, with weights that add up to 1, or to zero if it has none."""
+        weights = self._weighted(length := self._lengths[1], factors).weights
+        histogram, squares = _histogram(self._tallies, self._sent[:length], weights)
+        return Crystals(histogram, squares).times(1 / max(float(histogram.sum()), 1e-100))
+
     def resolution(
-        self, factors: Floats, hidden_hits: float, errors_of: ErrorsOf
+        self, factors: Floats, hidden_hits: float, errors_of: ErrorsOf, others: Crystals | None = None
     ) -> tuple[Estimate, float] | None:
         """The median, and the spread of the crystals around it.
 
-        Its limits are quantiles of the crystals seen, so they assume no shape of distribution.
+        Its limits are quantiles of the crystals seen, so they assume no shape of distribution. `others` are mixed in
+        with its own, whose weights then add up to 1.
         """
         prefix = self._weighted(length := self._lengths[1], factors)
-        cumulative, first_code, squares = _distribution(self._tallies, self._sent[:length], prefix.weights)
+        histogram, squares = _histogram(self._tallies, self._sent[:length], prefix.weights)
+        if others:
+            own = float(histogram.sum())
+            histogram, squares = histogram + own * others.weights, squares + own**2 * others.squares
+        cumulative, first_code = _cumulative(histogram)
         total = float(cumulative[-1])
         crystals = total**2 / max(squares, 1e-300) / self.sample_dispersion
         if crystals < MIN_CRYSTALS:
             return None
-        unknown = 0.5 * prefix.unanswered / prefix.indexed
+        unknown = 0.5 * (prefix.unanswered / prefix.indexed + (others.unknown if others else 0.0))
         counting = counting_limit(0.5, crystals, upper=True) - 0.5
         scattered = 0.5 * hidden_hits / (1 - hidden_hits) / prefix.indexed
         errors = errors_of(prefix.stands_for)
@@ -295,12 +326,14 @@ def _best_lengths(sent: Table, answered: float, indexed: float, deviations: floa
 
 
 @kernel()
-def _distribution(tallies: Table, sent: Table, weights: Floats) -> tuple[Floats, int, float]:
-    """The weight up to each resolution code, the first of those codes, and the sum of the squares of the weights."""
+def _histogram(tallies: Table, sent: Table, weights: Floats) -> tuple[Floats, float]:
+    """The weight of each resolution code, and the sum of the squares of the weights."""
     histogram, squares = np.zeros(CODES), 0.0
     for index in range(len(tallies)):
         codes, measured = tallies[index]["resolutions"], tallies[index]["measured"]
         kept = min(measured, len(codes))
+        while kept and not codes[kept - 1]:  # Fewer are kept of screened frames.
+            kept -= 1
         weight = weights[index] * measured / max(kept, 1)
         squares += kept * weight**2
         for place in range(kept):
@@ -310,12 +343,18 @@ def _distribution(tallies: Table, sent: Table, weights: Floats) -> tuple[Floats,
             weight = weights[sent[place]["slice"]]
             histogram[sent[place]["resolution"]] += weight
             squares += weight**2
+    return histogram, squares
+
+
+@kernel()
+def _cumulative(histogram: Floats) -> tuple[Floats, int]:
+    """The weight up to each code that lies within the crystals' range, and the first of those codes."""
     first, last = 0, CODES - 1
     while last and not histogram[last]:
         last -= 1
     while first < last and not histogram[first]:
         first += 1
-    return np.cumsum(histogram[first : last + 1]), first, squares
+    return np.cumsum(histogram[first : last + 1]), first
 
 
 def _quantiles(

@@ -6,6 +6,7 @@ from beamloop.verdicts.dropouts import PER_FRAME, allowing_for
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.levels import Levels
 from beamloop.verdicts.loss import suspect_share
+from beamloop.verdicts.screened import allowing_for_screening
 from beamloop.verdicts.strata import Bias, Profile, bias_between
 
 # The four metrics share one allowance of 5% false verdicts, of which each gets 1 / odds: 4% for the hit rate, which
@@ -56,4 +57,6 @@ def ratios_between(new: Levels, old: Levels, profile: Profile) -> dict[str, Esti
         # Richer pulses may give sharper patterns too, and resolutions are not kept by stratum.
         spread = max(new.resolution_spread, old.resolution_spread)
         ratios["resolution"] = ratios["resolution"].widened(MEDIAN_SHIFT * spread * unlike / (1 - unlike))
+    if new.recovered.screened or old.recovered.screened:
+        return allowing_for_screening(ratios, new.screening_factor(), old.screening_factor())
     return ratios

@@ -14,12 +14,7 @@ from beamloop.model.indexing import NO_CELL
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.best import Merit, Ranking, merit_of
 from beamloop.verdicts.between import NOTHING_BETWEEN, Between, Course
-from beamloop.verdicts.comparability import (
-    Indexed,
-    as_far_as_alike,
-    unless_hidden_by_rings,
-    with_unscreened_ice,
-)
+from beamloop.verdicts.comparability import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
 from beamloop.verdicts.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
@@ -46,7 +41,6 @@ class Span(msgspec.Struct, frozen=True):
     indexed: Indexed = Indexed()
     has_frames: bool | None = None  # With beam and jet. Checkpoints of 0.3.0 leave that to the evidence.
     setting: dict[str, float | str] = {}
-    recovered: float = 0.0  # Frames that only a lattice told from salt or ice, for each one in its yield.
 
 
 class Part(NamedTuple):
@@ -235,8 +229,6 @@ class ShiftEvidence:
             terms = terms._replace(strictness=part.strictness)
         verdict = self._judge(pair, terms, self._config)
         verdict = as_far_as_alike(verdict, first.indexed, second.indexed)
-        more = (1 + second.recovered) / (1 + first.recovered)
-        verdict = unless_hidden_by_rings(verdict, more, backwards=terms.backwards)
         if any(versions):
             verdict = replace(
                 verdict, indexing_versions=versions if number == later else (versions[1], versions[0])

@@ -6,6 +6,7 @@ import numpy.typing as npt
 from beamloop.model.entries import Mark
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.outcomes import SCREENED
 from beamloop.verdicts.tally import LANES, count_slice
 
 _HIT, _USABLE = Mark.HIT.value, Mark.USABLE.value
@@ -53,4 +54,4 @@ def with_own_loss(tallies: Table, wholes: Table) -> Table:
 
 
 def sent_with(sent: Table, tag: int) -> Table:
-    return sent.compress(sent["usable"] == 1 + tag)
+    return sent.compress(sent["usable"] % SCREENED == 1 + tag)

@@ -3,35 +3,46 @@
 A tally is a pure function of the slice's entries and of which hits are in the sample (see `ledger.judging.sample`).
 """
 
+from typing import Any
+
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.model.entries import Mark
+from beamloop.model.entries import Fact, Mark
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.strata import ANSWERED, FRAMES, HITS, INDEXED, STRATA, strata_of
 
-KEPT_RESOLUTIONS = 32
+KEPT_RESOLUTIONS, KEPT_SCREENED_RESOLUTIONS = 32, 8
 # Each frame of a short gap may have been lost for being a hit, and a longer gap for holding one. A gap that is longer
 # than a block is an outage.
 SHORT_GAP_FRAMES, LONGEST_BLOCK = 3, 64
 LANES = 32  # Lanes whose numbers differ by this are counted together.
 LONGEST_PERIOD = 128  # Of a pattern of loss, in frames. Dealing frames to lanes in turn gives one.
 
-TALLY = np.dtype(
-    [
-        ("frames", "<i4"),
+
+def _sample_fields(kept_resolutions: int) -> list[Any]:
+    return [
         ("hits", "<i4"),
-        ("followed", "<i4"),  # Hits whose next frame is usable too.
-        ("repeats", "<i4"),  # Hits whose next frame is a hit too.
-        ("blocked", "<f4"),  # Share of the slice that is missing, whatever was in it.
-        ("scattered", "<f4"),  # Share that may be missing for being hits, by the irregular gaps that it left.
         ("unanswered", "<i4"),  # Of the hits in the sample.
         ("answered", "<i4"),
         ("indexed", "<i4"),
         ("measured", "<i4"),  # Indexed, with a resolution.
         ("log_resolution", "<f4"),  # Mean over those.
-        ("resolutions", "<u2", (KEPT_RESOLUTIONS,)),  # Codes of an evenly spaced choice of those, then zeros.
+        ("resolutions", "<u2", (kept_resolutions,)),  # Codes of an evenly spaced choice of those, then zeros.
+    ]
+
+
+TALLY = np.dtype(
+    [
+        ("frames", "<i4"),
+        *_sample_fields(KEPT_RESOLUTIONS),
+        # The same fields again, where the `hits` are the frames that screening took for salt or ice.
+        ("screened", np.dtype(_sample_fields(KEPT_SCREENED_RESOLUTIONS), align=True)),
+        ("followed", "<i4"),  # Hits whose next frame is usable too.
+        ("repeats", "<i4"),  # Hits whose next frame is a hit too.
+        ("blocked", "<f4"),  # Share of the slice that is missing, whatever was in it.
+        ("scattered", "<f4"),  # Share that may be missing for being hits, by the irregular gaps that it left.
         # By lane: the frames that would count as scattered if all that it delivered had gone missing.
         ("lanes", "<u2", (LANES,)),
         ("strata", "<u2", (4, STRATA)),  # Frames, hits, answered hits and indexed ones, by stratum.
@@ -45,7 +56,30 @@ CODE_STEP = 0.001
 CODE_ORIGIN = float(np.log(0.5))
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
-_INDEXED = Status.INDEXED.value
+_INDEXED, _TO_RECHECK = Status.INDEXED.value, Fact.TO_RECHECK.value
+
+
+def with_screened(tallies: Table, field: str) -> Table:
+    """For each slice, a count of its hits plus the same count of its screened frames."""
+    return np.asarray(tallies[field] + tallies["screened"][field])
+
+
+def as_hits(screened: Table) -> Table:
+    """Tallies that hold only these counts of screened frames, in the place of their hits'."""
+    tallies = np.zeros(len(screened), TALLY)
+    for name in screened.dtype.names or ():
+        place = tallies[name][:, :KEPT_SCREENED_RESOLUTIONS] if name == "resolutions" else tallies[name]
+        place[:] = screened[name]
+    return tallies
+
+
+def screened_weight(tallies: Table) -> float:
+    """The number of answered hits that stand for as many frames as one answered screened frame does."""
+    of_screened, of_hits = (
+        max(int(it["hits"].sum()), 1) / max(int(it["answered"].sum()), 1)
+        for it in (tallies["screened"], tallies)
+    )
+    return of_screened / of_hits
 
 
 @kernel()
@@ -61,37 +95,50 @@ def count_slice(
 ) -> None:
     """Write `tallies[index]`. Only the outcomes of the `sampled` frames count."""
     tally = tallies[index]
-    codes = np.zeros(len(entries), np.uint16)
-    frames = hits = followed = repeats = answered = indexed = measured = total = unanswered = 0
+    hits, screened = np.zeros(len(entries), np.bool_), np.zeros(len(entries), np.bool_)
+    frames = followed = repeats = 0
     after_hit = False
     for row in range(len(entries)):
         entry = entries[row]
         usable = entry["marks"] & _USABLE != 0
         hit = usable and entry["marks"] & _HIT != 0
+        hits[row], screened[row] = hit, usable and entry["facts"] & _TO_RECHECK != 0
         frames += usable
-        hits += hit
         followed += after_hit and usable
         repeats += after_hit and hit
         after_hit = hit
-        unanswered += hit and sampled[row] and entry["status"] == 0
-        if hit and sampled[row] and entry["status"] != 0:
-            answered += 1
-            indexed += entry["status"] == _INDEXED
-            code = resolution_code(entry["resolution_a"])
-            if entry["status"] == _INDEXED and code:
-                codes[measured] = code
-                measured += 1
-                total += code
-    tally["frames"], tally["hits"], tally["followed"], tally["repeats"] = frames, hits, followed, repeats
-    tally["answered"], tally["indexed"], tally["measured"] = answered, indexed, measured
-    tally["unanswered"] = unanswered
-    tally["log_resolution"] = CODE_ORIGIN + CODE_STEP * total / max(measured, 1)
-    kept = min(measured, KEPT_RESOLUTIONS)
-    for place in range(KEPT_RESOLUTIONS):
-        tally["resolutions"][place] = codes[place * measured // kept] if place < kept else 0
+    tally["frames"], tally["followed"], tally["repeats"] = frames, followed, repeats
+    _count_sample(tally, entries, hits, sampled)
+    _count_sample(tally["screened"], entries, screened, sampled)
     tally["blocked"], tally["scattered"] = missing_shares(entries)
     _count_lanes(tally["lanes"], entries)
     _count_strata(tally["strata"], first_frame, entries, sampled)
+
+
+@kernel(inline="always")
+def _count_sample(
+    tally: Table, entries: Table, chosen: npt.NDArray[np.bool_], sampled: npt.NDArray[np.bool_]
+) -> None:
+    """Write the `_sample_fields` of the `chosen` frames."""
+    rows = np.flatnonzero(chosen)
+    codes = np.zeros(len(rows), np.uint16)
+    answered = indexed = measured = total = unanswered = 0
+    for row in rows:
+        if sampled[row]:
+            status, code = entries[row]["status"], resolution_code(entries[row]["resolution_a"])
+            unanswered += status == 0
+            answered += status != 0
+            indexed += status == _INDEXED
+            if status == _INDEXED and code:
+                codes[measured] = code
+                measured += 1
+                total += code
+    tally["hits"], tally["unanswered"] = len(rows), unanswered
+    tally["answered"], tally["indexed"], tally["measured"] = answered, indexed, measured
+    tally["log_resolution"] = CODE_ORIGIN + CODE_STEP * total / max(measured, 1)
+    kept = min(measured, len(tally["resolutions"]))
+    for place in range(len(tally["resolutions"])):
+        tally["resolutions"][place] = codes[place * measured // kept] if place < kept else 0
 
 
 @kernel()

@@ -30,7 +30,7 @@ from beamloop.science.energies import (
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening.screening import Finding, Screener
 
-VERSION = 7  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
+VERSION = 8  # Raise it when marks or tallies change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]

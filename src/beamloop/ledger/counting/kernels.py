@@ -4,6 +4,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.counting.rules import (
+    are_candidates,
     are_rechecked,
     counts_as_hit,
     findings_in,
@@ -181,8 +182,8 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
                     counts.rows_alone += (entry.marks & _LOST) == 0
                     counts.without_pixels += 1
                     counts.indexed_without_pixels += indexed
-            if entry.marks & _HIT:
-                counts.usable_hits += usable
+            if are_candidates(entry):
+                counts.usable_hits += usable and entry.marks & _HIT != 0
                 counts.usable_refined += usable and refined
                 counts.usable_indexed += usable and indexed
 

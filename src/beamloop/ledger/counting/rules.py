@@ -19,7 +19,7 @@ from beamloop.science.screening.screening import Finding
 TRAITS = np.dtype([("frame", "<i8"), ("stamp", "<u2"), ("peaks_code", "u1")])
 
 _HIT, _RECOVERED = Mark.HIT.value, (Fact.TO_RECHECK | Fact.ONCE_INDEXED).value
-_LOST, _ROW_ALONE = Mark.LOST.value, Fact.ROW_ALONE.value
+_LOST, _ROW_ALONE, _TO_RECHECK = Mark.LOST.value, Fact.ROW_ALONE.value, Fact.TO_RECHECK.value
 _TRAIT_BITS = 24
 
 
@@ -117,8 +117,24 @@ def findings_in(marks: Table) -> Table:
 
 @step()
 def counts_as_hit(entries: Any) -> Any:
-    """Whether an ENTRY is a hit, by screening or by a lattice. Only those with `Mark.HIT` are ever in a sample."""
+    """Whether an ENTRY is a hit, by screening or by a lattice."""
     return (entries["marks"] & _HIT != 0) | (entries["facts"] & _RECOVERED == _RECOVERED)
+
+
+@step()
+def are_candidates(entries: Any) -> Any:
+    """Whether an ENTRY is to be indexed: as a hit, or as a frame that screening took for salt or ice."""
+    return (entries["marks"] & _HIT != 0) | (entries["facts"] & _TO_RECHECK != 0)
+
+
+def candidates_in(counts: Any) -> Any:
+    """The candidates of each SLICE, or in a book's totals."""
+    return counts["hits"] - counts["recovered"] + counts["to_recheck"]
+
+
+def answered_in(counts: Any) -> Any:
+    """Those of the `candidates_in` the same counts that have an outcome."""
+    return counts["refined"] - counts["recovered_refined"] + counts["rechecked"]
 
 
 @step()

@@ -7,6 +7,7 @@ import numpy as np
 
 from beamloop.ledger.counting.capture_clock import CaptureClock
 from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.rules import answered_in, candidates_in
 from beamloop.ledger.indexing.scheduler import RECENT_SLICES
 from beamloop.refine.protocol import patience_s
 
@@ -69,10 +70,9 @@ class IndexingWatch:
 
     def look(self, unfinished: Iterable[EpochEntries], now: float) -> None:
         totals = {book.epoch.number: book.totals for book in unfinished if book.epoch.has_cell}
-        answered = {number: it["refined"] + it["rechecked"] for number, it in totals.items()}
+        answered = {number: answered_in(it) for number, it in totals.items()}
         refined = {number: count for number, count in answered.items() if count}
-        self._waiting = sum(it["hits"] + it["to_recheck"] for it in totals.values()) - sum(answered.values())
-        self._waiting -= sum(it["recovered"] - it["recovered_refined"] for it in totals.values())
+        self._waiting = sum(map(candidates_in, totals.values())) - sum(answered.values())
         if not self._waiting or refined != self._refined:
             self._since = math.inf
         if self._waiting:

@@ -5,8 +5,9 @@ urgency:
 
 1. the current epoch until its verdict is settled, and the epoch that it is compared with if that one's sample is thin;
 2. a steady sample of the current epoch, spread evenly over its slices;
-3. backfill, oldest first. It also gets a share at each of those priorities, so that nothing can starve it. An epoch's
-   hits are followed by its frames that were screened out as salt or ice, but those never go ahead of a verdict.
+3. backfill, oldest first. It also gets a share at each of those priorities, so that nothing can starve it.
+
+Frames that were screened out as salt or ice are sent like hits: `ledger.judging.hash_order` gives their places.
 """
 
 import heapq
@@ -17,6 +18,7 @@ from typing import NamedTuple, TypeGuard
 
 import numpy as np
 
+from beamloop.ledger.counting.rules import candidates_in
 from beamloop.ledger.judging.sample import Sample
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.refine.protocol import Priority
@@ -82,7 +84,7 @@ class Scheduler:
 
     def has_work(self, besides: Container[int] = ()) -> bool:
         samples = (it for number, it in self._review.samples.items() if number not in besides)
-        return any((it.has_waiting() or it.rechecks.has_waiting) and it.book.epoch.has_cell for it in samples)
+        return any(it.has_waiting() and it.book.epoch.has_cell for it in samples)
 
     def urgent_epochs(self) -> list[int]:
         """The epochs that a verdict is waiting for."""
@@ -144,10 +146,6 @@ class Scheduler:
                     break
                 frames += sample.take(index, room - len(frames))
                 slices_left -= 1
-            if priority != Priority.URGENT:
-                rechecks = sample.rechecks.take(room - len(frames), slices_left)
-                frames += [sample.book.first_frame_of(index) + row for index, row in rechecks]
-                slices_left -= len(dict(rechecks))
             if frames:
                 self.backfill_at = number, frames[-1]
             orders.append(Order(number, frames, priority))
@@ -170,7 +168,7 @@ def _spread(sample: Sample, room: int, hits_a_slice: int) -> list[int]:
     waiting = sample.waiting
     oldest = max(len(waiting) - RECENT_SLICES, 0)
     indices = oldest + np.flatnonzero(waiting[oldest:] > 0)
-    hits, waiting = sample.book.slices["hits"][indices], waiting[indices]
+    hits, waiting = candidates_in(sample.book.slices.take(indices)), waiting[indices]
     # Among equals the newest goes first: its peaks are still in memory.
     thinnest = np.lexsort((-indices, -waiting / hits))[: SLICES_AT_ONCE + room // hits_a_slice]
     columns = (column[thinnest].tolist() for column in (indices, waiting, hits))

@@ -21,8 +21,8 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.kernels import Places
 from beamloop.ledger.counting.page_cache import Key
+from beamloop.ledger.counting.rules import are_candidates
 from beamloop.ledger.indexing.vectors import spans_of
-from beamloop.model.entries import Fact, Mark
 from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.refine.protocol import Hits
 from beamloop.storage.client import LogClient
@@ -83,8 +83,7 @@ class StoredHits:
                 break
             if (page := book.page(number)) is None:
                 return
-            wanted = (page["marks"] & Mark.HIT.value != 0) | (page["facts"] & Fact.TO_RECHECK.value != 0)
-            places = np.flatnonzero(wanted & (page["status"] == 0))
+            places = np.flatnonzero(are_candidates(page) & (page["status"] == 0))
             hits, peaks = hits + len(places), peaks + int(page["n_peaks"][places].sum())
             if (key := (epoch, number)) not in self._pages_asked:
                 self._pages_asked.append(key)

@@ -14,9 +14,10 @@ from typing import NoReturn
 import numpy as np
 
 from beamloop.errors import BeamloopError
+from beamloop.ledger.counting.rules import are_candidates
 from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind, stored_in
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.model.entries import REASON_LOST, Fact, Mark
+from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -89,11 +90,10 @@ def mark_lost(page: Table, batches: BatchSet, version: int = 0) -> np.ndarray:
     """Returns the places of the entries whose record lay in one of these batches."""
     lost = stored_in(page, batches)
     page["marks"][lost] |= Mark.LOST.value
-    hit, to_recheck = page["marks"] & Mark.HIT.value != 0, page["facts"] & Fact.TO_RECHECK.value != 0
-    unanswered = lost & (hit | to_recheck) & (page["status"] == Status.NONE)
+    unanswered = lost & are_candidates(page) & (page["status"] == Status.NONE)
     page["status"][unanswered], page["reason"][unanswered] = Status.FAILED, REASON_LOST
     page["outcome_checksum"][unanswered], page["version"][unanswered] = np.iinfo(np.uint32).max, version
     # Blanks leave with the hits, so that the loss cannot bias the hit rate.
-    if (unanswered & hit).any():
+    if unanswered.any():
         page["marks"][lost] &= ~np.uint16(Mark.USABLE.value)
     return np.flatnonzero(lost)

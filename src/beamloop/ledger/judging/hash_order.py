@@ -1,12 +1,14 @@
 """The order in which a slice's hits are sampled: by a fixed hash of their identity.
 
-It is the same for every ledger and knows nothing of a frame's content, so any prefix of it is a fair sample of the
-slice, and a longer prefix holds every shorter one.
+It is the same for every ledger and knows nothing of any outcome, and a longer prefix holds every shorter one. Frames
+that screening took for salt or ice are in the same order, but further apart. So any prefix is a fair sample of the
+slice's hits and a thinner one of those frames, and a storm of ice takes only a part of the indexer's time.
 """
 
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.ledger.counting.rules import are_candidates
 from beamloop.model.entries import Mark
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
@@ -14,6 +16,8 @@ from beamloop.science.compile.jit import kernel
 Integers = npt.NDArray[np.int64]
 
 NO_KEY = -1  # Below every key.
+# A hit is sampled this many times as often as a screened frame. See journal/screened-frames-in-the-yield.md.
+HITS_DENSER = 4
 _HIT = Mark.HIT.value
 
 
@@ -35,11 +39,21 @@ def sample_keys(run: int, first_frame: int, count: int) -> Integers:
 
 
 @kernel()
+def order_keys(run: int, first_frame: int, entries: Table) -> Integers:
+    """The keys by which a slice's candidates are sampled, lowest first."""
+    keys = sample_keys(run, first_frame, len(entries))
+    for row in range(len(entries)):
+        if entries[row]["marks"] & _HIT:
+            keys[row] //= HITS_DENSER
+    return keys
+
+
+@kernel()
 def next_rows(entries: Table, keys: Integers, tickets: Integers, front: int, count: int) -> Integers:
-    """The first `count` hits, in hash order, that have no outcome and no ticket from `front` on."""
+    """The first `count` candidates, in hash order, that have no outcome and no ticket from `front` on."""
     rows, found = np.zeros(len(entries) + 1, np.int64), 0
     for row in range(len(entries)):
-        if entries[row]["marks"] & _HIT and entries[row]["status"] == 0 and tickets[row] < front:
+        if are_candidates(entries[row]) and entries[row]["status"] == 0 and tickets[row] < front:
             place = found
             while place and keys[rows[place - 1]] > keys[row]:
                 rows[place] = rows[place - 1]
@@ -53,6 +67,6 @@ def next_rows(entries: Table, keys: Integers, tickets: Integers, front: int, cou
 def highest_answered(entries: Table, keys: Integers) -> int:
     highest = NO_KEY
     for row in range(len(entries)):
-        if entries[row]["marks"] & _HIT and entries[row]["status"] != 0:
+        if are_candidates(entries[row]) and entries[row]["status"] != 0:
             highest = max(highest, keys[row])
     return highest

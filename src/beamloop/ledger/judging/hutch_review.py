@@ -21,7 +21,7 @@ from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
 from beamloop.model.records import Table
 from beamloop.model.results import HutchResult, Interval, JetStep, Verdict
-from beamloop.verdicts.tally import TALLY
+from beamloop.verdicts.tally import TALLY, with_screened
 
 # The share of the hutch's sample that the centre must have answered to take over, and then to stay.
 TAKES_OVER, STAYS = 0.9, 0.75
@@ -267,7 +267,7 @@ class HutchReview:
     def _ends(self, number: int) -> _Ends:
         if (sample := self._samples.get(number)) is None:
             return self._retired[number][0] if number in self._retired else _Ends()
-        answered, near = sample.tallies["answered"], round(NEAR_S / sample.book.slice_s) or 1
+        answered, near = with_screened(sample.tallies, "answered"), round(NEAR_S / sample.book.slice_s) or 1
         first, last = (each.astype(np.uint8).tobytes() for each in (answered[:near], answered[-near:]))
         return _Ends(first, last, len(sample.waiting))
 

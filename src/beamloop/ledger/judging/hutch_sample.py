@@ -1,7 +1,8 @@
 """The few hits of each slice that are indexed at the hutch, and what became of them.
 
-A slice's sample is its first usable hits in hash order, so it is a function of the records, and every ledger arrives at
-the same one. A late hit that sorts before them displaces the last. The centre's outcomes play no part.
+A slice's sample is its first usable hits and screened frames in `hash_order`, so it is a function of the records, and
+every ledger arrives at the same one. A late hit that sorts before them displaces the last.
+The centre's outcomes play no part.
 """
 
 import math
@@ -10,9 +11,9 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.ledger.judging.hash_order import Integers, next_rows, sample_keys
+from beamloop.ledger.judging.hash_order import Integers, next_rows, order_keys
 from beamloop.ledger.judging.sample import Book, Sample
-from beamloop.model.entries import ENTRY, SLICE, Grid, Mark
+from beamloop.model.entries import ENTRY, SLICE, Fact, Grid, Mark
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.tally import TALLY, count_slice
@@ -23,7 +24,7 @@ FIRST_HITS, FIRST_S, LATER_HITS = 20, 2.0, 5
 NEAR_S = 5.0
 WAIT_SLICES = 2  # A slice that lacks frames is sampled once this many newer ones have begun.
 
-_HIT, _USABLE = Mark.HIT.value, Mark.USABLE.value
+_HIT, _USABLE, _TO_RECHECK = Mark.HIT.value, Mark.USABLE.value, Fact.TO_RECHECK.value
 _INDEXED, _FAILED = Status.INDEXED.value, Status.FAILED.value
 # In place of a `Status`. A hit on which the indexer hung or crashed may be indexable or not.
 _UNKNOWN, _WANTED = 254, 255
@@ -120,7 +121,7 @@ class HutchSample(Sample):
 
     def _count(self, index: int, entries: Table) -> None:
         first_frame = self.book.first_frame_of(index)
-        keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
+        keys = order_keys(self.book.epoch.run, first_frame, entries)
         size = FIRST_HITS if index * self.book.slice_s < FIRST_S else LATER_HITS
         own, answered, picked = _pick(self._picks[row := self.kept.row_of(index)], entries, keys, size)
         self._tally(row, first_frame, own, answered)
@@ -130,7 +131,7 @@ class HutchSample(Sample):
 
 def compile_kernels() -> None:
     picks, entries, slices = np.zeros(FIRST_HITS, _PICK), np.zeros(1, ENTRY), np.zeros(1, SLICE)
-    own, answered, _ = _pick(picks, entries, sample_keys(0, 0, 1), 1)
+    own, answered, _ = _pick(picks, entries, order_keys(0, 0, entries), 1)
     count_slice(np.zeros(1, TALLY), 0, 0, own, answered)
     _note(picks, 0, _INDEXED, 1.0)
     _differing(slices, *np.zeros((3, 1), np.int64))
@@ -141,7 +142,7 @@ def compile_kernels() -> None:
 def _fingerprint(slices: Table, index: int) -> int:
     """It changes with a slice's frames, but not with the centre's outcomes."""
     it, fingerprint = slices[index], 0
-    for count in (it["captured"], it["included"], it["usable"], it["usable_hits"]):
+    for count in (it["captured"], it["included"], it["usable"], it["usable_hits"], it["to_recheck"]):
         fingerprint = fingerprint * 32749 + count
     return fingerprint
 
@@ -164,6 +165,7 @@ def _pick(
         entry["status"] = 0
         if not entry["marks"] & _USABLE:
             entry["marks"] &= ~_HIT
+            entry["facts"] &= ~_TO_RECHECK
     rows = next_rows(own, keys, np.zeros(len(own), np.int64), 1, size)
     for pick in picks:
         if 0 < pick["status"] < _WANTED:

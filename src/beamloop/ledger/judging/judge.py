@@ -14,9 +14,11 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import Corrupt
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
+from beamloop.ledger.counting.rules import answered_in, candidates_in
 from beamloop.ledger.judging.assessment import Assessment, Shown, remote_result
 from beamloop.ledger.judging.best_setting import BestSetting, newest_steady_like
 from beamloop.ledger.judging.hutch_review import HutchReview
+from beamloop.ledger.judging.sample import pending_hits
 from beamloop.ledger.judging.tag_review import judged_tags
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.results import Result, TagResult, Verdict
@@ -111,7 +113,7 @@ class Judge:
             book = self._books[number]
             if place < LEAST_AWAKE or (hits < AWAKE_HITS and slices < MOST_AWAKE_SLICES):
                 totals = book.totals
-                hits, slices = hits + totals["hits"] - totals["refined"], slices + book.slice_count
+                hits, slices = hits + candidates_in(totals) - answered_in(totals), slices + book.slice_count
                 if number in self.retired and woken < WAKES_AT_ONCE:
                     del self.retired[number]
                     self._tally.touch(number)
@@ -159,7 +161,7 @@ class Judge:
 
     def has_weighed(self, book: EpochEntries) -> bool:
         """Whether its assessment takes in all that its book holds."""
-        if book.epoch.superseded and book.totals["refined"] == book.totals["hits"]:
+        if book.epoch.superseded and answered_in(book.totals) == candidates_in(book.totals):
             self.review.catch_up(book.epoch.number)
         return not self.review.is_superseded(book) and self.review.is_current(book.epoch.number)
 
@@ -208,7 +210,7 @@ class Judge:
     def dispatched(self) -> Changes:
         """The epochs that have more or fewer hits on their way than when they were last assessed."""
         samples = self.review.samples
-        return {n: [] for n, known in self._pending.items() if int(samples[n].pending.sum()) != known}
+        return {n: [] for n, known in self._pending.items() if pending_hits(samples[n].sent) != known}
 
     def show(self, book: EpochEntries) -> Shown:
         number, (hit_rate, remote, verdict, steps) = book.epoch.number, self.assess(book)

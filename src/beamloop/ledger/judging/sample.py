@@ -6,6 +6,8 @@ front on are held back in `sent`, in order, because whatever finishes first is a
 
 Another ledger's tickets are unknown, but it kept to the same order. So an outcome that nobody here asked for shows that
 every hit before it in its slice was sent too. Those are *inherited*: they are tallied at once, answered or not.
+
+Frames that screening took for salt or ice count as hits in all of this, and are told apart only in the tallies.
 """
 
 from collections.abc import Iterable, Mapping
@@ -17,16 +19,16 @@ import numpy.typing as npt
 import zstandard
 from msgspec.structs import astuple
 
-from beamloop.ledger.indexing.rechecks import Rechecks, unanswered_hits
-from beamloop.ledger.judging.hash_order import NO_KEY, Integers, highest_answered, next_rows, sample_keys
+from beamloop.ledger.counting.rules import answered_in, are_candidates, candidates_in
+from beamloop.ledger.judging.hash_order import NO_KEY, Integers, highest_answered, next_rows, order_keys
 from beamloop.ledger.judging.long_epochs import KeptSlices
-from beamloop.model.entries import ENTRY, Mark
+from beamloop.model.entries import ENTRY, Fact, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.outcomes import SENT
+from beamloop.verdicts.outcomes import SCREENED, SENT
 from beamloop.verdicts.tag_tally import count_tag
-from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
+from beamloop.verdicts.tally import TALLY, count_slice, resolution_code, with_screened
 
 # Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
 MAX_SENT = 100_000
@@ -94,7 +96,6 @@ class Sample:
     def __init__(self, book: Book, *more_by_row: Table) -> None:
         self.book = book
         self.kept = KeptSlices()
-        self.rechecks = Rechecks(book.entries)
         self._size = 0
         self._tags = len(book.epoch.tagging.labels)
         # Tables with a row for each kept slice. The first holds the tallies, and the last ones those of each tag.
@@ -107,6 +108,7 @@ class Sample:
         self._holes: set[int] = set()  # Slices that may have inherited hits which nobody is indexing.
         # By slice, one for every frame: 0 is none. Kept only while one of them is in `sent`.
         self._tickets: dict[int, Integers] = {}
+        self._keys: dict[int, Integers] = {}  # Like `_tickets`: the key of each frame that has one.
         self._front = 1
         self._sent = np.zeros(0, SENT)
         self._n_sent = 0
@@ -166,14 +168,12 @@ class Sample:
     def is_pending(self, frame: int) -> bool:
         if (index := self.book.slice_of(frame)) < 0:
             return False
-        if self.rechecks.is_pending(index, row := frame - self.book.first_frame_of(index)):
-            return True
-        tickets = self._tickets.get(index, _NO_TICKETS)
+        row, tickets = frame - self.book.first_frame_of(index), self._tickets.get(index, _NO_TICKETS)
         place = tickets[row] - self._front if row < len(tickets) else -1
         return bool(place >= 0 and not self._sent[place]["status"])
 
     def pending_among(self, frames: list[int]) -> list[int]:
-        if frames and not (self.book.sparse or self.rechecks.has_pending):
+        if frames and not self.book.sparse:
             first, last = self.book.slice_of(min(frames)), self.book.slice_of(max(frames))
             if not self.pending[max(first, 0) : last + 1].any():
                 return []
@@ -187,17 +187,16 @@ class Sample:
     def adopt(self, saved: bytes) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         self._restore(saved)
-        self.waiting[:] = unanswered_hits(self.book.slices)
-        self.rechecks.refresh(self.book.slices, np.flatnonzero(self.book.slices["to_recheck"]))
+        self.waiting[:] = _unanswered(self.book.slices)
         self._first_waiting = 0
         slices = self.book.slices[indices := self.kept.indices(self._size)]
-        differs = (self.tallies["unanswered"] > 0) | (self.tallies["frames"] != slices["usable"])
-        for own, theirs in (
-            ("hits", "usable_hits"),
-            ("answered", "usable_refined"),
-            ("indexed", "usable_indexed"),
-        ):
-            differs |= self.tallies[own] != slices[theirs]
+        tallies = self.tallies
+        differs = (with_screened(tallies, "unanswered") > 0) | (tallies["frames"] != slices["usable"])
+        differs |= (tallies["hits"] != slices["usable_hits"]) | (
+            tallies["screened"]["hits"] != slices["to_recheck"]
+        )
+        for own, theirs in ("answered", "usable_refined"), ("indexed", "usable_indexed"):
+            differs |= with_screened(tallies, own) != slices[theirs]
         self._stale.update(indices[differs].tolist())
 
     def refresh(self, changed: Iterable[int]) -> None:
@@ -215,8 +214,7 @@ class Sample:
             if (entries := self.book.entries(index)) is not None:
                 self._count(index, entries)
                 self._stale.remove(index)
-        self._waiting[touched] = unanswered_hits(slices.take(touched)) - self._pending[touched]
-        self.rechecks.refresh(slices, touched)
+        self._waiting[touched] = _unanswered(slices.take(touched)) - self._pending[touched]
         self._first_waiting = min([self._first_waiting, *touched[:1].tolist()])
 
     def take(self, index: int, count: int) -> list[int]:
@@ -224,12 +222,13 @@ class Sample:
         if (entries := self.book.entries(index)) is None:
             return []
         first_frame = self.book.first_frame_of(index)
-        keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
+        keys = order_keys(self.book.epoch.run, first_frame, entries)
         tickets = _at_least(self._tickets.get(index, _NO_TICKETS), len(entries))
         if not len(rows := next_rows(entries, keys, tickets, self._front, count)):
             return []
         self._tickets[index], self._sent = tickets, _at_least(self._sent, self._n_sent + len(rows))
-        reach = self._reach_of(index)
+        self._keys[index] = _at_least(self._keys.get(index, _NO_TICKETS), len(entries))
+        self._keys[index][rows], reach = keys[rows], self._reach_of(index)
         _give_tickets(self._sent, self._n_sent, self._front, reach, index, entries, keys, tickets, rows)
         self._n_sent += len(rows)
         self._pending[index] += len(rows)
@@ -243,7 +242,7 @@ class Sample:
             if len(frames) >= room:
                 break
             row = self.kept.row_of(index)
-            if row >= 0 and (count := int(self._tallies["unanswered"][row] - self._pending[index])) > 0:
+            if row >= 0 and (count := self._unanswered_in(row) - int(self._pending[index])) > 0:
                 frames += self.take(index, min(count, room - len(frames)))
             else:
                 self._holes.remove(index)
@@ -317,14 +316,13 @@ class Sample:
     def _inherit_up_to(self, index: int, front: int) -> None:
         """The slow hits that the front leaves behind must widen the intervals, and not drop out of them."""
         tickets = self._tickets[index]
-        keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index), len(tickets))
-        highest = keys[(tickets > 0) & (tickets < front)].max()
+        highest = self._keys[index][(tickets > 0) & (tickets < front)].max()
         inherited = self._reach_of(index)["inherited"]
         inherited[0] = max(inherited[0], highest)
 
     def _count(self, index: int, entries: Table) -> None:
         first_frame = self.book.first_frame_of(index)
-        keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
+        keys = order_keys(self.book.epoch.run, first_frame, entries)
         highest = highest_answered(entries, keys)
         taken, inherited = (reach := self._reach_of(index)).item()
         if highest > taken:
@@ -335,12 +333,22 @@ class Sample:
             self._tally(row, first_frame, entries, tallied)
         if not any_held:
             self._tickets.pop(index, None)
-        if row >= 0 and self._tallies["unanswered"][row]:
+            self._keys.pop(index, None)
+        if row >= 0 and self._unanswered_in(row):
             self._holes.add(index)
         else:
             self._holes.discard(index)
 
+    def _unanswered_in(self, row: int) -> int:
+        tally = self._tallies[row]
+        return int(tally["unanswered"] + tally["screened"]["unanswered"])
+
     def _tally(self, row: int, first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
+        if (
+            not self.book.epoch.has_cell
+        ):  # No lattice can overrule the screen, and no verdict must wait for one.
+            entries = entries.copy()
+            entries["facts"] &= ~np.uint8(Fact.TO_RECHECK.value)
         count_slice(self._tallies, row, first_frame, entries, sampled)
         self._tag_chunks.pop(row // TAG_CHUNK_ROWS, None)
         for tag in range(self._tags):
@@ -349,16 +357,26 @@ class Sample:
 
 def compile_kernels() -> Table:
     """Run this module's kernels on a made-up slice, and return its tally."""
-    entries, tallies, sent = np.zeros(1, ENTRY), np.zeros(1, TALLY), np.zeros(1, SENT)
-    entries["marks"], entries["status"] = _INCLUDED | _HIT | _USABLE, Status.INDEXED
-    keys, tickets = sample_keys(0, 0, 1), np.zeros(1, np.int64)
+    entries, tallies, sent = np.zeros(2, ENTRY), np.zeros(1, TALLY), np.zeros(1, SENT)
+    entries["marks"], entries["status"], entries["resolution_a"] = _INCLUDED | _USABLE, Status.INDEXED, 2.0
+    entries["marks"][0], entries["facts"][1] = _INCLUDED | _USABLE | _HIT, Fact.TO_RECHECK
+    keys, tickets = order_keys(0, 0, entries), np.zeros(2, np.int64)
     rows = next_rows(entries, keys, tickets, 1, 1)
     _give_tickets(sent, 0, 1, np.zeros(1, _REACH), 0, entries, keys, tickets, rows)
     _note_answers(sent, 1, entries, tickets)
     highest_answered(entries, keys)
     count_slice(tallies, 0, 0, entries, _tallied(entries, keys, NO_KEY, tickets, 1, sent)[0])
-    count_tag(tallies.copy(), 0, 0, entries, np.ones(1, np.bool_), 0, tallies)
+    count_tag(tallies.copy(), 0, 0, entries, np.ones(2, np.bool_), 0, tallies)
     return tallies
+
+
+def pending_hits(sent: Table) -> int:
+    """The hits that were taken and have no outcome yet, without the screened frames."""
+    return int(np.count_nonzero((sent["status"] == 0) & (sent["usable"] < SCREENED)))
+
+
+def _unanswered(slices: Table) -> Table:
+    return np.asarray(candidates_in(slices) - answered_in(slices))
 
 
 def _at_least(array: Table, size: int) -> Table:
@@ -368,6 +386,13 @@ def _at_least(array: Table, size: int) -> Table:
     if array.view(np.uint8).any():  # Memory that is never written takes no room.
         grown[: len(array)] = array
     return grown
+
+
+@kernel(inline="always")
+def _usable_code(entry: Table, is_tallied: bool) -> int:
+    """The field `usable` of a SENT."""
+    counts = entry["marks"] & _USABLE != 0 and are_candidates(entry) and not is_tallied
+    return int((1 + entry["tag"]) * counts + SCREENED * (entry["marks"] & _HIT == 0))
 
 
 @kernel()
@@ -385,8 +410,7 @@ def _give_tickets(
     for offset in range(len(rows)):
         row, place = rows[offset], sent[start + offset]
         place["slice"], place["status"], place["resolution"] = index, 0, 0
-        counts = entries[row]["marks"] & _USABLE != 0 and keys[row] > reach[0]["inherited"]
-        place["usable"] = 1 + entries[row]["tag"] if counts else 0
+        place["usable"] = _usable_code(entries[row], keys[row] <= reach[0]["inherited"])
         tickets[row] = front + start + offset
         reach[0]["taken"] = max(reach[0]["taken"], keys[row])
 
@@ -399,9 +423,7 @@ def _note_answers(sent: Table, front: int, entries: Table, tickets: Integers) ->
         if tickets[row] >= front:
             entry, place = entries[row], sent[tickets[row] - front]
             place["status"], place["resolution"] = entry["status"], resolution_code(entry["resolution_a"])
-            if (
-                entry["status"] == 0 and not entry["marks"] & _HIT
-            ):  # It is no hit any more, so nothing waits for it.
+            if entry["status"] == 0 and not are_candidates(entry):  # Not any more, so nothing waits for it.
                 place["status"], place["usable"] = _FAILED, 0
             unanswered += place["status"] == 0
     return unanswered
@@ -418,8 +440,5 @@ def _tallied(
         tallied[row] = keys[row] <= inherited or (entries[row]["status"] != 0 and not held)
         if held:
             any_held = True
-            counts = entries[row]["marks"] & _USABLE != 0 and entries[row]["marks"] & _HIT != 0
-            sent[tickets[row] - front]["usable"] = (
-                1 + entries[row]["tag"] if counts and not tallied[row] else 0
-            )
+            sent[tickets[row] - front]["usable"] = _usable_code(entries[row], tallied[row])
     return tallied, any_held

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger.judging.long_epochs import KeptSlices, weigh_kept
-from beamloop.ledger.judging.sample import Book, Sample, compile_kernels
+from beamloop.ledger.judging.sample import Book, Sample, compile_kernels, pending_hits
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
@@ -28,6 +28,7 @@ from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.knob_memory import KnobMemory, Moves
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.shift_evidence import ShiftEvidence, Span
+from beamloop.verdicts.tally import with_screened
 
 # An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
 # it may wait for this many updates, or for one update for every so many slices and sent hits that must be read.
@@ -144,7 +145,7 @@ class VerdictState:
     def report(self, number: int) -> Report:
         evidence, sample = self.evidence(number), self.samples[number]
         hit_rate, index_rate, yield_, resolution_a = self._history.intervals(number, evidence)
-        verdict, pending = self.own_verdict(number), int(sample.pending.sum())
+        verdict, pending = self.own_verdict(number), pending_hits(sample.sent)
         return Report(hit_rate, index_rate, yield_, resolution_a, pending, verdict, self.jet_steps(number))
 
     def jet_steps(self, number: int) -> tuple[JetStep, ...]:
@@ -214,9 +215,9 @@ class VerdictState:
         return sample.pending_among(frames) if sample else []
 
     def answered(self, number: int, first: int, end: int) -> Table | None:
-        """The tallied hits with an outcome in each of these slices. None if all the epoch's hits have one."""
+        """The tallied candidates with an outcome in each of these slices. None if all the epoch's hits have one."""
         if (sample := self.samples.get(number)) and (sample.is_current or number >= self.newest - 2):
-            return sample.tallies_of(first, end)["answered"]
+            return with_screened(sample.tallies_of(first, end), "answered")
         book = sample.book if sample else self.resting.get(number)
         return None if book is None else book.slices["usable_refined"][first:end]
 
@@ -307,7 +308,6 @@ class VerdictState:
             Indexed.of(epoch).by_any_indexer() if self._own_indexer else Indexed.of(epoch),
             bool(totals["usable"]),
             epoch.setting,
-            round(totals["recovered"] / max(totals["usable_indexed"], 1), 2),
         )
 
 

@@ -18,7 +18,6 @@ LEAST_LOST_S = 0.25
 LEAST_FOREIGN = 4
 LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
 LEAST_OTHER_REDUCTION_SHARE = 0.05  # A few are normal just after a change of mask or thresholds.
-LEAST_RECOVERED_SHARE = 0.02  # Of the indexed frames.
 UNEXPLAINED_LATTICES = (
     "second_cell: many hits that fail to index lie on another lattice than the given cell. The beam centre, the "
     "distance or the cell file may be wrong, or the sample may have a second crystal form."
@@ -79,11 +78,6 @@ def _on_screening(book: EpochEntries) -> Iterator[str]:
         yield (
             "screening: its geometry was corrected after its hits were screened, so those that do not index may "
             "be ice or salt. The limits of its hit rate and indexing rate allow for that, and its yield is unaffected."
-        )
-    if totals["recovered"] > LEAST_RECOVERED_SHARE * totals["indexed"]:
-        yield (
-            f"screening: {totals['recovered']:,} frames that looked like salt or ice have a lattice. They are "
-            "among the hits and in exports, but in no rate or verdict, so the yield reads too low."
         )
     rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
     first = max(0, len(rejected) - RECENT_WINDOWS)

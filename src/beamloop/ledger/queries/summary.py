@@ -67,6 +67,9 @@ def indexed_and_expected(books: Sequence[EpochEntries], judge: Judge) -> tuple[i
             sampled = (found.result.hits_sampled, found.result.indexed) if found else (0, 0)
             tried, good = max((refined, its), sampled)
             expected += shed * (good / tried if tried else indexed / max(all_refined, 1))
+        if totals["rechecked"] and is_current:
+            unchecked = (totals["to_recheck"] - totals["rechecked"]) * saved_share
+            expected += unchecked * totals["recovered_refined"] / totals["rechecked"]
     return with_pixels, with_pixels + expected
 
 
@@ -92,7 +95,9 @@ def _latest_indexed_hz(book: EpochEntries, judge: Judge) -> Interval | None:
     slices = book.slices[first:]
     has_expired = np.arange(first, book.slice_count) < book.expired_slices
     due = np.where(has_expired, slices["captured"], slices["included"])
-    of_hits = latest_over_mean(slices["hits"], due, book.slice_s, totals["hits"] / frames)
+    # The hit rate leaves out the hits that only a lattice has made, which lag behind the others.
+    hits = totals["hits"] - totals["recovered"]
+    of_hits = latest_over_mean(slices["hits"] - slices["recovered"], due, book.slice_s, hits / frames)
     if hutch and judge.hutch:
         tallies = judge.hutch.tallies(book.epoch.number, first, book.slice_count)
         outcomes, mean = (tallies["indexed"], tallies["answered"]), hutch.indexed / max(hutch.hits_sampled, 1)
@@ -100,7 +105,7 @@ def _latest_indexed_hz(book: EpochEntries, judge: Judge) -> Interval | None:
         outcomes, mean = (slices["indexed"], slices["refined"]), totals["indexed"] / max(totals["refined"], 1)
     of_indexing = latest_over_mean(*outcomes, book.slice_s, mean)
     # The rates leave some frames out, but the hits among those are indexed too.
-    frames_hz = book.rate_hz * totals["hits"] / frames / hit_rate.value
+    frames_hz = book.rate_hz * hits / frames / hit_rate.value
     # Hits add to the data set only with their pixels, which may follow within the resend window.
     older = slices[has_expired]
     frames_hz *= 1 - int(older["without_pixels"].sum()) / max(int(older["hits"].sum()), 1)
