@@ -48,10 +48,31 @@ ledger keeps a frame that was counted at another out of verdicts, and the export
 | Store the knob's energy as the frame's own | A cut-off node's stale value would be used for indexing |
 | Mix the energy into the row's version | Frames that have their own energy would leave verdicts for nothing, and the export could not say what was used |
 
-**What it costs.** A transition of the energy takes one more commit and one call to the edge nodes, or up to 2 s more while one of them is silent. Nobody knows a
-frame's energy while the knob moves, so those frames are counted at that of the last rest, and can still lose weak hits. They have no geometry and enter no verdict.
+**What it costs.** A transition of the energy takes one more commit and one call to the edge nodes, or up to 2 s more while one of them is silent.
 An energy within 1% of the geometry's is counted at the geometry's, as a frame's own is. `adu_per_photon` stays in exports, for an energy that was corrected afterwards.
 A knob that reads wrong cannot be corrected afterwards, as `photon_ev` under `[detector]` cannot.
 
 **On real processes.** A detector in keV at 100 Hz, whose frames had no energy, went from 9537 eV to 7000 by command, to 12000 by hand, and to 8000 between
 two series. In the export of each steady epoch, the numbers of pixels with 0, 1, 2 and 3 photons agreed within 0.5%, and `adu_per_photon` was 1.
+
+## While the knob moves
+
+Frames of a move were counted at the energy of the last rest, so a move down stored weak hits as blanks. The tables above show that the error has a harmless side:
+too low an energy adds about one false peak a frame at half the true one, and finds more hits. So a transition is counted at the lowest energy that the knob may pass through.
+
+| The knob | Is counted at |
+|---|---|
+| Has a target | The lower of start and target. The nodes are told before the move is sent, so a move down makes its one commit earlier, and no more |
+| Is anywhere else, as when turned by hand or overshooting | 80% of its readback, again whenever that has become over 90%. Each such value replaces the last, from the transition's first frame on |
+| Rests | Its energy, but only once the rest has settled and its lags have passed. A pause on the way down, or a beam that is behind the readback, would lose hits otherwise |
+
+| Option, judged without a trial | Why not |
+|---|---|
+| The knob's lower limit for every turn by hand | Limits do not bind a hand, and with wide ones a photon counts tenfold, so that blanks become hits and flood the disks |
+| Follow the readback itself | It is always late, and on the way down late means too high. It also takes a new generation at each reading, and each makes lanes send raw blocks again |
+| Keep the pixels of all blanks of the transition | At full rate no disk takes that, and no export reaches blanks |
+
+A turn by hand now gives its 80 ms of confirmed rest to the transition. A move down waits, within `move_timeout_s`, while two nodes that could save together are silent.
+An energy can now be committed during a load, so the loaded settings take over its `revisions`. Without that, the nodes ignored them as older.
+
+**On real processes** (AMD EPYC, 100 Hz, every frame a weak hit, 2 s from 14 to 6 keV), a commanded move stored 24 hits as blanks before, and none now. A turn by hand stored 28, and none now: its first 4 frames were counted up to 1.2% too high.

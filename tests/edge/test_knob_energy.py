@@ -25,6 +25,7 @@ from tests.science.frames import numbered
 
 EDGES = ("edge0", "edge1", "edge2", "edge3")
 PHOTONS = 200  # In each of a spot's four pixels.
+WEAK = 2  # At a third as many, such spots are not found.
 
 
 class Beamline(Hutch):
@@ -48,12 +49,14 @@ class Beamline(Hutch):
         info["photon_ev"] = sent_ev
         self.lane.offer(1, info, spotted(round(PHOTONS * true_ev / 1000)))
         await self.lane.flush()
+        return next(it for it in self.stored() if it.rows["frame"][0] == frame)
+
+    def stored(self):
         files = (item for name in EDGES for item in self.world.disks[name].snapshot().items())
         batches = (
             it for name, data in files if name.endswith(SEGMENT_SUFFIX) for _, it in intact_batches(data)
         )
-        stored = (batch.records() for batch in batches if batch.header.kind == Kind.FRAMES)
-        return next(it for it in stored if it.rows["frame"][0] == frame)
+        return (batch.records() for batch in batches if batch.header.kind == Kind.FRAMES)
 
     def enters_verdicts(self, records, epoch):
         reader = reader_for(self.cluster)
@@ -163,12 +166,12 @@ def test_a_jittering_readback_changes_nothing(it):
 def test_a_frame_counted_at_an_earlier_energy_says_so_and_enters_no_verdict(it):
     async def story():
         await it.connect()
-        lower = await it.change(set={"photon_ev": 6000.0})
-        transition = it.map.epochs[lower.number - 1]
-        records = await it.record((transition.first_frame + lower.first_frame) // 2, 7000)
+        higher = await it.change(set={"photon_ev": 10000.0})
+        transition = it.map.epochs[higher.number - 1]
+        records = await it.record((transition.first_frame + higher.first_frame) // 2, 9000)
         [counted_ev] = frame_fields(records.rows, transition)["counted_at_ev"]
-        assert records.details["intensity"][0] * counted_ev == pytest.approx(4 * PHOTONS * 7000, rel=0.002)
-        assert not it.enters_verdicts(records, lower)
+        assert records.details["intensity"][0] * counted_ev == pytest.approx(4 * PHOTONS * 9000, rel=0.002)
+        assert not it.enters_verdicts(records, higher)
 
     it.run(story)
 
@@ -186,5 +189,129 @@ def test_a_hit_that_was_counted_at_two_energies_is_one_frame_whatever_peaks_each
                 assert not len(disputed_frames(traits_of(rows, epoch)))
         rows["photon_ev"] = 5000  # The frames' own, at which every reducer counts.
         assert len(disputed_frames(traits_of(rows, lower))) == 1
+
+    it.run(story)
+
+
+class Stream:
+    """A lane that is given a weak hit every 10 ms, as soon as it is captured."""
+
+    def __init__(self, it, lag_s=0.0):
+        self.it, self.lag_s, self.true_ev = it, lag_s, {}
+        self.task = it.world.host("lane").spawn(self.run())
+
+    async def run(self):
+        while True:
+            now = self.it.world.now()
+            frame = self.it.instrument.armings[-1].captured(now)
+            self.true_ev[frame] = true_ev = self.it.instrument.values(now - self.lag_s)["photon_ev"]
+            self.it.lane.offer(1, numbered(1, frame), spotted(round(WEAK * true_ev / 1000)))
+            await asyncio.sleep(0.01)
+
+    async def rows(self):
+        """The rows, and the true energy of each."""
+        self.task.cancel()
+        await self.it.lane.flush()
+        rows = np.concatenate([records.rows for records in self.it.stored()])
+        return rows, np.array([self.true_ev[frame] for frame in rows["frame"]])
+
+    async def check_nothing_lost(self):
+        rows, true_ev = await self.rows()
+        assert set(rows["frame"]) == set(self.true_ev)
+        assert rows["n_peaks"].all()
+        assert (-rows["photon_ev"] <= true_ev.astype(np.float32)).all()
+
+
+@pytest.mark.parametrize("threads", [0, 1], ids=["raw lane", "reducing lane"])
+@pytest.mark.parametrize("lag_s", [0.0, 0.4])
+def test_no_weak_hit_is_stored_as_a_blank_while_a_command_moves_the_energy(it, threads, lag_s):
+    it.cluster.instrument.knobs["photon_ev"] = KnobConfig((5e3, 15e3), tolerance=1.0, lag_s=lag_s)
+
+    async def story():
+        await it.connect(threads)
+        stream = Stream(it, lag_s)
+        for target_ev in 15000.0, 5000.0, 9000.0:
+            await it.change(set={"photon_ev": target_ev})
+        await stream.check_nothing_lost()
+
+    it.run(story)
+
+
+def test_a_move_that_pauses_on_its_way_down_loses_no_weak_hit(it):
+    async def story():
+        await it.connect()
+        number = (await it.change(set={"photon_ev": 15000.0})).number
+        stream, it.instrument.stalls_at = Stream(it), 14000.0
+        await it.send(set={"photon_ev": 5000.0})
+        await asyncio.sleep(it.instrument.move_s + 0.15)
+        it.instrument.turn("photon_ev", 5000.0)
+        await it.settled(number)
+        await stream.check_nothing_lost()
+
+    it.run(story)
+
+
+def test_a_move_down_is_not_sent_before_the_nodes_have_heard_but_a_stop_is(it):
+    async def story():
+        await it.connect()
+        it.world.partition(["agent0", "agent1"], ["edge0", "edge1"])
+        number = it.map.current.number
+        await it.send(set={"photon_ev": 6000.0})
+        await asyncio.sleep(2)
+        await it.send(stop=True)
+        await asyncio.sleep(0.2)
+        assert [targets for _, targets in it.instrument.actuations] == [{}]
+        it.world.heal()
+        await it.check_first_frame(await it.settled(number), 8000)
+
+    it.run(story)
+
+
+def test_a_turn_by_hand_loses_no_weak_hit_once_the_readback_has_shown_it(it):
+    async def story():
+        await it.connect()
+        number = (await it.change(set={"photon_ev": 15000.0})).number
+        stream, it.instrument.move_s = Stream(it), 3.0
+        it.instrument.turn("photon_ev", 5000.0)
+        first = it.instrument.armings[-1].captured(it.world.now() + 0.1)
+        await asyncio.sleep(3)
+        epoch = await it.settled(number)
+        rows, true_ev = await stream.rows()
+        share = (-rows["photon_ev"] / true_ev)[rows["frame"] >= first]
+        assert rows["n_peaks"].all()
+        assert share.min() > 0.79 and share.max() <= 1
+        assert epoch.setting["photon_ev"] == 5000 and len(kept_by(it, "edge0").energies) < 5
+
+    it.run(story)
+
+
+def test_a_turn_by_hand_during_a_load_does_not_keep_the_loaded_settings_from_the_nodes(it, monkeypatch):
+    load = Reducers.load
+
+    async def slowly(self, reduction, **options):
+        it.instrument.turn("photon_ev", 5000.0)
+        await asyncio.sleep(1)
+        return await load(self, reduction, **options)
+
+    async def story():
+        await it.connect()
+        monkeypatch.setattr(Reducers, "load", slowly)
+        await it.send(set={"min_peaks": 10.0})
+        while it.map.current.kind != "steady" or "min_peaks" not in it.map.current.setting:
+            await asyncio.sleep(0.005)
+        await it.check_first_frame(it.map.current, 5000)
+
+    it.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Frames are reduced before any readback shows the jump.")
+def test_a_jump_of_the_energy_by_hand_loses_no_weak_hit(it):
+    async def story():
+        await it.connect()
+        number = (await it.change(set={"photon_ev": 15000.0})).number
+        stream, it.instrument.move_s = Stream(it), 1e-6
+        it.instrument.turn("photon_ev", 5000.0)
+        await it.settled(number)
+        await stream.check_nothing_lost()
 
     it.run(story)

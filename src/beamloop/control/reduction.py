@@ -17,8 +17,8 @@ force at its capture, and a frame of the transition between two gets either. The
 
 The one exception is a lane or rack that is cut off from all others. It goes on with the settings that it knows.
 
-A calibration follows the knob `photon_ev` without a command, since that needs no load. Once the knob rests,
-the agent commits its energy under a new generation and tells the nodes. Only then does the next steady epoch begin.
+A calibration follows the knob `photon_ev` without a command, since that needs no load. The agent commits each
+energy under a new generation and tells the nodes: `control/agent/knob_energy.py` says which, and what waits for it.
 
 A row has room for 16 bits of a digest. So the agent keeps the version of each digest that it has met. One that would
 collide gets the next that is free. A node with a digest that the agent has not met chooses in the same way.

@@ -119,15 +119,19 @@ class Mover:
         self._sequencer.on_unblocked(name, self._host.now())
 
     async def _follow_energy(self, reducers: reduction.Reducers) -> None:
-        """If the knob `photon_ev` rests at a new energy, commit that and tell the edge nodes."""
+        """If another energy is due for the knob `photon_ev`, commit it and tell the edge nodes."""
         sequencer, head, timeline = self._sequencer, self._sequencer.head, self._sequencer.timeline
         if (knob_ev := sequencer.energy.take_due()) is None:
             return
         if knob_ev != head.reduction.knob_ev:
-            new = head.reduction.with_energy((timeline.run, timeline.frame), knob_ev)
-            sequencer.publish_reduction(new, self._host.now())
+            since, earlier = (timeline.run, timeline.frame), head.reduction.energies
+            # A lower one also serves the frames of this transition that have not been reduced yet.
+            if timeline.epoch and not sequencer.steady and 0 < knob_ev < head.reduction.knob_ev:
+                since = max((timeline.epoch.run, timeline.epoch.first_frame), earlier[-1][0])
+            sequencer.publish_reduction(head.reduction.with_energy(since, knob_ev), self._host.now())
+        committed = head.reduction
         await self._committer.flush()
-        await reducers.survey(head.reduction)
+        await reducers.survey(committed)
         if reducers.untold():  # The transition goes on, and they are told again.
             await asyncio.sleep(RETRY_S)
         else:

@@ -27,7 +27,7 @@ from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.knob_energy import KnobEnergy
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rules import Turn, moves_motors
-from beamloop.control.agent.settle_detector import SettleDetector
+from beamloop.control.agent.settle_detector import Rest, SettleDetector
 from beamloop.control.agent.settling import setting_at, settle
 from beamloop.control.agent.state import HEAD_KEY, AgentState, Change, Changes, Order
 from beamloop.control.agent.timeline import Timeline
@@ -70,7 +70,7 @@ class Sequencer:
         self.changes = Changes()
         self.other_past = corrections.OtherPast(timeline.run_floor)
         self.surveyed = reduction.Surveyed()
-        self.energy = KnobEnergy(head.reduction, steady=self.steady)
+        self.energy = KnobEnergy(cluster.instrument, head, steady=self.steady)
         self._cluster = cluster
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now, timeline.unix_time)
@@ -128,9 +128,7 @@ class Sequencer:
         self._clearance.see(reading, span)
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
         if self.steady:
-            if as_before and (
-                self.head.move or self.energy.is_in_force(self.head.reduction, self.head.setting)
-            ):
+            if as_before and (self.head.move or self.energy.follows(self.head.setting)):
                 self._vouch(span)
                 if (
                     self.counting.series_ended
@@ -235,6 +233,8 @@ class Sequencer:
         order = self._log.order_due(now, at_rest=at_rest)
         if order and moves_motors(self._config, order.targets) and not self._is_cleared(order, now):
             return None
+        if order and "photon_ev" in order.targets and not self.steady:
+            return order if self.energy.is_low_enough(self._readback) else None
         return order
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
@@ -251,7 +251,11 @@ class Sequencer:
         """Whether the live edge nodes are to use what they have loaded."""
         if not self._log.is_current(order):
             return False
-        self.write(now, self._adopt(replace(loaded, energies=self.head.reduction.energies), stored))
+        # The energy may have been committed again during the load.
+        loaded = replace(
+            loaded, energies=self.head.reduction.energies, revisions=self.head.reduction.revisions
+        )
+        self.write(now, self._adopt(loaded, stored))
         return True
 
     def on_first_setup(self, digest: int, stored: StoredSetup | None, now: float) -> None:
@@ -358,7 +362,8 @@ class Sequencer:
         """Carry a transition forward, and end it if the knobs have settled."""
         timeline, rest, move = self.timeline, self._rests.current, self.head.move
         effective_at = span.received
-        is_counted = rest is not None and self._counts_at_energy_of(rest.reading)
+        is_settled = rest is not None and self._rests.settled(rest, move.targets if move else {}, span)
+        is_counted = self._counts_at_energy_of(rest, is_settled=is_settled)
         if rest and is_counted:
             effective_at = max(self._rests.effective_at(rest), self.energy.told_at)
         start = timeline.counts.captured_after(effective_at)
@@ -373,18 +378,25 @@ class Sequencer:
             self.counting.series_waits_until = span.received
             return
         self.counting.series_waits_until = rest.since + SERIES_WAITS_S
-        if self._rests.settled(rest, move.targets if move else {}, span):
+        if is_settled:
             self.counting.steady_since = effective_at
             self._trusted_from = rest.since + self._config.readback_lag_s
             self._settle(rest.reading)
             self._vouch(span)
             self.write(span.received)
 
-    def _counts_at_energy_of(self, reading: KnobReading) -> bool:
-        """Whether the calibration follows the setting that this rest gives, which is free of the readback's noise."""
-        return self.energy.is_in_force(
-            self.head.reduction, setting_at(self._config, self.head, reading.values)
-        )
+    def _counts_at_energy_of(self, rest: Rest | None, *, is_settled: bool) -> bool:
+        """Whether the calibration follows the setting that this rest gives, which is free of the readback's noise.
+
+        A rest's energy becomes due only once it has settled, and the counter has passed its lags.
+        """
+        if rest is None:
+            self.energy.is_low_enough(self._readback)
+            return False
+        setting = setting_at(self._config, self.head, rest.reading.values)
+        if is_settled and self.timeline.counts.captured_after(self._rests.effective_at(rest)) is not None:
+            return self.energy.follows(setting)
+        return self.energy.is_low_enough(self._readback) and self.energy.is_counted_at(setting)
 
     def _settle(self, reading: KnobReading) -> None:
         head, settlement = self.head, settle(self._config, self.head, reading, self.catalogue.cells)
