@@ -7,5 +7,4 @@ Now the ring's recent mean decides. With no trace of it left, the greatest heigh
 The first version accepted any trace. But a window may leave a ring too, and a stopped jet would then count as blanks. So a trace is not accepted if the crystals stopped when the ring fell.
 Where only hits show the sample, they count as stopped after 30 of the full jet's gaps between hits, and 1,000 frames at least.
 
-What the frames cannot tell apart remains. A change from a rich sample to buffer and to a much thinner jet at the same moment is off until the first hit. A buffer jet that stops behind a window with a ring
-is flagged for 320 frames only. A reducer that starts while the jet is out has never seen a ring, and flags nothing.
+A buffer jet that stops behind a window with a ring is flagged for 320 frames only. What else the frames cannot tell apart is in jet-unknown.md.

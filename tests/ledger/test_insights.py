@@ -91,6 +91,12 @@ def test_ice_is_warned_of_and_kept_out_of_the_hits():
     assert counted(*batches)[0].totals["hits"] == (HITS >= 400).sum()
 
 
+def test_the_jet_is_not_called_off_where_the_frames_cannot_tell():
+    records = frame_records(FRAMES, hit=False)
+    records.rows["flags"] |= (RowFlag.NO_SOLVENT | RowFlag.JET_UNKNOWN).value
+    assert list(warnings(records)) == ["jet unknown"]
+
+
 def test_time_without_beam_or_jet_is_reported_as_lost_and_not_mixed_up():
     records = frame_records(FRAMES)
     records.rows["monitor"][:500] = 0

@@ -1,4 +1,4 @@
-"""A solvent ring that fades slowly, as when the jet drifts out of the beam."""
+"""Which frames are taken to have no jet, as the solvent ring fades, falls or was never there."""
 
 import numpy as np
 import pytest
@@ -7,14 +7,14 @@ from beamloop.model.records import ROW, RowFlag
 from beamloop.science.reduction.solvent import SolventRing
 
 
-def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0):
-    """For each frame, whether it is taken to have no jet. `overlap` is that of the jet with the beam."""
+def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0, flag=RowFlag.NO_SOLVENT):
+    """For each frame, whether it gets this flag. `overlap` is that of the jet with the beam."""
     random, rows = np.random.default_rng(1), np.zeros(len(overlap), ROW)
     rows["monitor"], rows["n_found"] = 1, 30 * (random.random(len(rows)) < hit_rate * overlap)
     rows["solvent"] = 2 * overlap * flux + random.uniform(0, 0.02, len(rows))
     rows["background"] = (air + 0.7 * overlap) * flux
     SolventRing(256 * 256).flag_absent(rows, 12)
-    return rows["flags"] & RowFlag.NO_SOLVENT.value != 0
+    return rows["flags"] & flag.value != 0
 
 
 def drifting(frames, left=0.001):
@@ -66,3 +66,28 @@ def test_a_dilute_sample_that_hits_as_before_is_not_off_though_no_ring_is_left()
 @pytest.mark.parametrize("hit_rate", [0.0, 0.02, 0.25])
 def test_a_slow_detector_needs_few_frames_to_see_that_the_jet_has_drifted_out(hit_rate):
     assert flagged(drifting(3000), hit_rate)[5000:].all()
+
+
+def test_a_start_with_neither_ring_nor_crystals_gives_no_rate_and_says_that_the_jet_is_unknown():
+    overlap = np.r_[np.zeros(5000), np.ones(2000), np.zeros(1000)]
+    off, unknown = flagged(overlap), flagged(overlap, flag=RowFlag.JET_UNKNOWN)
+    assert off[100:5000].all() and unknown[100:5000].all() and not off[5010:7000].any()
+    assert off[7010:].all() and not unknown[5010:].any()
+
+
+def test_a_stray_hit_at_such_a_start_proves_no_sample():
+    assert flagged(np.full(20_000, 1e-9), hit_rate=2e9 * (np.arange(20_000) == 50))[1100:].all()
+
+
+def test_a_dry_sample_that_has_given_crystals_may_run_out_of_them():
+    assert not flagged(np.full(20_000, 1e-9), hit_rate=1e8 * (np.arange(20_000) < 500)).any()
+
+
+def test_buffer_in_a_much_thinner_jet_is_unknown_and_not_off():
+    ring = drifting(0, left=0.2)
+    assert flagged(ring, 0.25 * (ring == 1), flag=RowFlag.JET_UNKNOWN)[2002:].all()
+
+
+@pytest.mark.xfail(strict=True, reason="Its frames are those of a thin jet of buffer.")
+def test_a_start_behind_a_window_with_a_ring_shows_that_the_jet_is_off():
+    assert flagged(np.full(5000, 0.2), hit_rate=0.0)[1000:].all()

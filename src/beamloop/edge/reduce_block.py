@@ -34,6 +34,14 @@ def following(reducer: Any, energies: KnobEnergies) -> Reduces:
     return followed
 
 
+def succeeding(reducer: Any, earlier: Any) -> Reduces:
+    """The new reducer, made to share what an earlier one knows of the jet. A stand-in knows nothing."""
+    if hasattr(reducer, "succeed"):
+        reducer.succeed(earlier)
+    successor: Reduces = reducer
+    return successor
+
+
 def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> list[Records]:
     """The records of these frames in order, in one piece or several. They do not point into `pixels`."""
     pieces, first = [], 0

@@ -82,6 +82,15 @@ class Reducer:
         reducer._knob_energies = energies if self.calibration else ()
         return reducer
 
+    def succeed(self, earlier: object) -> None:
+        """Share what the reducer that this one replaces knows of the jet, if their pixels have the same unit."""
+        if (
+            isinstance(earlier, Reducer)
+            and earlier.geometry.shape == self.geometry.shape
+            and (earlier.calibration is None) == (self.calibration is None)
+        ):
+            self._solvent_ring = earlier._solvent_ring
+
     def warm_up(self) -> None:
         """Compile the kernels, or load them, so that the first frame does not wait."""
         frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)

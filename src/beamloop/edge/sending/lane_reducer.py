@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.protocol import SetupNews
-from beamloop.edge.reduce_block import HUNG_AFTER_S, following
+from beamloop.edge.reduce_block import HUNG_AFTER_S, following, succeeding
 from beamloop.edge.sending.block import Block
 from beamloop.edge.settings.setup_transfer import Described, fetch_setup
 from beamloop.edge.settings.succession import Succession
@@ -127,7 +127,8 @@ class LaneReducer:
                 continue
             self._contents = described.contents
             try:
-                self._reducers[digest] = await self._host.offload(self._built, described, digest)
+                built = await self._host.offload(self._built, described, digest)
+                self._reducers[digest] = succeeding(built, next(reversed(self._reducers.values()), None))
             except Exception as error:  # The edge nodes can do the work, whatever stops this machine.
                 self._failures[digest] = str(error) or type(error).__name__
                 log.warning(

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import FILES, Reduction, changed_detector
-from beamloop.edge.reduce_block import Reduces
+from beamloop.edge.reduce_block import Reduces, succeeding
 from beamloop.edge.settings.file_check import unreadable
 from beamloop.errors import InputError
 from beamloop.net.host import Host
@@ -39,6 +39,7 @@ class DetectorFiles:
         self._host, self._cluster = host, cluster
         self._load, self._try_reading = load, try_reading
         self._shape: tuple[int, int] | None = None
+        self._latest: Reduces | None = None
         self._files_read: object = None  # Their names and stamps, at the last load that succeeded.
         self._loads: dict[object, asyncio.Future[Loaded | InputError]] = {}  # The latest used comes last.
 
@@ -72,7 +73,7 @@ class DetectorFiles:
             return error
         except Exception as error:  # A damaged file can make a library raise anything.
             return unreadable(cluster, error)
-        self._files_read = files
+        self._files_read, self._latest = files, succeeding(reducer, self._latest)
         return Loaded(getattr(reducer, "digest", 0), reducer, clen_mm)
 
     def _require_same_frames(self, shape: tuple[int, int]) -> None:

@@ -17,7 +17,7 @@ import numpy.typing as npt
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
 from beamloop.edge.protocol import SetupNews
-from beamloop.edge.reduce_block import Reduces, following
+from beamloop.edge.reduce_block import Reduces, following, succeeding
 from beamloop.edge.settings.detector_files import DetectorFiles, Loaded
 from beamloop.edge.settings.earlier_reducers import EarlierReducers, NotRecalled
 from beamloop.edge.settings.in_force import InForce
@@ -208,6 +208,7 @@ class LiveReducer:
             if wanted is self.in_force.reduction:
                 self._patient_until, self._lacks = -math.inf, _LACKS.format(error)
         else:
+            reducer = succeeding(reducer, self._own and self._own.reducer)
             self._reducers, self._lacks = self._reducers | {wanted.digest: reducer}, ""
             self._take_stock()
 

@@ -48,6 +48,7 @@ class Findings(msgspec.Struct):
     conflicts: int = 0  # Records of another frame than the one held under that number.
     second_form_share: float = 0.0
     energies: SentEnergies = SentEnergies()
+    jet_unknown: int = 0  # Blanks with `RowFlag.JET_UNKNOWN`.
     newest_indexed: int = -1  # A frame, whose CRYSTALs follow.
     newest_crystals: bytes = b""
     cells_superseded: bool = False  # The stored cell histograms are those of an earlier indexing version.
@@ -129,7 +130,11 @@ class EpochEntries:
             else (totals["refined"], totals["indexed"])
         )
         self.findings = Findings(
-            findings.conflicts, energies=findings.energies, cells_superseded=True, earlier=earlier
+            findings.conflicts,
+            energies=findings.energies,
+            jet_unknown=findings.jet_unknown,
+            cells_superseded=True,
+            earlier=earlier,
         )
         for name in _OF_OUTCOMES:
             self._slices[name] = self._totals[_FIELDS.index(name)] = 0

@@ -24,6 +24,7 @@ from beamloop.ledger.indexing.vectors import RecentVectors
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import FRAME_KINDS, Author, BatchId, Kind, Records, Table, outcome_version
+from beamloop.science.screening.screening import count_jet_unknown
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 
@@ -298,6 +299,7 @@ class EpochJoin:
             read = self.reader.marks(records, book.epoch, q), book.epoch
             book.findings.conflicts += kernels.fold_rows(page, places, records, origins, *read, news)
             self._note_energies(book, records.rows["photon_ev"])
+            book.findings.jet_unknown += count_jet_unknown(records.rows["flags"].compress(news))
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
                 self.vectors.keep(key, page, places, origins, records.rows, q)
         else:

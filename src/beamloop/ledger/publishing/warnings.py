@@ -1,6 +1,7 @@
 """What a scientist should know about an epoch's counts. Each warning is "condition: a sentence"."""
 
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 
@@ -82,12 +83,13 @@ def _on_screening(book: EpochEntries) -> Iterator[str]:
     rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
     first = max(0, len(rejected) - RECENT_WINDOWS)
     recent = book.slices[first * book.grid.window_slices :]
+    worded = partial(warnings_for, jet_unknown=2 * book.findings.jet_unknown > totals["no_jet"])
     for finding in [Finding(1 << bit) for bit in seen.tolist()]:
         if finding in _NEED_THE_DISTANCE and not knows_its_setting(book):
             continue
         counts = book.marked(finding << FINDINGS_SHIFT)
         count = int(counts.sum())
-        found = warnings_for(
+        found = worded(
             {finding: count}, totals["included"], totals["hits"] - totals["recovered"] + int(rejected.sum())
         )
         if not found and book.epoch.end_frame is None:
@@ -95,7 +97,7 @@ def _on_screening(book: EpochEntries) -> Iterator[str]:
                 int(recent["included"].sum()),
                 int(recent["hits"].sum() - recent["recovered"].sum() + rejected[first:].sum()),
             )
-            lately = warnings_for({finding: int(counts[first:].sum())}, frames, hits)
+            lately = worded({finding: int(counts[first:].sum())}, frames, hits)
             found = [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
         yield from found
 

@@ -2,19 +2,23 @@
 
 Flagged frames are left out of rates, so the flag must not depend on whether a frame is a hit. A hit's spots, or the
 liquor around its crystal, can give it a ring that the blanks lack. Therefore only earlier frames decide about a frame,
-never its own pixels, and they decide alike for a hit and a blank. A reducer that has just started flags nothing.
+never its own pixels, and they decide alike for a hit and a blank. The first frames are never flagged.
 
 A ring is judged against its usual height, which follows a jet that drifts out of the beam all the way down. So once no
 trace of the ring is left, it is judged against its greatest height. Two things show that the jet runs though its ring
 has fallen: crystals that keep coming, and a lower ring that lasts, unless the crystals stopped when it fell.
+
+Two states look the same with and without a jet: a weak ring that came just as the crystals stopped, and neither ring
+nor crystals since the start. Their frames are flagged too, so that they give no rate, and the blanks get `JET_UNKNOWN`.
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
 from beamloop.model.records import RowFlag, Table
-from beamloop.science.compile.jit import kernel
+from beamloop.science.compile.jit import kernel, step
 
 _STATE = np.dtype(
     [
@@ -26,6 +30,7 @@ _STATE = np.dtype(
         ("absent_in_a_row", "<i8"),
         ("hits_in_a_row", "<i8"),
         ("hits_flagged", "<i8"),
+        ("hits", "<i8"),
         ("blanks_in_a_row", "<i8"),
         ("proved_by_hits", "?"),  # Crystals keep coming without a steady ring.
         ("recent_solvent", "<f8"),  # Unlike the usual height, it takes in the frames without a ring.
@@ -45,13 +50,14 @@ _HITS_THAT_REPLACE_BLANKS = 64
 _BLANKS_THAT_END_SAMPLE, _GAPS_THAT_END_SAMPLE = 1000, 30
 _HITS_REMEMBERED = 16
 _LOWER_RING_AFTER = 5 * _MOST_AVERAGED  # By then the recent height holds under 1% of the ring before.
+_BLANKS_BEFORE_DOUBT = 100  # At a start without a ring. A dry sample mostly gives a hit by then.
 # A trace is over this share of the greatest height, and of a pixel's noise. No ring gives up to a fifth of that noise.
 _TRACE_OF_HIGHEST, _TRACE_OF_NOISE = 0.05, 0.25
 _SHELLS = 16  # The ring's height is measured on about one of so many parts of the detector.
 
 
 class SolventRing:
-    """Remembers how high the ring has been. A sample that has no ring is never reported as absent."""
+    """Remembers how high the ring has been. A sample without a ring is not reported as absent after ten hits."""
 
     def __init__(self, n_pixels: int) -> None:
         self._shell_pixels = n_pixels / _SHELLS
@@ -69,53 +75,75 @@ def _follow_ring(rows: Table, min_peaks: int, shell_pixels: float, states: Table
             continue
         hit = row["n_found"] >= min_peaks
         if state["highest_solvent"]:
-            _revise_usual_height(states)
-        _count_gap(hit, states)
-        if state["steady"] and state["absent_in_a_row"] >= _OFF_AFTER:
+            _revise_usual_height(state)
+        has_gone = state["steady"] and state["absent_in_a_row"] >= _OFF_AFTER
+        if has_gone or _has_shown_nothing(state):
             row["flags"] |= RowFlag.NO_SOLVENT.value
+            is_blank = not row["flags"] & RowFlag.HIT.value
+            if is_blank and (
+                not has_gone or _is_trace(row["solvent"], row["background"], state["highest_solvent"])
+            ):
+                row["flags"] |= RowFlag.JET_UNKNOWN.value
+        _count_gap(hit, state)
+        if has_gone:
             # Crystals show that the sample is still there, so now it comes without a ring.
             state["hits_flagged"] += hit
             if state["hits_flagged"] >= _HITS_THAT_PROVE_SAMPLE:
                 state["proved_by_hits"] = True
-                _learn_anew(states)
+                _learn_anew(state)
         state["hits_in_a_row"] = state["hits_in_a_row"] + 1 if hit else 0
         # Hits are heard only where there are no blanks, and only if their spots cannot have made the ring.
         if not hit or (
             state["hits_in_a_row"] > _HITS_THAT_REPLACE_BLANKS
             and row["signal"] < row["solvent"] * shell_pixels
         ):
-            _observe(row["solvent"], row["background"], states)
+            _observe(row["solvent"], row["background"], state)
 
 
-@kernel(nogil=False)
-def _revise_usual_height(states: Table) -> None:
+@step(forceinline=True)
+def _has_shown_nothing(state: Any) -> bool:
+    """Whether there has been no ring since the start, and too few hits to prove a sample without one."""
+    enough = _BLANKS_THAT_END_SAMPLE if state["hits"] else _BLANKS_BEFORE_DOUBT
+    return bool(
+        state["hits"] < _HITS_THAT_PROVE_SAMPLE
+        and state["blanks_in_a_row"] >= enough
+        and not (state["steady"] or state["highest_solvent"])
+        and not _is_trace(state["recent_solvent"], state["recent_background"], 0.0)
+    )
+
+
+@step(forceinline=True)
+def _is_trace(solvent: float, background: float, highest_solvent: float) -> bool:
+    noise = math.sqrt(abs(background))
+    return bool(solvent > max(_TRACE_OF_HIGHEST * highest_solvent, _TRACE_OF_NOISE * noise))
+
+
+@step(forceinline=True)
+def _revise_usual_height(state: Any) -> None:
     """Accept a lower ring that has lasted, or go back to the greatest height if ring and crystals have both gone."""
-    state = states[0]
     usual_gap = state["frames_in_full_jet"] / (state["hits_in_full_jet"] + 1)
     if state["blanks_in_a_row"] >= max(_BLANKS_THAT_END_SAMPLE, _GAPS_THAT_END_SAMPLE * usual_gap):
         state["proved_by_hits"], state["hits_flagged"] = False, 0
-    noise = math.sqrt(abs(state["recent_background"]))
-    if state["recent_solvent"] > max(_TRACE_OF_HIGHEST * state["highest_solvent"], _TRACE_OF_NOISE * noise):
+    if _is_trace(state["recent_solvent"], state["recent_background"], state["highest_solvent"]):
         # If the crystals stopped just when the ring fell, the jet has gone, and the trace may be that of a window.
         had_no_crystals = state["blanks_in_a_row"] - state["absent_in_a_row"] >= _BLANKS_THAT_END_SAMPLE
         has_crystals = state["blanks_in_a_row"] < state["absent_in_a_row"]
         if state["absent_in_a_row"] >= _LOWER_RING_AFTER and (has_crystals or had_no_crystals):
-            _learn_anew(states)
+            _learn_anew(state)
     elif not state["proved_by_hits"]:
         state["solvent"], state["background"] = state["highest_solvent"], state["highest_background"]
         state["steady"], state["averaged"] = True, _MOST_AVERAGED
 
 
-@kernel(nogil=False)
-def _learn_anew(states: Table) -> None:
-    state = states[0]
+@step(forceinline=True)
+def _learn_anew(state: Any) -> None:
     state["steady"] = False
     state["averaged"] = state["present_in_a_row"] = state["hits_flagged"] = 0
 
 
-@kernel(nogil=False)
-def _count_gap(hit: bool, states: Table) -> None:
-    state = states[0]
+@step(forceinline=True)
+def _count_gap(hit: bool, state: Any) -> None:
+    state["hits"] += hit
     state["blanks_in_a_row"] = 0 if hit else state["blanks_in_a_row"] + 1
     if state["recent_solvent"] > state["highest_solvent"] / 2:
         state["frames_in_full_jet"] += 1
@@ -125,9 +153,8 @@ def _count_gap(hit: bool, states: Table) -> None:
             state["hits_in_full_jet"] /= 2
 
 
-@kernel(nogil=False)
-def _observe(solvent: float, background: float, states: Table) -> None:
-    state = states[0]
+@step(forceinline=True)
+def _observe(solvent: float, background: float, state: Any) -> None:
     state["recent_solvent"] += (solvent - state["recent_solvent"]) / _MOST_AVERAGED
     state["recent_background"] += (background - state["recent_background"]) / _MOST_AVERAGED
     # A weak pulse lowers the ring and the background alike.

@@ -322,15 +322,30 @@ _WARNINGS = {
         "A lone drop-out is left out of the rates, and those that recur lower them."
     ),
 }
+_JET_UNKNOWN = (
+    "jet unknown: {share} of the frames show neither crystals nor a clear solvent ring. The jet may be off, or the "
+    "sample may be thin or dry and have no crystals. Those frames give no rate. Look at the sample."
+)
 _LEAST_SHARE_OF_HITS = 0.03
 _LEAST_SHARE = 0.01
 _LEAST_FRAMES = 5
 
 
-def warnings_for(counts: Mapping[Finding, int], frames: int, stored_hits: int) -> list[str]:
-    """For an epoch in which `counts` of the `frames` have each finding. Each is "condition: a sentence"."""
+def count_jet_unknown(flags: Array) -> int:
+    """How many of the rows with these `RowFlag` bits are blanks that cannot tell whether the jet runs."""
+    unknown = (RowFlag.NO_SOLVENT | RowFlag.JET_UNKNOWN).value
+    return int(np.count_nonzero(flags & (unknown | RowFlag.HIT.value) == unknown))
+
+
+def warnings_for(
+    counts: Mapping[Finding, int], frames: int, stored_hits: int, *, jet_unknown: bool = False
+) -> list[str]:
+    """For an epoch in which `counts` of the `frames` have each finding. Each is "condition: a sentence".
+
+    With `jet_unknown`, the frames with `NO_JET` would look the same if the jet ran.
+    """
     warnings = []
-    for finding, wording in _WARNINGS.items():
+    for finding, wording in (_WARNINGS | ({Finding.NO_JET: _JET_UNKNOWN} if jet_unknown else {})).items():
         count = counts.get(finding, 0)
         needed = _LEAST_SHARE_OF_HITS * stored_hits if "{of_hits}" in wording else _LEAST_SHARE * frames
         if count and count >= max(needed, min(_LEAST_FRAMES, frames / 2)):
