@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, RUNNING, Dating
 from beamloop.control.agent.counter.frame_rate import FrameRate
+from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.timeline import Timeline
 from beamloop.model.clock_time import unix_time_of
@@ -246,3 +247,46 @@ def test_trains_keep_their_duration_when_the_detector_goes_on_without_gaps():
 def test_a_break_that_happens_to_make_up_for_a_faster_detector_is_no_gap_between_trains():
     _, duration_s, _ = epochs_of([(100, 800), (100, 0), (100, 800)])
     assert duration_s == pytest.approx(200, rel=0.03)
+
+
+def test_a_rate_from_a_poor_first_second_gives_way_to_a_better_measurement():
+    """In that second the readings fall 40 ms behind, which gives 769 Hz. Each later one is up to 45 ms old."""
+    random = Random(0)
+
+    def count_at(time):
+        late_s = 0.0388 * time if time < 1.1 else random.uniform(0, 0.045)
+        return int(time // 4.5), int(800 * max(time % 4.5 - late_s, 0))
+
+    rates = rates_of(count_at, 20, declared_hz=1000.0)
+    assert next(filter(None, rates.values())) == pytest.approx(769, abs=3)
+    assert all(hz == pytest.approx(800, rel=0.02) for time, hz in rates.items() if time > 4.2)
+
+
+@pytest.mark.parametrize("stall_s", [0.2, 0.7, 3.0])
+@pytest.mark.parametrize("stalls", ["the counter", "the agent"])
+def test_readings_that_stall_do_not_spoil_the_rate(monkeypatch, stalls, stall_s):
+    bench, read, due = Bench(agents=1, counter_lag_s=0.045), Devices.read_counter, []
+    bench.check = lambda: None  # The instrument's truth knows only the declared rate.
+    bench.instrument.extra = lambda it: replace(it, captured=it.captured * 4 // 5) if it.id == "1" else it
+
+    async def stalling(devices, current):
+        listed = await read(devices, current)
+        if due and due.pop():
+            await asyncio.sleep(stall_s)
+        return listed
+
+    async def story():
+        bench.instrument.restart()
+        for _ in range(3):
+            await asyncio.sleep(0.6)
+            if stalls == "the agent":
+                due.append(True)
+            else:
+                bench.world.pause("instrument")
+            await asyncio.sleep(stall_s)
+            bench.world.resume("instrument")
+        await asyncio.sleep(0.6)
+        assert bench.map.current.rate_hz == pytest.approx(0.8 * RATE_HZ, rel=0.03)
+
+    monkeypatch.setattr(Devices, "read_counter", stalling)
+    bench.run(story)

@@ -19,6 +19,7 @@ from beamloop.control.agent.timeline import Timeline
 from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting, twin_of
 
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
+TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
 
 
@@ -129,6 +130,7 @@ class Counting:
         ended = when_ended(series, listed, unread_s, rate_hz)
         if self._head.counter_rests and not self._counted:
             ended = Ended(ended.least_s, ended.least_s)
+        ended = ended._replace(is_timed=span.received - span.sent <= TIMED_WITHIN_S)
         is_last = series is listed[-1]
         if is_wild := series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))

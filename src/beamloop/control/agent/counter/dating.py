@@ -26,6 +26,7 @@ class Ended(NamedTuple):
 
     least_s: float
     most_s: float
+    is_timed: bool = True  # False if the agent stood still while it read the counter.
 
 
 RUNNING = Ended(0.0, 0.0)
@@ -135,6 +136,8 @@ class Dating:
 
     def rated(self, epoch: Epoch, captured: int, ended: Ended) -> Epoch:
         """Take in a rise of the counter. Returns the open epoch, with another rate if that fits it better."""
+        if not ended.is_timed:
+            return epoch
         unix_s = self.unix_time() - ended.least_s
         self.rate.note(epoch.run, captured, unix_s, epoch.first_frame)
         if self._epoch_rate is None:

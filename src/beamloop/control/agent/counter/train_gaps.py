@@ -20,10 +20,10 @@ class TrainGaps:
         self._frames = 0  # Of the present train.
         self._began_at = self._rose_at = -math.inf
 
-    def note(self, frames: int, time_s: float) -> None:
-        """The counter rose by `frames` at `time_s`."""
+    def note(self, frames: int, time_s: float, *, paused: bool) -> None:
+        """The counter rose by `frames` at `time_s`. `paused`: it had stood still for over `PAUSE_S`."""
         gap_s, period_s = abs(time_s - self._rose_at), time_s - self._began_at
-        if gap_s > PAUSE_S:
+        if paused:
             if gap_s <= _LONGEST_GAP_S:
                 self._trains.append((self._frames, period_s, gap_s))
                 self.fitted_s = self._longest_fit_s()
