@@ -59,6 +59,26 @@ trains with their gaps (the last one, the last two, and so on up to 32). While i
 
 Until its second train, an agent cannot know, and uses the rate within the first. An epoch that ends by then keeps that rate, and a change of agent can add epochs.
 
+## Late readings
+
+An audit under faults showed 769 Hz for two epochs at 800 Hz. Its record was not kept, so the cause was sought with the audit's counter in virtual time: 200 runs of 40 s,
+readings up to 45 ms old, and an agent that stalls for 0.05 to 3 s. There were three. A figure from one poor second stayed until another differed by 2% beyond its own doubt.
+One late reading set that doubt for a whole stretch, or left it without a figure. And a time in which nobody read the counter passed for a pause, or for a gap between trains.
+
+Epochs of 3 s or more that are over 3% off, of about 1,100, with 1,000 Hz declared:
+
+| Rule | 800 Hz, a stall in 5 s | Stalls seven times as often | 800 Hz, readings up to 0.1 s old | 960 Hz, no stalls |
+|---|---|---|---|---|
+| A line through all readings | 16 | 293 | 127 | 207 |
+| The least late of each eighth; a wait that the new frames fill is no pause; readings of over 1 s left out | 0 | 3 | 12 | 1 |
+| The same with eighths by time (by number, trains every 1.8 s got 1,410 Hz), and the most exact figure wins | 0 | 5 | 0 | 3 |
+| In place of the most exact figure, which needs a state: only the declared rate has the 2% | 0 | 4 | 3 | 3 |
+| No figure if under five eighths hold a reading | 4 | 37 | 3 | 3 |
+| **Such a stretch strays by at least 0.1 s; the later half is used if it is more exact** | 0 | 2 | 3 | 3 |
+
+The three changes of the second row were not measured apart. The later half is for a count that begins to follow saved frames ([counter-steps.md](counter-steps.md)): without it, 15,000 Hz was called
+13,900 Hz after 12 s. What is left: at 960 Hz with the frequent stalls, 59 epochs (992 before), nearly all with the declared rate. An epoch whose agent is lost in its first second does not take the successor's figure.
+
 ## Result and costs
 
 On real processes, a stay of 25 s at 50 Hz is called 25.0 s, and the forecast is 1,400 s against a true 1,406 s. After a change within a series,

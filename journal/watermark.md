@@ -175,3 +175,16 @@ A nudge during another motor's own move is still not seen, if no readback shows 
 motor that backs off, or is jogged by hand, also gives spare stamps, and each would then cost the longest lag, 20 s with a sample changer. That breaks the
 150 ms limit in a common case to cover a motion that ends within one reading, or within the tolerance. EPICS has a monitor for each record, so there the
 agent knows, and a gateway that knows can announce the lag.
+
+## Long transitions on four cores
+
+Calm audits on four cores had transitions with 0.24 and 0.43 s of settled frames. We suspected a starved agent, a commit, or two slow round trips. A trace of the agent's calls
+with its time on the run queue showed none of them. In one run the worst transition held 0.746 s and the next 0.057 s, and the agent never waited over 7 ms at a time in it. A `stop` had been rejected during the
+load of a mask. That opened the transition, so that a second stop had an epoch to name. The audit sent none, and the transition lasted as long as the load, which is slow on four cores.
+The worst of a second run, 0.082 s, was the same with a quick load.
+
+Now the rejection only names the coming transition, and the stop against that number opens it. In virtual time, with a load of 3 s, the transition falls from 2.55 s to under 0.15 s.
+Accepting the first stop was not built: it names an outdated epoch. A program that takes its second stop's epoch from the results, and not from the reply, can no longer withdraw a load.
+
+No earlier counter reading can begin an epoch. A rest is proved only from the arrival of the reading that shows it, and the epoch already begins at the first count after that. So a slow gateway still costs
+about three of its answers. Overlapping readings could save one of them, and were not built.

@@ -321,3 +321,25 @@ def test_lanes_that_stay_a_second_behind_after_a_burst_hold_up_neither_results_n
         assert (await bench.change(set={"jet_um": 5.0})).first_frame > sent_at
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("lag_s", [0.0, 0.1])
+def test_a_counter_that_creeps_ahead_takes_no_later_frames_into_its_epoch(lag_s):
+    """For 2 s it counts three times too fast, by under a block from one reading to the next."""
+    bench = Leaping(counter_lag_s=lag_s)
+
+    async def story():
+        start_lane(bench)
+        await asyncio.sleep(1)
+        for _ in range(200):
+            bench.offset += RATE_HZ // 50
+            await asyncio.sleep(0.01)
+        bench.offset = 0
+        await asyncio.sleep(0.5)
+        turned_at = bench.instrument.series()[0].captured
+        bench.instrument.turn("jet_um", 5.0)
+        await asyncio.sleep(6)
+        assert bench.map.locate(1, turned_at + RATE_HZ // 5).kind == "transition"
+        assert bench.map.locate(1, turned_at + RATE_HZ).setting["jet_um"] == 5.0
+
+    bench.run(story)

@@ -16,7 +16,9 @@ from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.timeline import Timeline
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.storage.client import LogClient
 from tests.control.bench import RATE_HZ, Bench
+from tests.ledger.hutch import frame_records
 
 STEADY = Epoch(0, "steady", 1, 0, None, {}, 0, "", "start")
 
@@ -85,6 +87,13 @@ class Rearmed(Bench):
             await asyncio.sleep(0.02)
             self.counts.append((self.counts[-1][0] + round(0.02 * self.hz), self.world.now()))
 
+    async def lane(self, host):
+        """Only saved frames tell a faster detector from a counter that runs ahead."""
+        log = LogClient(host, self.cluster.nodes("edge"))
+        while True:
+            await asyncio.sleep(0.1)
+            await log.save(frame_records(np.array([self.counts[-1][0] - 1]), run=2, hit=False))
+
     def dating_errors_s(self):
         for frame, unix_s in self.counts[1:-50]:
             epoch = self.map.locate(2, frame)
@@ -98,6 +107,7 @@ def test_the_epochs_of_a_series_have_its_rate_across_a_move_and_a_change_of_agen
     async def story():
         bench.hz = factor * RATE_HZ
         taking = asyncio.create_task(bench.arm())
+        bench.world.start("lane", bench.lane)
         await asyncio.sleep(10)
         assert len(bench.map.current.frame_times) == 1
         await bench.change(set={"jet_um": 5.0})
@@ -289,4 +299,26 @@ def test_readings_that_stall_do_not_spoil_the_rate(monkeypatch, stalls, stall_s)
         assert bench.map.current.rate_hz == pytest.approx(0.8 * RATE_HZ, rel=0.03)
 
     monkeypatch.setattr(Devices, "read_counter", stalling)
+    bench.run(story)
+
+
+@pytest.mark.parametrize("factor", [1.5, 3])
+def test_a_faster_detector_is_measured_although_its_count_waits_for_slow_lanes(factor):
+    bench = Bench(agents=1, counter_lag_s=0.045)
+    bench.check = lambda: None  # The instrument's truth knows only the declared rate.
+    bench.instrument.extra = lambda it: replace(it, captured=int(it.captured * factor))
+
+    async def lane(host):
+        log = LogClient(host, bench.cluster.nodes("edge"))
+        while True:
+            frame = int(factor * bench.instrument.armings[0].captured(bench.world.now() - 0.3))
+            await log.save(frame_records(np.array([frame]), hit=False))
+            await asyncio.sleep(0.05)
+
+    async def story():
+        bench.world.start("lane", lane)
+        await asyncio.sleep(9)
+        rates = [(it.kind, it.rate_hz) for it in bench.map.epochs]
+        assert rates == [("steady", pytest.approx(factor * RATE_HZ, rel=0.02))]
+
     bench.run(story)

@@ -37,6 +37,22 @@ def test_a_new_series_does_not_send_a_whole_load_to_a_transition(tmp_path, monke
     hutch.run(story)
 
 
+def test_a_rejected_stop_does_not_send_a_whole_load_to_a_transition(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        before = hutch.map.current.number
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(set={"min_peaks": 15.0})
+        await asyncio.sleep(0.5)
+        reply = await hutch.send(stop=True)
+        assert (reply.status, reply.code, reply.epoch) == ("rejected", "wrong_epoch", before + 1)
+        assert (await hutch.settled(before)).setting["min_peaks"] == 15
+        assert in_transitions_s(hutch, before) < 0.15
+
+    hutch.run(story)
+
+
 def settled_s_in_a_move(monkeypatch, answer_s, seed):
     """How much longer than the motion its transition is, with a gateway that takes so long to answer."""
     bench, read, found = Bench(seed), Devices._read_gateway, []

@@ -92,7 +92,7 @@ class CommandLog:
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
         except InputError as error:
-            current = turn.epoch.number if turn.epoch else None
+            current = rules.epoch_to_name(command, turn)
             reply = Reply("rejected", stored.id, reason=str(error), epoch=current, code=code_of(error))
             if earlier is None and stored.id == command.id:
                 if self._head.permit.is_interrupted_by(stored):

@@ -60,6 +60,14 @@ def same_content(first: Command, second: Command) -> bool:
     return msgspec.structs.replace(first, **incidental) == second or first.withdraw or second.withdraw
 
 
+def epoch_to_name(command: Command, turn: Turn) -> int | None:
+    """The epoch in a rejection: the current one, or the next for a stop against one that is outdated but open."""
+    if (epoch := turn.epoch) is None:
+        return None
+    is_outdated = epoch.kind == "steady" and turn.move is not None
+    return epoch.number + (command.stop and is_outdated and command.epoch == epoch.number)
+
+
 def check_turn(command: Command, turn: Turn) -> Epoch:
     """Returns the epoch that the command ends."""
     if command.after is not None and not turn.predecessor_decided:
@@ -92,10 +100,13 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
             f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it.",
         )
     if epoch.kind == "steady" and turn.move:
+        advice = "Wait for the next steady epoch, then send a new command against it."
+        if command.stop:
+            advice = f"Send a new stop against epoch {epoch.number + 1}."
         raise Rejected(
             "wrong_epoch",
             f"Epoch {epoch.number} is outdated: command {turn.move.command.id!r} has been accepted against it. "
-            f"{turn.changes}Wait for the next steady epoch, then send a new command against it.",
+            f"{turn.changes}{advice}",
         )
     # Between two moves of a trial, a stop has the next one to prevent.
     if epoch.kind == "steady" and command.stop and turn.still and not trial_behind(epoch.cause):

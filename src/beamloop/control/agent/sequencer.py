@@ -182,7 +182,8 @@ class Sequencer:
     ) -> Reply:
         """The reply holds once all changes are committed."""
         epoch = self.timeline.epoch
-        if command.stop and not earlier and epoch and command.epoch >= epoch.number:
+        # During a load only a stop that names the transition opens it, or it would last as long as the load.
+        if command.stop and not earlier and epoch and command.epoch >= epoch.number + self.head.retuning:
             self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)

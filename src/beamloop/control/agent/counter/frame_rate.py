@@ -17,28 +17,35 @@ from beamloop.control.agent.counter.train_gaps import PAUSE_S, TrainGaps
 _FIRST_STRETCH_S, _FULL_STRETCH_S = 1.0, 16.0  # A new series is measured each time its stretch has doubled.
 _LEAST_RISES, _MOST_RISES = 4, 8192
 _PARTS = 8
+_FEW_STRAY_S = 0.1  # A few readings may lie on a line by chance, so they are taken to stray by this much.
 _MOST_UNEVEN = PAUSE_S / _FULL_STRETCH_S  # How far the count may stray, as a share of the stretch.
 _TOLERANCE = 0.02  # The declared rate stands if it is off by less. A measured one gets no such allowance.
 _CHANGED_S = _FULL_STRETCH_S / 4  # A sender that stalls and catches up gains or loses less.
 
 
 class _Line(NamedTuple):
-    period_s: float  # Of a frame.
-    stray_s: float  # How far apart the readings that it was fitted to lie across it.
-    uneven_s: float  # The same for all readings.
+    hz: float
+    doubt: float  # How far off `hz` may be, as a share.
+    seconds: float  # Of its stretch.
+    uneven_s: float  # How far the readings of that stretch lie apart across the line.
 
 
-def _fit(frames: np.ndarray, seconds: np.ndarray) -> _Line:
-    """The line through the least late reading of each part of a stretch. Both begin at 0, and end above it."""
+def _fit(stretch: list[tuple[int, float]]) -> _Line | None:
+    """The line through the least late reading of each part of a stretch. None if it is too short, or gives no rate."""
+    frames, seconds = (np.array(stretch, float) - stretch[0]).T
+    if len(stretch) <= _LEAST_RISES or seconds[-1] <= 0 or frames[-1] <= 0:
+        return None
     late_s = seconds - frames * (seconds[-1] / frames[-1])
     parts = np.minimum(seconds * _PARTS // seconds[-1], _PARTS - 1)
     prompt = [np.where(parts == part, late_s, math.inf).argmin() for part in np.unique(parts)]
-    if len(prompt) <= _LEAST_RISES:  # So few may lie on a line by chance.
-        prompt = list(np.arange(len(frames)))
     centred = frames[prompt] - frames[prompt].mean()
     period_s = float(centred @ seconds[prompt] / (centred @ centred))
     across_s = seconds - period_s * frames
-    return _Line(period_s, float(np.ptp(across_s[prompt])), float(np.ptp(across_s)))
+    unseen_s = _FEW_STRAY_S * (len(prompt) <= _LEAST_RISES)
+    stray = float(max(np.ptp(across_s[prompt]), unseen_s) / seconds[-1])
+    if period_s <= 0 or stray >= _MOST_UNEVEN:
+        return None
+    return _Line(1 / period_s, 2 * stray, float(seconds[-1]), float(np.ptp(across_s)))
 
 
 class FrameRate:
@@ -98,15 +105,13 @@ class FrameRate:
 
     def _measure(self) -> bool:
         """Adopt the stretch's rate if it rules out the one in force. Returns whether it gave a rate."""
-        frames, seconds = np.array(self._stretch, float).T
-        if seconds[-1] <= 0 or frames[-1] <= 0:
+        if (whole := _fit(self._stretch)) is None:
             return False
-        period_s, stray_s, uneven_s = _fit(frames, seconds)
-        if period_s <= 0 or stray_s >= _MOST_UNEVEN * seconds[-1]:
-            return False
-        doubt = 2 * stray_s / seconds[-1]
-        if abs(self.hz * period_s - 1) > doubt:
-            as_declared = abs(self.declared_hz * period_s - 1) <= _TOLERANCE + doubt
-            self.measured_hz = None if as_declared else float(f"{1 / period_s:.3g}")
-        self._measured = float(seconds[-1]), uneven_s
+        # The readings may have become later or less late for good, as when the count begins to follow saved frames.
+        half = _fit(self._stretch[len(self._stretch) // 2 :])
+        line = half if half and half.seconds >= PAUSE_S and half.doubt < whole.doubt else whole
+        if abs(self.hz / line.hz - 1) > line.doubt:
+            as_declared = abs(self.declared_hz / line.hz - 1) <= _TOLERANCE + line.doubt
+            self.measured_hz = None if as_declared else float(f"{line.hz:.3g}")
+        self._measured = line.seconds, line.uneven_s
         return True

@@ -27,7 +27,7 @@ UNPROVEN = (
     "until one is. Check the lanes, or arm the detector again."
 )
 
-# Counters rise in blocks. A reading may be one block ahead: the frames of so long, but within these bounds.
+# Counters rise in blocks. The count may be one block ahead of time, in all: the frames of so long, but within these bounds.
 BLOCK_S, LEAST_BLOCK_FRAMES, MOST_BLOCK_FRAMES = 0.25, 16, 1024
 RATE_MARGIN = 0.1  # For `RISING_S`, frames may come so much faster than the rate in force, which is inexact.
 SLACK_S = 600.0  # Of frames. A smaller step is taken for missing frames, which costs little.
@@ -47,6 +47,7 @@ class Leaps:
             None  # The count after an unproven step, until such a frame is saved.
         )
         self._lag_s = lag_s
+        self._ahead = 0.0  # By so many frames the readings have outrun time since the last doubt.
         self._doubted_since = math.inf
         self._doubted_from = 0  # The last reading that was believed before the doubt.
         self._unreached: deque[tuple[int, float]] = deque(
@@ -85,6 +86,7 @@ class Leaps:
         """Nothing that was unproven or saved in the run before bears on this one."""
         self.trust_again()
         self._end_doubt()
+        self._ahead = 0.0
 
     def _end_doubt(self) -> None:
         self._doubted_since, self._saved, self._saved_at = math.inf, 0, -math.inf
@@ -109,7 +111,8 @@ class Leaps:
             self._doubted_from = count
         step, unread_s = reading - self._doubted_from, min(unread_s, LONGEST_UNREAD_S)
         block = min(max(rate_hz * BLOCK_S, LEAST_BLOCK_FRAMES), MOST_BLOCK_FRAMES)
-        possible = block + rate_hz * (unread_s + RATE_MARGIN * min(unread_s, RISING_S) + self._lag_s)
+        in_time = rate_hz * (unread_s + RATE_MARGIN * min(unread_s, RISING_S))
+        possible = in_time + block + rate_hz * self._lag_s - self._ahead
         if self.unproven_from is not None and now >= self.calm_at:
             possible = (
                 0  # A steady epoch may have begun, and time proves nothing from a count that may be wrong.
@@ -133,6 +136,7 @@ class Leaps:
         if step > 0 and self.unproven_from is not None:
             self._unproven_rose_at = now
         self._end_doubt()
+        self._ahead = 0.0 if step > possible else max(self._ahead + step - in_time, 0.0)
         if reading - count <= largest_step:
             return "unproven" if unproven else "frames"
         if now < self._leapt_at + CALM_S:
