@@ -39,10 +39,13 @@ Now, during a doubt, the count follows the highest saved frame. The reading itse
 - At 10 kHz, with lanes 0.5 s behind, trains of 1 s in 5 s are at most 0.59 s late, where they were 1.19 s late and raised an alarm. The cost: at 20 times the declared rate, with such lanes, the doubt lasts, and the watermark stays 0.56 s behind where it caught up before.
 
 **A counter that creeps.** Of 240 invented counters (spikes, ramps, stairs and flicker, on trains and steady rates, with slow lanes and lost agents), nine put frames from after a turn by hand
-into the epoch before it, by up to 5 s. Most crept ahead by under a block a reading, and each reading got a new block. There is now one block, with the lag, for all readings since the last doubt.
-Of five such cases that were run again, four are right, and one is within its block.
+into the epoch before it, by up to 5 s. Most crept ahead by under a block a reading, and each reading got a new block. Once the small steps add up to a block and the lag, the edge nodes are now asked, and while
+frames are being saved a reading gets no more than time allows. Only those frames tell such a counter from a detector that is faster than the rate in force.
 
-The cost falls on a detector that is faster than the rate in force, which only saved frames can tell from such a counter. At 1.5 times the rate, with lanes 1 s behind, the watermark trails by 1 s until
-the rate is known. With lanes 2.5 s behind, 4 s of frames go to a transition, where none did.
+| Option | Outcome |
+|---|---|
+| One block for all readings, whether frames are saved or not | No rate is measured in a doubt without frames. At four times the declared rate, `counter_pv` then gave one series the next one's count in 7 of 24 seeds. At 1.5 times, with lanes 2.5 s behind, 4 s went to a transition |
+| The same, but believe small steps after 0.65 s without a saved frame | The same 7 of 24 |
+| **Doubt them only while frames are being saved** | None of 24, and no transition. At 1.5 times, with lanes 1 s behind, the watermark trails by 1 s until the rate is known |
 
-**What is left.** A creep within the margin of a tenth is believed. A glitch within one block is believed, or within 0.25 s of frames if it comes with a burst. So is one of up to 2 s that falls on a successor's first reading.
+**What is left.** A creep is believed while no frame is saved, as between two trains, or if it gains under a tenth. A glitch within one block is believed, or within 0.25 s of frames if it comes with a burst. So is one of up to 2 s that falls on a successor's first reading.

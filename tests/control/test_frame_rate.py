@@ -87,13 +87,6 @@ class Rearmed(Bench):
             await asyncio.sleep(0.02)
             self.counts.append((self.counts[-1][0] + round(0.02 * self.hz), self.world.now()))
 
-    async def lane(self, host):
-        """Only saved frames tell a faster detector from a counter that runs ahead."""
-        log = LogClient(host, self.cluster.nodes("edge"))
-        while True:
-            await asyncio.sleep(0.1)
-            await log.save(frame_records(np.array([self.counts[-1][0] - 1]), run=2, hit=False))
-
     def dating_errors_s(self):
         for frame, unix_s in self.counts[1:-50]:
             epoch = self.map.locate(2, frame)
@@ -107,7 +100,6 @@ def test_the_epochs_of_a_series_have_its_rate_across_a_move_and_a_change_of_agen
     async def story():
         bench.hz = factor * RATE_HZ
         taking = asyncio.create_task(bench.arm())
-        bench.world.start("lane", bench.lane)
         await asyncio.sleep(10)
         assert len(bench.map.current.frame_times) == 1
         await bench.change(set={"jet_um": 5.0})

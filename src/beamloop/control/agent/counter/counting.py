@@ -74,7 +74,8 @@ class Counting:
         """The run, and the number from which a saved frame is sought to judge the counter by. Else None."""
         if (count := self.leaps.unproven_from) is not None:
             return self._timeline.run, count
-        return (self._timeline.run, self._timeline.counts.captured) if self.leaps.doubting else None
+        count = self._timeline.counts.captured if self.leaps.doubting else self.leaps.ahead_from
+        return None if count is None else (self._timeline.run, count)
 
     @property
     def counter_trouble(self) -> str | None:

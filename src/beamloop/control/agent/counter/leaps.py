@@ -3,7 +3,8 @@
 The watermark can never come back. So a steady epoch grows only as far as elapsed time or a saved frame allows.
 A larger step of the counter is doubted until the saved frames have caught up with it, and the count follows them.
 If it lasts and no frame is saved, it is unproven: its other numbers go to a transition, and so do all that follow until
-a frame is saved. A counter that falls back below the watermark is noticed.
+a frame is saved. Small steps that add up to a large one are doubted only while frames are being saved, since nothing
+else tells them from a faster detector. A counter that falls back below the watermark is noticed.
 """
 
 import math
@@ -27,7 +28,7 @@ UNPROVEN = (
     "until one is. Check the lanes, or arm the detector again."
 )
 
-# Counters rise in blocks. The count may be one block ahead of time, in all: the frames of so long, but within these bounds.
+# Counters rise in blocks. A reading may be one block ahead: the frames of so long, but within these bounds.
 BLOCK_S, LEAST_BLOCK_FRAMES, MOST_BLOCK_FRAMES = 0.25, 16, 1024
 RATE_MARGIN = 0.1  # For `RISING_S`, frames may come so much faster than the rate in force, which is inexact.
 SLACK_S = 600.0  # Of frames. A smaller step is taken for missing frames, which costs little.
@@ -47,7 +48,11 @@ class Leaps:
             None  # The count after an unproven step, until such a frame is saved.
         )
         self._lag_s = lag_s
-        self._ahead = 0.0  # By so many frames the readings have outrun time since the last doubt.
+        self.ahead_from: int | None = (
+            None  # While small steps add up to over a block, the count where they began.
+        )
+        self._ahead, self._level = 0.0, 0  # By so many frames they have outrun time, since this count.
+        self._newest, self._newest_at = -1, -math.inf  # The highest frame known to be saved in this run.
         self._doubted_since = math.inf
         self._doubted_from = 0  # The last reading that was believed before the doubt.
         self._unreached: deque[tuple[int, float]] = deque(
@@ -86,7 +91,7 @@ class Leaps:
         """Nothing that was unproven or saved in the run before bears on this one."""
         self.trust_again()
         self._end_doubt()
-        self._ahead = 0.0
+        self.ahead_from, self._ahead, self._newest, self._newest_at = None, 0.0, -1, -math.inf
 
     def _end_doubt(self) -> None:
         self._doubted_since, self._saved, self._saved_at = math.inf, 0, -math.inf
@@ -95,6 +100,8 @@ class Leaps:
 
     def note_saved(self, frame: int, now: float) -> None:
         """An edge node has this frame."""
+        if frame > self._newest:
+            self._newest, self._newest_at = frame, now
         if self.unproven_from is not None and frame >= self.unproven_from:
             self.trust_again()
         if self.doubting and frame >= self._saved:
@@ -112,7 +119,9 @@ class Leaps:
         step, unread_s = reading - self._doubted_from, min(unread_s, LONGEST_UNREAD_S)
         block = min(max(rate_hz * BLOCK_S, LEAST_BLOCK_FRAMES), MOST_BLOCK_FRAMES)
         in_time = rate_hz * (unread_s + RATE_MARGIN * min(unread_s, RISING_S))
-        possible = in_time + block + rate_hz * self._lag_s - self._ahead
+        spare = block + rate_hz * self._lag_s
+        is_spent = self.ahead_from is not None and now < self._newest_at + DOUBT_S
+        possible = in_time + (0 if is_spent else spare)
         if self.unproven_from is not None and now >= self.calm_at:
             possible = (
                 0  # A steady epoch may have begun, and time proves nothing from a count that may be wrong.
@@ -137,6 +146,8 @@ class Leaps:
             self._unproven_rose_at = now
         self._end_doubt()
         self._ahead = 0.0 if step > possible else max(self._ahead + step - in_time, 0.0)
+        self._level = self._level if self._ahead else reading
+        self.ahead_from = self._level if self._ahead > spare else None
         if reading - count <= largest_step:
             return "unproven" if unproven else "frames"
         if now < self._leapt_at + CALM_S:
