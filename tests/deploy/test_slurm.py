@@ -17,6 +17,24 @@ def test_the_step_outlives_a_failed_node_as_the_job_does(tmp_path):
     assert command.split() == ["node", "worker", "cluster.toml", "--slots", "8"]
 
 
+def test_an_allocation_starts_brokers_on_its_own_hosts_and_tells_its_workers_of_them(tmp_path):
+    for name, line in {"srun": 'echo "$@"', "scontrol": "printf 'n1\\nn2\\nn3\\n'"}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{line}\n")
+        (tmp_path / name).chmod(0o755)
+    environment = {
+        "PATH": f"{tmp_path}:{os.environ['PATH']}",
+        "SLURM_CPUS_PER_TASK": "8",
+        "SLURM_NTASKS": "24",
+    }
+    command = ["bash", SCRIPT.with_name("centre.sbatch"), "c.toml"]
+    printed = subprocess.check_output(command, env=environment, text=True)
+    assert sorted(line.partition(" beamloop ")[2] for line in printed.splitlines()) == [
+        "node broker c.toml --address n1:7480",
+        "node broker c.toml --address n2:7480",
+        "node worker c.toml --slots 8 --broker n1:7480 --broker n2:7480",
+    ]
+
+
 def test_each_task_of_an_export_gets_the_same_arguments(tmp_path):
     (beamloop := tmp_path / "beamloop").write_text('#!/bin/sh\nprintf "%s\\n" "$@"\n')
     beamloop.chmod(0o755)

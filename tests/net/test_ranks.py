@@ -88,7 +88,7 @@ FROM_THE_CENTRE = """
 AskEarlier AskEarlierLists AskHoldings AskKept AskMembers AskPulse AskRange AskSizes BatchSaved BatchSizes
 CopyFromArchive EarlierBatches EarlierHeld EarlierStock EarlierTaken FetchBatches FetchTables Fetched
 FollowLog Followed Holdings InRange JoinedTables OpenEarlierArchive Probe PullBatches Pulled Pulse StoreRead
-TellEarlierArchive _WithBatches
+Echo OpenReports ReportSeen TellEarlierArchive _WithBatches
 """
 
 

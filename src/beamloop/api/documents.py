@@ -26,9 +26,9 @@ class Problem(msgspec.Struct, frozen=True, omit_defaults=True):
 class NodeReport(msgspec.Struct, frozen=True):
     """One node's health, or that of `count` workers in the same state.
 
-    Only workers are `stuck` (they hold hits and answer none) or have `left` (they are not in the cluster file, and
-    have gone in the last ten minutes). An edge or archive node is `joining` while it is being added, `draining` while
-    its batches are copied to others, and `retired` afterwards. It can then be switched off.
+    Only workers are `stuck`: they hold hits and answer none. A broker or worker has `left` if it has gone, and is not
+    in the cluster file or the centre now works on other hosts. An edge or archive node is `joining` while it is being
+    added, `draining` while its batches are copied to others, and `retired` afterwards. It can then be switched off.
     """
 
     name: str

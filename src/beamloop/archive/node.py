@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NoReturn
 
+from beamloop.archive.losses import LOOK_EVERY_S, Losses
 from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
 from beamloop.config.cluster import Cluster, Node
@@ -21,8 +22,10 @@ from beamloop.control.members.protocol import TellEarlierArchive, hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller, Done, expect, keep_trying
+from beamloop.net.centre_reports import keep_reporting
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
+from beamloop.net.large_packets import LargePacketWatch
 from beamloop.net.members import ByNode
 from beamloop.net.trust.ranks import Trust
 from beamloop.storage.batch import Batch, parse_all
@@ -49,6 +52,7 @@ IDLE_PROBE_S = 0.25
 # After each fetch from an edge node whose frames come first: at least so long, and so many times what the fetch took.
 BUSY_EDGE_REST_S, BUSY_EDGE_REST_FACTOR = 0.5, 8
 LONGEST_REST_S = 5.0
+STUCK_AFTER_S = 1.0  # Without any pixels arriving. The paths are then probed with large packets.
 RESTORE_BYTES = 1 << 20
 RESTORE_WITHOUT_ALL_S = 10.0
 MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, nothing more is asked for.
@@ -79,7 +83,8 @@ class _Source:
 class Archive:
     def __init__(self, host: Host, cluster: Cluster, node: Node) -> None:
         self._host = host
-        self._name = node.name
+        self._node, self._name = node, node.name
+        self._ledgers = cluster.nodes("ledger")
         self.storage = Storage(host, node, cluster.nodes("archive"))
         self.hand_over = HandOver(host, node, self.storage, OpenEarlierArchive)
         self._members = host.membership.members
@@ -90,20 +95,31 @@ class Archive:
             MemberList.ever,
         )
         self._window = Window()
-        self._whole, self._apart, self._elsewhere = Census(), Census(), Census()
+        self._losses = Losses()
+        self._paths = LargePacketWatch(
+            host, node, [*cluster.nodes("edge"), *cluster.nodes("archive")], self._is_stuck
+        )
+        self._whole, self._apart, self._elsewhere, self._at_edge = Census(), Census(), Census(), Census()
         self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
         self._turn = asyncio.Lock()
         self._room = asyncio.Event()
         self._unsaved_bytes = 0
         self._pulled_bytes = 0
         self._pull_after = 0.0
+        self._moved_at = host.now()  # When a fetch last ended, or began while none was crossing.
         self._away_since = math.inf  # Since when some edge nodes have answered, and others have not.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.storage.run())
             await self.storage.opened.wait()
+            self._losses.opened(self.storage.log.batches, self._host.now())
             tasks.create_task(self._edges.run_each(self._serve))
+            tasks.create_task(keep_trying(self._look_for_losses, LOOK_EVERY_S))
+            tasks.create_task(
+                keep_reporting(self._host, self._node, self._ledgers, self.health, self._losses.hear_earlier)
+            )
+            tasks.create_task(self._paths.run())
             tasks.create_task(keep_trying(self._restore))
             tasks.create_task(self.hand_over.run())
             await self._probe_forever(tasks)
@@ -131,7 +147,9 @@ class Archive:
                 tasks.create_task(keep_trying(partial(self._pull, source), pause_s=0))
 
     def health(self) -> Health:
-        at_edge = BatchSet.union(source.holdings.whole for source in self._sources if source.holdings)
+        at_edge = self._at_edge.take(
+            {it.node.name: it.holdings.whole for it in self._sources if it.holdings}
+        ).once
         gauges = {
             "pulled_bytes_total": self._pulled_bytes,
             "window_bytes": self._window.size_bytes,
@@ -140,7 +158,9 @@ class Archive:
         silent = [source.node.name for source in self._sources if not source.holdings]
         if (backlog := at_edge - self._whole.take(self._held()).twice) or not silent:  # Or it is not known.
             gauges["backlog_batches"] = len(backlog)
-        alarms = self.storage.alarms()
+        silent_peers = [name for name, peer in self.storage.peers.by_name.items() if not peer.answering]
+        alarms = [*self._losses.alarms(silent_peers + silent, self._host.now()), *self.storage.alarms()]
+        alarms += self._paths.alarms()
         if len(racks := {*self._racks().values()}) == 1 and self.storage.peers.by_name:
             alarms.append(
                 f"racks: Every archive node is in {racks.pop()}, so the edge trims nothing and its disks fill. Add an "
@@ -153,6 +173,15 @@ class Archive:
                 f"link: There is no answer from {', '.join(silent)}. The archive may lack batches of theirs."
             )
         return Health(not self.storage.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms))
+
+    async def _look_for_losses(self) -> None:
+        peers = self.storage.peers
+        if any(peer.believed and not peer.holdings for peer in peers.by_name.values()):
+            return  # It may be starting together with this node.
+        edges = [(source.pixels, source.holdings) for source in self._sources if source.holdings]
+        archived = [self._whole.take(self._held()).once, self.storage.log.whole]
+        self._losses.look([holdings for _, holdings in edges], archived)
+        await self._losses.measure(edges)
 
     def _held(self) -> dict[str, BatchSet]:
         holdings = {node.name: one.whole for node, one in self.storage.peers.answering()}
@@ -277,8 +306,13 @@ class Archive:
         for batch in batches:
             self._claimed.discard(batch)
 
+    def _is_stuck(self) -> bool:
+        return bool(self._window.crossing_bytes) and self._host.now() > self._moved_at + STUCK_AFTER_S
+
     async def _admit(self, size_bytes: int) -> None:
         async with self._turn:
+            if not self._window.crossing_bytes:
+                self._moved_at = self._host.now()
             while self._unsaved_bytes > MAX_UNSAVED_BYTES or not self._window.admit(
                 size_bytes, self._host.now()
             ):
@@ -287,6 +321,7 @@ class Archive:
 
     def _arrived(self, size_bytes: int) -> None:
         self._window.arrived(size_bytes)
+        self._moved_at = self._host.now()
         self._room.set()
 
     async def _fetch(self, source: _Source, batches: list[BatchId], crossing: ExitStack) -> None:

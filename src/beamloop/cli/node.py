@@ -12,11 +12,21 @@ def node(
     ],
     cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
     name: Annotated[
-        str | None, typer.Option(help="Which node of the file. A worker need not be listed.")
+        str | None, typer.Option(help="Which node of the file. A broker or worker need not be listed.")
     ] = None,
     slots: Annotated[
         int, typer.Option(min=1, help="For a worker that is not listed: hits indexed at once.")
     ] = 1,
+    address: Annotated[
+        str | None,
+        typer.Option(metavar="HOST:PORT", help="For a broker that is not listed: where it listens."),
+    ] = None,
+    broker: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="HOST:PORT", help="For a worker: a broker to dial in place of the file's. Repeatable."
+        ),
+    ] = None,
     log_only: Annotated[bool, typer.Option("--log-only", hidden=True)] = False,
 ) -> None:
     """Run one node in the foreground, with its log on standard error."""
@@ -29,6 +39,7 @@ def node(
     from beamloop.config.file import read_cluster
     from beamloop.config.members import Stage
     from beamloop.control.earlier.folders import RealEarlierFolders
+    from beamloop.deploy.allocation import with_brokers
     from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of
@@ -39,6 +50,10 @@ def node(
     from beamloop.net.access import host_in, members_here
 
     cluster = read_cluster(cluster_file)
+    if (address and role != "broker") or (broker and role != "worker"):
+        raise InputError("--address is only for a broker, and --broker only for a worker.")
+    if address or broker:
+        cluster = with_brokers(cluster, broker or [address or ""], name if address else None)
     known = members_here(cluster)
     unlisted = role in ("edge", "archive") and all(listed.name != name for listed in cluster.node)
     if name and unlisted and (not known.entry(name) or known.stage(name) == Stage.RETIRED):

@@ -12,6 +12,7 @@ from beamloop.ledger.counting.capture_clock import CaptureClock, Place
 from beamloop.ledger.counting.epoch_entries import SavedBook
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.counting.lane_watch import LaneWatch
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.judging.judge import Judge
@@ -42,6 +43,7 @@ class LedgerState:
         )
         self.instrument = cluster.instrument
         self.advice = AdviceShown()
+        self.lanes = LaneWatch()
         self.reports = TwoCopyQuorum(BatchSet())
         self.following = LogFollower(
             host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full
@@ -124,5 +126,6 @@ class LedgerState:
     def _take(self, lot: Lot) -> None:
         self.batches_taken += len(lot.batches)
         self.tally.take_lot(lot)
+        self.lanes.note(lot.records)
         if self.on_take:
             self.on_take(lot)

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 from beamloop.advice.question import answer
-from beamloop.config.cluster import Cluster, Node
+from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.handover import Fitness
@@ -26,6 +26,7 @@ from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.ledger.advisor import Advisor
 from beamloop.ledger.completeness.service import CompletenessService
+from beamloop.ledger.counting import lane_watch
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.expiry import keep_expiring
 from beamloop.ledger.counting.frame_classifier import FrameClassifier, reader_for
@@ -54,8 +55,10 @@ from beamloop.model.results import Advice
 from beamloop.model.tags import Tagging
 from beamloop.net.background import Background
 from beamloop.net.calls import Router
+from beamloop.net.centre_reports import CentreReports
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
+from beamloop.net.large_packets import LargePacketWatch
 from beamloop.refine.engine import Engine
 from beamloop.refine.protocol import OfferSlots
 from beamloop.science.first_cell import ANY_CELL
@@ -185,12 +188,14 @@ class Ledger:
         self._desk = QueryServer(accounts, edge_log, lambda: tenure.active)
         self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
         self._indexing = IndexingWatch()
+        self._paths = LargePacketWatch(host, node, [it for it in cluster.node if it.role not in REMOTE_ROLES])
         self._ready = False  # It has caught up with the edge logs at some time.
 
     async def run(self, *, advises: bool = False) -> None:
         host, accounts, router = self._host, self._accounts, Router()
         answer_health(router, self._health)
         hear_members(router, host)
+        CentreReports(host).register(router)
         self._desk.register(router)
         self._completeness.register(router)
         self._keeper.register(router)
@@ -216,6 +221,8 @@ class Ledger:
                 self._keep_vouching(),
                 self._keep_reading_beat(),
                 self._keep_watching_indexing(),
+                self._keep_watching_lanes(),
+                self._paths.run(),
                 self._keep_samples_few(),
                 self._completeness.run(),
             ):
@@ -282,6 +289,13 @@ class Ledger:
             books, review = self._accounts.tally.books, self._accounts.judge.review
             self._indexing.look((books[n] for n in (*review.samples, *review.resting)), self._host.now())
 
+    async def _keep_watching_lanes(self) -> NoReturn:
+        """A standby watches too, since the active ledger may die with the lane."""
+        accounts = self._accounts
+        while True:
+            await asyncio.sleep(lane_watch.LOOK_EVERY_S)
+            accounts.lanes.look(accounts.tally.books, caught_up=accounts.following.caught_up())
+
     async def _keep_samples_few(self) -> NoReturn:
         while True:
             await asyncio.sleep(REST_EVERY_S)
@@ -311,6 +325,8 @@ class Ledger:
         down, conflicts = accounts.following.down(), sum(book.findings.conflicts for book in tally.books)
         dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
+            self._tenure.active and accounts.lanes.alarm(),
+            *self._paths.alarms(),
             self._keeper.trouble,
             self._history.alarm(),
             self._hutch and self._hutch.trouble,

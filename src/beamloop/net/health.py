@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 from beamloop.config.members import MemberList
-from beamloop.net.calls import Router
+from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.corruption import corruption_alarms
 from beamloop.net.restarts import Restart, recent_restarts
 from beamloop.net.trust.ranks import Trust
@@ -17,6 +17,12 @@ JOINING_GAUGE = "joining_s"  # Reported only by a node that has yet to learn its
 
 class HealthRequest(Message, frozen=True):
     least_rank = Trust.WORKER
+
+
+class Echo(Message, frozen=True):
+    """The answer is `Done`, with the same payload. See `large_packets`."""
+
+    least_rank = Trust.CENTRE
 
 
 class WorkerHealth(msgspec.Struct, frozen=True):
@@ -51,10 +57,18 @@ class Health(Message, frozen=True):
     ] = {}  # From an agent, by the name of each node that is being added or retired.
 
 
+def with_process_news(health: Health) -> Health:
+    """A role's health, with the restarts and alarms that belong to the whole process."""
+    alarms = (*health.alarms, *corruption_alarms())
+    return msgspec.structs.replace(health, alarms=alarms, restarts=recent_restarts())
+
+
 def answer_health(router: Router, report: Callable[[], Health]) -> None:
     async def answer(_: HealthRequest, __: memoryview) -> Health:
-        health = report()
-        alarms = (*health.alarms, *corruption_alarms())
-        return msgspec.structs.replace(health, alarms=alarms, restarts=recent_restarts())
+        return with_process_news(report())
+
+    async def echo(_: Echo, payload: memoryview) -> Answer:
+        return Done(), [bytes(payload)]
 
     router.call(HealthRequest, answer)
+    router.call(Echo, echo)

@@ -10,6 +10,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import Corrupt
 from beamloop.net.background import Background
 from beamloop.net.calls import Router, keep_trying, receive_within
+from beamloop.net.centre_reports import keep_reporting
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
 from beamloop.refine.broker import Broker
@@ -37,6 +38,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
         for ledger in cluster.nodes("ledger"):
             tasks.create_task(keep_trying(partial(broker.intake.take_from, ledger.address)))
             tasks.create_task(keep_trying(partial(take_jobs, host, ledger.address, background.run)))
+        tasks.create_task(keep_reporting(host, node, cluster.nodes("ledger"), broker.health))
         tasks.create_task(broker.keep_hedging())
         await broker.keep_dealing()
 

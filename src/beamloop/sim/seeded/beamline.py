@@ -128,6 +128,7 @@ class Detector:
     def __init__(self, world: World, cluster: Cluster, traffic: scenario.Traffic) -> None:
         self.knobs = Knobs(world, cluster)
         self.began = asyncio.Event()
+        self.dead_lanes: set[int] = set()  # The blocks that are dealt to them are never sent.
         self._world, self._cluster, self._traffic = world, cluster, traffic
         self._host = world.host("detector")
         self._armings = [_Arming()]
@@ -171,6 +172,10 @@ class Detector:
     @property
     def run_now(self) -> int:
         return max(arming.run or 0 for arming in self._armings)
+
+    @property
+    def busiest_lane(self) -> int:
+        return int(np.argmax(self._traffic.lane_weights))
 
     def leap(self, size: int) -> None:
         """The next frame's number is higher by this much than it should be."""
@@ -217,13 +222,17 @@ class Detector:
         info["time_s"] = arming.began_t + info["frame"] / self._cluster.detector.rate_hz
         info["frame"] = [arming.number_of(place) for place in range(first, arming.offered)]
         hits = [random.random() < 0.3 for _ in info]
-        sent = random.random() >= traffic.drop_prob
+        is_dealt, sent = random.random() >= traffic.drop_prob, False
+        for _ in range(is_dealt * (1 + (random.random() < traffic.duplicate_prob))):
+            wait_s = random.uniform(0, traffic.late_max_s) if random.random() < traffic.late_prob else 0.0
+            lane = random.choices(range(len(self._lanes)), traffic.lane_weights)[0]
+            if lane not in self.dead_lanes:
+                sent = True
+                self._world.loop.call_later(
+                    wait_s, self._lanes[lane].offer, arming.run, info, pixels_for(hits)
+                )
         for frame, t, hit in zip(info["frame"].tolist(), info["time_s"].tolist(), hits, strict=True):
             self._rows[arming.run, frame] = [t, hit, sent, math.nan]
-        for _ in range(sent * (1 + (random.random() < traffic.duplicate_prob))):
-            wait_s = random.uniform(0, traffic.late_max_s) if random.random() < traffic.late_prob else 0.0
-            lane = random.choices(self._lanes, traffic.lane_weights)[0]
-            self._world.loop.call_later(wait_s, lane.offer, arming.run, info, pixels_for(hits))
 
     def _saved(self, run: int, info: Table) -> None:
         for frame in info["frame"].tolist():

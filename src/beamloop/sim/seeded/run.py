@@ -34,6 +34,7 @@ from beamloop.sim.seeded.faults import Faults, Focus
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
+from beamloop.sim.seeded.outages import Outages
 from beamloop.sim.seeded.sources import BadSources
 from beamloop.sim.seeded.standins import CELL, ChancyIndexer
 from beamloop.sim.seeded.strangers import Stranger, run_stamped
@@ -130,6 +131,7 @@ class _Run:
         self._sources = BadSources(world, cluster, self._detector)
         self._stranger = Stranger(world, cluster)
         self._blindness = Blindness(world, changes.everyone, self._faults.log)
+        self._outages = Outages(world, cluster, self._detector, self._program, self._faults.log)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -177,11 +179,12 @@ class _Run:
                 "No result mixes two indexers", mixtures([*(it["result"] for it in record.results), *final])
             ),
             breaches("A leader that has lost a path hands over", self._blindness.breaches),
+            breaches("An outage is named in time", self._outages.breaches),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
 
-    async def _program(self, node: Node, host: Host) -> None:
+    async def _program(self, node: Node, host: Host, cluster: Cluster | None = None) -> None:
         await self._changes.until_started(host, node)
         run, substitutes = program_of(node.role), dict[str, Any]()
         match node.role:
@@ -196,7 +199,7 @@ class _Run:
                 substitutes["engine"] = self._geometries.noting(BlunterIndexer(host.random))
             case "worker":
                 substitutes = {"engine": self._geometries.noting(ChancyIndexer(host.random, self._index_s))}
-        await run_stamped(self._world, run, host, self._cluster, node, **substitutes)
+        await run_stamped(self._world, run, host, cluster or self._cluster, node, **substitutes)
 
     async def _story(self) -> list[Json]:
         world, clients, detector = self._world, self._clients, self._detector
@@ -217,6 +220,7 @@ class _Run:
                 trouble.create_task(self._sources.run(TROUBLE_S, self._faults.log))
                 trouble.create_task(self._geometries.change(clients, self._faults, TROUBLE_S))
                 trouble.create_task(self._blindness.amid_other_faults(TROUBLE_S))
+                trouble.create_task(self._outages.amid_other_faults(TROUBLE_S))
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
         except TimeoutError:
@@ -224,6 +228,7 @@ class _Run:
         await self._within(RECOVERY_S, "results stayed stale", self._fresh)
         if not self._stuck:
             await self._blindness.alone(self._fresh)
+            await self._outages.alone(self._changes.keepers())
         detector.stop()
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)

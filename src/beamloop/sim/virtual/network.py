@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -33,6 +34,7 @@ class Network:
         self.link = Link()
         self.cuts: set[tuple[str, str]] = set()  # (from, to)
         self.extra_delay_s: dict[str, float] = {}  # Up to this much is added to what a host sends.
+        self.largest_bytes: dict[str, int] = {}  # A larger packet to this host waits, as at a cut.
         self.outside = contextvars.Context()  # Packets travel on while their sender is paused or dead.
         self._random = random
         self._stalled: list[VirtualConnection] = []
@@ -103,7 +105,8 @@ class VirtualConnection:
     def deliver(self) -> None:
         network, travelling = self._network, self._travelling
         while travelling and travelling[0][0] <= network.loop.time():
-            if network.blocked(self.host, self.peer.host) or self.peer.silent:
+            too_large = len(travelling[0][1] or b"") > network.largest_bytes.get(self.peer.host, math.inf)
+            if network.blocked(self.host, self.peer.host) or self.peer.silent or too_large:
                 network.stall(self)
                 return
             _, data = travelling.popleft()

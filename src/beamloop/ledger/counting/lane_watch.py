@@ -1,0 +1,130 @@
+"""Names a lane that has stopped while the detector goes on, and whose frames no other lane has taken over. No I/O.
+
+Silence alone says nothing, since lanes may be uneven, idle or no longer used. A lane is *dark* only if it has been
+silent for much longer than it usually is, and if at least half its share of the frames since then is absent.
+Time counts only while the map grows.
+"""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.model.records import FRAME_KINDS, Records, Table
+
+LOOK_EVERY_S = 0.25
+LEAST_SILENCE_LOOKS = 8
+USUAL_GAPS = (
+    8  # A lane may be silent for so many of its mean gaps. Whole looks make those half a look too long.
+)
+ON_THEIR_WAY_LOOKS = 4  # Newer frames are not yet absent.
+MEMORY_LOOKS = 40  # Of shares and of absent frames. A lane that is not missed for so long is forgotten.
+MEMORY_GAPS = 10
+MOST_NAMED = 8
+
+
+@dataclass(slots=True)
+class _Lane:
+    heard_at: int  # A look.
+    frames: float = 0.0  # Decaying, as is the sum over all lanes.
+    share: float = 0.0  # Of all frames, when it was last heard.
+    gaps: int = 0
+    mean_gap: float = 0.0  # In looks.
+
+    @property
+    def patience(self) -> float:
+        """In looks. Blocks that come at random leave a longer gap once in `exp(USUAL_GAPS)` times."""
+        known = min(max(self.gaps, 1), 2 * MEMORY_GAPS)
+        factor = known * math.expm1(USUAL_GAPS / known)
+        return max(LEAST_SILENCE_LOOKS, factor * (self.mean_gap - 0.5))  # Gaps are rounded up to whole looks.
+
+    def learn(self, gap: float) -> None:
+        """One outage must not slow the alarm for the next."""
+        self.gaps += 1
+        gap = min(gap, 3 * self.mean_gap) if self.gaps > MEMORY_GAPS else gap
+        self.mean_gap += (gap - self.mean_gap) / min(self.gaps, MEMORY_GAPS)
+
+
+class LaneWatch:
+    def __init__(self) -> None:
+        self._lanes: dict[int, _Lane] = {}
+        self._arrived: list[Table] = []  # The lane of each row since the last look.
+        self._frontiers: deque[Place] = deque(maxlen=MEMORY_LOOKS)  # The end of the map at the last looks.
+        self._looks = 0
+        self._dark: dict[int, float] = {}  # By lane, the share of all frames that is absent since its last.
+
+    def note(self, records: Records) -> None:
+        if records.kind in FRAME_KINDS:
+            self._arrived.append(records.rows["lane"].copy())
+
+    def look(self, books: Sequence[EpochEntries], *, caught_up: bool) -> None:
+        """Call it every `LOOK_EVERY_S`. A ledger that has not `caught_up` cannot tell what is absent."""
+        if not caught_up or not books:
+            self._arrived, self._dark = [], {}
+            return
+        newest = books[-1]
+        frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
+        if not self._frontiers or frontier > self._frontiers[-1]:
+            self._frontiers.append(frontier)
+            self._looks += 1
+        self._hear()
+        self._dark = {}
+        for number, lane in list(self._lanes.items()):
+            silence, patience = self._looks - lane.heard_at, lane.patience
+            if silence < patience:
+                continue
+            first = self._frontiers[-min(silence, len(self._frontiers))]
+            absent = _absent_share(books, first, self._frontiers[-1 - ON_THEIR_WAY_LOOKS])
+            if lane.gaps and absent >= lane.share / 2:
+                self._dark[number] = absent
+            elif silence > patience + MEMORY_LOOKS:
+                del self._lanes[number]
+
+    def alarm(self) -> str:
+        """Empty unless a lane is dark."""
+        if not (dark := sorted(self._dark)):
+            return ""
+        names = ", ".join(f"lane {it}" for it in dark[:MOST_NAMED]) + " and others" * (len(dark) > MOST_NAMED)
+        silent_s = LOOK_EVERY_S * (self._looks - max(self._lanes[it].heard_at for it in dark))
+        return (
+            f"lane: Nothing from {names} has been saved for {silent_s:.0f} s, and {max(self._dark.values()):.0%} of "
+            "the detector's frames are absent. Check that the sender runs, and that it reaches the edge nodes."
+        )
+
+    def _hear(self) -> None:
+        if not self._arrived:
+            return
+        counts, self._arrived = np.bincount(np.concatenate(self._arrived)), []
+        heard = np.flatnonzero(counts).tolist()
+        for lane in self._lanes.values():
+            lane.frames *= 1 - 1 / MEMORY_LOOKS
+        for number in heard:
+            lane = self._lanes.setdefault(number, _Lane(self._looks))
+            lane.frames += int(counts[number])
+            if (gap := self._looks - lane.heard_at) and number not in self._dark:
+                lane.learn(gap)
+            lane.heard_at = self._looks
+        total = sum(lane.frames for lane in self._lanes.values())
+        for lane in map(self._lanes.__getitem__, heard):
+            lane.share = lane.frames / total
+
+
+def _absent_share(books: Sequence[EpochEntries], first: Place, end: Place) -> float:
+    """Of the frames in the slices that end after `first`, and not after `end`. Leaps are left out."""
+    captured = included = 0
+    for book in reversed(books):
+        run, begin = book.epoch.run, book.epoch.first_frame
+        if (run, begin + book.captured) <= first:
+            break
+        if book.sparse or (run, begin) >= end:
+            continue
+        width = book.grid.slice_frames
+        low = max(first.frame - begin, 0) // width if run == first.run else 0
+        high = None if (run, begin + book.captured) <= end else (end.frame - begin) // width
+        captured += int(book.slices["captured"][low:high].sum())
+        included += int(book.slices["included"][low:high].sum())
+    return 1 - included / captured if captured else 0.0
