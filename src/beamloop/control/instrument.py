@@ -4,13 +4,17 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 """
 
 import asyncio
+import math
 import secrets
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from typing import Protocol, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
-from beamloop.errors import Refused
+from beamloop.control.readable import RUN_LIMIT
+from beamloop.errors import BeamloopError, Refused
 from beamloop.model.header import DetectorHeader
 from beamloop.net.calls import Done, Router
 from beamloop.net.health import Health, answer_health
@@ -20,6 +24,9 @@ Setting: TypeAlias = dict[str, float | str]
 
 MAX_SERIES = 32  # In one reading. Later ones wait until the agent has given these their runs.
 BEHIND_KEPT_S = 0.15
+RUNS_A_SECOND = 10  # More than any detector is armed, on average. No counter assigns runs faster by itself.
+AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run.
+MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 _START = "/start:"
 
@@ -30,7 +37,7 @@ class Series(msgspec.Struct, frozen=True):
     id: str  # Never used for another arming. Detectors reuse their own ids, so add something random.
     first_frame: int
     captured: int  # One more than the newest frame's number; `first_frame` while there is none.
-    run: int | None = None  # Frames can be sent once the agent has assigned this.
+    run: int | None = None  # Frames can be sent once this has been assigned.
     ended: bool = (
         False  # `captured` is final, so the last epoch can close. Implied once a later series is listed.
     )
@@ -53,6 +60,8 @@ class Series(msgspec.Struct, frozen=True):
     recorded: bool = False
     # A recent frame's number, and how many seconds ago it was taken. It improves clock times and the rate.
     frame_age: tuple[int, float] | None = None
+    # `serve_counter` fills it in while it has a `RunPermit`: the only run that an agent may give it. 0: none.
+    reserved_run: int | None = None
 
 
 def series_id(name: str, start: int) -> str:
@@ -74,13 +83,31 @@ def twin_of(series: Series, known: Collection[str]) -> str | None:
     return namesakes[-1] if start == "0" or namesakes == [series_id(name, 0)] else None
 
 
+class RunPermit(msgspec.Struct, frozen=True):
+    """Lets one start of one counter number its series, also while no agent can. All of it is committed."""
+
+    counter: str  # As `Numbering.counter`.
+    next_run: int  # No run from here on has been used, or will be by anybody else.
+    counted_run: int  # The newest that the epoch map has.
+
+
+class Numbering(msgspec.Struct, frozen=True):
+    """What a counter says of the runs that it gives."""
+
+    counter: str  # Differs whenever it may have forgotten some.
+    next_run: int  # All that it has reserved lie below. 0 until it has taken a permit.
+    knows_rivals: bool  # It assigns nothing by itself while another counter may serve the same detector.
+
+
 class ReadCounter(Message, frozen=True):
     # The ids of the series that the agent has come to. A restarted counter may not know that it has a run.
     current: tuple[str, ...] = ()
+    permit: RunPermit | None = None
 
 
 class CounterReading(Message, frozen=True):
     series: tuple[Series, ...]  # Oldest first, empty before the first arming. All but the last have ended.
+    numbering: Numbering | None = None
 
 
 class AssignRun(Message, frozen=True):
@@ -135,6 +162,81 @@ class Knobs(Protocol):
         """Halt every knob."""
 
 
+class SharedCounter(Protocol):
+    """One of several counters that can serve the same detector."""
+
+    def tenure(self) -> int:
+        """A number that differs each time that this counter takes over."""
+
+    def read_alone(self) -> Sequence[Series]:
+        """The series. Raises `Refused` unless it is known that no other counter serves."""
+
+    def assign_alone(self, series: str, run: int) -> None: ...
+
+
+class _Runs:
+    """The runs that a counter reserves for its series. Pure.
+
+    - Once it has a permit, every run comes from here. So agent and counter give a series the same, whoever is first.
+    - No number is reserved twice. A counter that restarts has another name, and needs a new permit.
+    - A series that the counter gave a run by itself stays listed until an agent has committed that run.
+    """
+
+    def __init__(self, tenure: int) -> None:
+        self.tenure = tenure
+        self.name, self.next_run = secrets.token_hex(8), 0
+        self._reserved: dict[str, tuple[int, float]] = {}  # By series without a run: its run, and since when.
+        self._uncounted: dict[str, int] = {}  # The runs that it has assigned by itself.
+        self._seen: dict[str, Series] = {}
+
+    def take(self, permit: RunPermit, listed: Sequence[Series]) -> None:
+        """The first permit waits while a series lacks a run, since an agent may have chosen one for it."""
+        if permit.counter != self.name or (not self.next_run and _lacking_runs(listed)):
+            return
+        self._uncounted = {name: run for name, run in self._uncounted.items() if run > permit.counted_run}
+        used = [] if self.next_run else [it.run for it in listed if it.run and it.run < RUN_LIMIT]
+        if (next_run := max(permit.next_run, max(used, default=0) + 1)) > self.next_run:
+            self.next_run, self._reserved = next_run, {}
+
+    def with_reserved(self, listed: Sequence[Series], now: float) -> Sequence[Series]:
+        """Reserves a run for each series that lacks one, and returns the list as the agent must see it."""
+        if not self.next_run:
+            return listed
+        before, self._reserved = self._reserved, {}
+        for series in _lacking_runs(listed):
+            self._reserved[series.id] = before.get(series.id) or (self.next_run, now)
+            self.next_run += series.id not in before
+        ids = {it.id for it in listed}
+        dropped = [it for it in self._seen.values() if it.id not in ids and it.run and self._uncounted]
+        whole = [*(replace(it, may_grow=not it.ended, unsaved_from=None) for it in dropped), *listed]
+        self._seen = {it.id: it for it in whole}
+        runs = self._uncounted | {name: run for name, (run, _) in self._reserved.items()}
+        return [
+            it if it.run is not None and it.id not in runs else replace(it, reserved_run=runs.get(it.id, 0))
+            for it in whole
+        ]
+
+    def is_overdue(self, now: float) -> bool:
+        """Whether the oldest series that lacks a run has waited long enough for the agent."""
+        waited = any(now >= since + AGENT_WAIT_S for _, since in self._reserved.values())
+        return waited and len(self._uncounted) < MAX_UNCOUNTED_SERIES
+
+    def assign_oldest(self) -> tuple[str, int]:
+        """Returns the series and its run."""
+        name = next(iter(self._reserved))
+        self._uncounted[name] = run = self._reserved.pop(name)[0]
+        self._seen[name] = replace(self._seen[name], run=run)
+        return name, run
+
+
+def _lacking_runs(listed: Sequence[Series]) -> list[Series]:
+    """Leaves out those without frames that the agent has passed over."""
+    with_run = max((n for n, series in enumerate(listed) if series.run is not None), default=-1)
+    return [
+        it for n, it in enumerate(listed) if it.run is None and (n > with_run or it.captured > it.first_frame)
+    ]
+
+
 class _Window:
     """The series of one reading. Those that had no room in an earlier one are late by the time that they waited."""
 
@@ -144,7 +246,8 @@ class _Window:
         self._waited: dict[str, tuple[float, int]] = {}
 
     def over(self, listed: Sequence[Series], current: Collection[str], now: float) -> tuple[Series, ...]:
-        with_run = max((n for n, series in enumerate(listed) if series.run is not None), default=-1)
+        counted = (n for n, it in enumerate(listed) if it.run is not None and not it.reserved_run)
+        with_run = max(counted, default=-1)
         reached = max((n for n, series in enumerate(listed) if series.id in current), default=-1)
         # The agent remembers the runs of one reading up to its current series, and would take older ones for new.
         first = max(min(with_run, len(listed) - MAX_SERIES), reached + 1 - MAX_SERIES, 0)
@@ -170,14 +273,40 @@ class _Window:
 
 
 def serve_counter(
-    router: Router, read: Callable[[], Sequence[Series]], assign: Callable[[str, int], None]
+    router: Router,
+    read: Callable[[], Sequence[Series]],
+    assign: Callable[[str, int], None],
+    shared: SharedCounter | None = None,
 ) -> None:
-    """`assign(series id, run)` is called for each series that `read` lists without a run."""
+    """`assign(series id, run)` is called for each series that `read` lists without a run.
 
-    window = _Window()
+    Once an agent has read this counter, that also happens while the agents or the control store are away.
+    """
+    window, runs, read_at = _Window(), _Runs(0), -math.inf
+
+    def own_runs() -> _Runs:
+        nonlocal runs
+        if shared and shared.tenure() != runs.tenure:
+            runs = _Runs(shared.tenure())
+        return runs
 
     async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
-        return CounterReading(window.over(read(), request.current, asyncio.get_running_loop().time()))
+        nonlocal read_at
+        listed, own, read_at = read(), own_runs(), asyncio.get_running_loop().time()
+        if request.permit:
+            own.take(request.permit, listed)
+        series = window.over(own.with_reserved(listed, read_at), request.current, read_at)
+        return CounterReading(series, Numbering(own.name, own.next_run, shared is not None))
+
+    async def keep_assigning() -> None:
+        while True:
+            await asyncio.sleep(1 / RUNS_A_SECOND)
+            own, now = own_runs(), asyncio.get_running_loop().time()
+            if own.next_run and (now > read_at + 1 / RUNS_A_SECOND or own.is_overdue(now)):
+                with suppress(BeamloopError):
+                    own.with_reserved(shared.read_alone() if shared else read(), now)
+                    if own.is_overdue(now):
+                        (shared.assign_alone if shared else assign)(*own.assign_oldest())
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:
         if any(series.id == request.series and series.run is None for series in read()):
@@ -186,6 +315,7 @@ def serve_counter(
 
     router.call(ReadCounter, answer_read)
     router.call(AssignRun, answer_assign)
+    router.background.append(keep_assigning)
     answer_health(router, Health)  # A gateway with more to report replaces this afterwards.
 
 

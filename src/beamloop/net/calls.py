@@ -3,8 +3,8 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, closing, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
+from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from typing import Any, NoReturn, TypeVar
 
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable, WrongRequest
@@ -51,6 +51,9 @@ class Router:
     def __init__(self) -> None:
         self._calls: dict[type[Message], Callable[[Any, memoryview], Awaitable[Answer]]] = {}
         self._sessions: dict[type[Message], Callable[[Any, Connection], Awaitable[None]]] = {}
+        self.background: list[
+            Callable[[], Coroutine[Any, Any, None]]
+        ] = []  # Run while a host listens with it.
 
     def call(self, kind: type[M], answer: Callable[[M, memoryview], Awaitable[Answer]]) -> None:
         """Answer these requests concurrently. A `BeamloopError` reaches the caller as `Refused`."""
@@ -90,6 +93,19 @@ class Router:
             reply = Refusal(str(error), isinstance(error, InputError))
         message, payload = reply if isinstance(reply, tuple) else (reply, [])
         connection.send(message, *payload, call=packet.call)
+
+
+@contextmanager
+def running_background(
+    handler: object, spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[Any]]
+) -> Iterator[None]:
+    """Run a handler's `Router.background` for the length of the block. For `Host.listen`."""
+    tasks = [spawn(work()) for work in handler.background] if isinstance(handler, Router) else []
+    try:
+        yield
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 class Caller:

@@ -5,7 +5,7 @@ import logging
 import os
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Container
+from collections.abc import AsyncIterator, Callable, Container, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing
 from functools import cached_property
@@ -16,6 +16,7 @@ from typing import Any, TypeVar, cast
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import is_host, split_address
+from beamloop.net.calls import running_background
 from beamloop.net.computing import compute
 from beamloop.net.corruption import note_corruption
 from beamloop.net.disk import FolderDisk
@@ -141,10 +142,10 @@ class RealHost:
                 )
             if digest is not None:
                 tune_for_frames(listener)
-            accepting = asyncio.create_task(self._accept(listener, handler, digest))
-            accepting.add_done_callback(_report_bug)
+            accepting = spawn(self._accept(listener, handler, digest))
             try:
-                yield
+                with running_background(handler, spawn):
+                    yield
             finally:
                 accepting.cancel()
                 await asyncio.wait([accepting])
@@ -205,6 +206,13 @@ async def _open(peer: str, transport: handshake.Transport, attach: Attach) -> Co
         return await open_bulk(peer, attach)
     await attach(connection := StreamConnection(peer))
     return connection
+
+
+def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    """Start a task that nobody awaits. If it fails, that is reported as a bug."""
+    task = asyncio.create_task(work)
+    task.add_done_callback(_report_bug)
+    return task
 
 
 def _report_bug(task: asyncio.Task[None]) -> None:

@@ -6,6 +6,7 @@ receivers, since one that is silent cannot tell a restarted gateway that it hold
 
 import asyncio
 import logging
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -26,8 +27,9 @@ from beamloop.adapters.dectris.protocol import (
     ReportSightings,
     SeriesKnown,
 )
+from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.config.cluster import Cluster
-from beamloop.control.instrument import Series, serve_counter
+from beamloop.control.instrument import AGENT_WAIT_S, Series, serve_counter
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, answer_health
@@ -47,7 +49,7 @@ def copy_on_disk(host: Host) -> BookCopy | None:
     copy = None
     with suppress(OSError, msgspec.DecodeError):
         resumed = msgspec.msgpack.decode(host.disk.read(_SERIES_FILE), type=Arming)
-        copy = BookCopy([Noted(resumed, resumed.first_frame)], 1, [])
+        copy = BookCopy([Noted(resumed, resumed.first_frame, resumed.run)], 1, [])
         copy = replace(copy, holders=msgspec.msgpack.decode(host.disk.read(_HOLDERS_FILE), type=Holders))
     return copy
 
@@ -68,6 +70,7 @@ class Counter:
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
         self._stream = Lateness(config.counter_lag_s, cluster.detector.stream_delay_s)
         self._clock_alarm = ""
+        self._not_leading_at: dict[int, float] = {}  # By the place of each other gateway.
         self._lead = Lead(place, self._stream, host.random, copy, host.now())
         if not self._others:
             self._lead.lead_alone(host.now())
@@ -76,7 +79,7 @@ class Counter:
         self.router = Router()
         self.router.call(ReportSightings, lambda report, _: self._note(report))
         self.router.call(AskLead, self._state)
-        serve_counter(self.router, self._read, self._assign)
+        serve_counter(self.router, self._read, self._assign, self)
         answer_health(self.router, self._health)
 
     async def keep_looking(self) -> None:
@@ -121,6 +124,24 @@ class Counter:
             raise Unreachable("None of its addresses answers.")
         return await self._others[leader].call(report, SeriesKnown, timeout_s=_REPORT_TIMEOUT_S)
 
+    def tenure(self) -> int:
+        return self._lead.book.id if self._lead.book else 0
+
+    def read_alone(self) -> list[Series]:
+        return self._sole_book().read(self._host.now())
+
+    def assign_alone(self, series: str, run: int) -> None:
+        self._sole_book().assign(series, run)
+
+    def _sole_book(self) -> SeriesBook:
+        """Raises `Refused` unless each other gateway has just been found to stand by, or to have no process."""
+        since = self._host.now() - AGENT_WAIT_S
+        if self._lead.book is None or any(
+            self._not_leading_at.get(n, -math.inf) < since for n in self._others
+        ):
+            raise Refused("Another gateway may be serving the counter.")
+        return self._lead.book
+
     async def _note(self, report: ReportSightings) -> SeriesKnown:
         if (book := self._lead.book) is None:
             raise Refused("This gateway is standing by.")
@@ -146,12 +167,18 @@ class Counter:
                         log.warning("cannot write %s, so a restart may begin a new run: %s", name, error)
 
     async def _ask(self, place: int) -> LeadState | None:
+        asked_at = self._host.now()
         try:
-            return await self._others[place].call(AskLead(), LeadState, timeout_s=ANSWER_WITHIN_S)
-        except (Unreachable, Refused) as error:
-            if isinstance(error, NotListening) and self._lead.book:
+            state = await self._others[place].call(AskLead(), LeadState, timeout_s=ANSWER_WITHIN_S)
+        except NotListening:
+            self._not_leading_at[place] = asked_at
+            if self._lead.book:
                 self._lead.book.note_dead(place, self._host.now())
-        return None
+            return None
+        except (Unreachable, Refused):
+            return None
+        self._not_leading_at[place] = -math.inf if state.leading else asked_at
+        return state
 
     async def _state(self, _: AskLead, __: memoryview) -> LeadState:
         return self._lead.state(self._host.now())

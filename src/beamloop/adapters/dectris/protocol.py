@@ -64,6 +64,7 @@ class Arming(msgspec.Struct):
     announced: float = math.inf  # The most images that it can have.
     header: DetectorHeader | None = None
     listed_as: str | None = None  # To the agent. Empty until it is listed. None: as `id`.
+    run: int | None = None  # The agent may not have heard of it.
 
 
 class Noted(msgspec.Struct, frozen=True):

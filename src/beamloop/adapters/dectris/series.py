@@ -115,7 +115,7 @@ def _if_short(entry: _Entry) -> tuple[str, ...]:
 
 class SeriesBook:
     def __init__(self, stream: Lateness, random: Random, copy: BookCopy | None, now: float) -> None:
-        self._id = random.getrandbits(62)
+        self.id = random.getrandbits(62)
         copy = copy or BookCopy([], 0, [])
         self._stream, self._quiet, self._fed_at = stream, False, now
         self._imaged: _Entry | None = None  # The latest series that has images.
@@ -206,7 +206,7 @@ class SeriesBook:
         waiting = [it.arming.id for it in asked if it.arming.id not in ready and (it.run or it in to_come)]
         imaged = (pair for pair in zip(sighted, report.sightings, strict=True) if pair[1].images)
         punctual = [False, *(entry.count.is_punctual(it.times_s[1], now) for entry, it in imaged)]
-        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, punctual[-1])
+        return SeriesKnown(self.id, [it.arming.id for it in sighted], ready, waiting, punctual[-1])
 
     def note_dead(self, place: int, now: float, but: range = range(0)) -> None:
         """The process that has this gateway's port, if any, has no other receivers. So they hold nothing any more."""
@@ -217,7 +217,7 @@ class SeriesBook:
     def assign(self, listed_as: str, run: int) -> None:
         for entry in self._entries[: self._listed]:
             if entry.listed_as == listed_as:
-                entry.run = run
+                entry.run = entry.arming.run = run
 
     def read(self, now: float) -> list[Series]:
         over = (front := self._front) and (front.ended or now > front.active_at + _AWAIT_END_S)

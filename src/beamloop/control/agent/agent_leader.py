@@ -16,7 +16,7 @@ from beamloop.control.agent import rules
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer
-from beamloop.control.agent.counter import saved_frames
+from beamloop.control.agent.counter import run_permits, saved_frames
 from beamloop.control.agent.counter.dating import Dating
 from beamloop.control.agent.counter.timestamps import OutageDating
 from beamloop.control.agent.devices import Devices
@@ -65,7 +65,9 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
     headers = HeaderCheck(catalogue.geometry_of, head.setting)
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
     timeline.run_floor = run_floor
-    return Sequencer(cluster, head, timeline, catalogue, host.name, host.now()), sequence, opened
+    sequencer = Sequencer(cluster, head, timeline, catalogue, host.name, host.now())
+    timeline.run_floor = max(run_floor, head.counter.run_floor)  # These runs are of no other past.
+    return sequencer, sequence, opened
 
 
 def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float) -> None:
@@ -167,9 +169,10 @@ class AgentLeader:
             self._read_now.clear()
 
     async def _read_counter(self, mover: Mover, outages: OutageDating) -> bool:
-        sequencer, sent = self.sequencer, self._host.now()
+        sequencer, sent, sent_unix_s = self.sequencer, self._host.now(), self._host.unix_time()
         try:
-            listed = await self._devices.read_counter(sequencer.counting.current_series)
+            permit = run_permits.permit_of(sequencer)
+            listed = await self._devices.read_counter(sequencer.counting.current_series, permit)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
                 for series in listed:
@@ -183,7 +186,8 @@ class AgentLeader:
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover, outages)
         await outages.prepare(listed, span)
-        sequencer.counting.on_counter(listed, span)
+        with run_permits.noting(sequencer, self._devices.numbering, sent_unix_s, span.received):
+            sequencer.counting.on_counter(listed, span)
         self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
         self._note("step", sequencer.counting.counter_trouble)
         return True

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.instrument import KnobReading, Series, Setting
+from beamloop.control.instrument import KnobReading, Numbering, Series, Setting
 from beamloop.control.readable import MAX_NAME_CHARS, RUN_LIMIT, distance_in, shortened
 from beamloop.errors import InputError, Refused
 from beamloop.science.geometry.layout import PHOTON_EV
@@ -84,6 +84,14 @@ def checked_reading(config: InstrumentConfig, reading: KnobReading, knobs: Colle
     )
 
 
+def checked_numbering(numbering: Numbering | None, counters: int) -> Numbering | None:
+    """None unless this counter can be trusted to number its series alone. `counters`: how many there are."""
+    if numbering is None or (counters > 1 and not numbering.knows_rivals):
+        return None
+    is_sound = len(numbering.counter) <= MAX_NAME_CHARS and 0 <= numbering.next_run <= HIGHEST_OWN_RUN
+    return numbering if is_sound else None
+
+
 def checked_series(series: Series) -> Series:
     """Raises `Refused` for one that cannot be stored."""
     if len(series.id) > MAX_NAME_CHARS:
@@ -92,6 +100,8 @@ def checked_series(series: Series) -> Series:
         raise Refused(f"A series begins at frame {series.first_frame}, which no frame can be.")
     if not all(abs(it) <= MAX_LATE_S for it in (series.late_s, series.behind_s)):
         raise Refused("The `late_s` or `behind_s` of a series is no number of seconds.")
+    if not 0 <= (series.reserved_run or 0) < RUN_LIMIT:
+        raise Refused(f"The counter has reserved run {series.reserved_run}, which no run can be.")
     if series.run is not None and not 0 <= series.run <= HIGHEST_OWN_RUN:
         return replace(series, run=None, warnings=(*series.warnings, ODD_RUN))
     return series

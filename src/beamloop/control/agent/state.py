@@ -1,7 +1,7 @@
 """What an agent leaves in the store for its successor, and the changes that are on their way there.
 
-The agent decides in memory and commits afterwards, in order. No client hears a reply, no detector a run and no motor
-a command before it is committed.
+The agent decides in memory and commits afterwards, in order. No client hears a reply, no counter a run or a permit
+and no motor a command before it is committed.
 """
 
 import math
@@ -64,6 +64,15 @@ class LastStop(msgspec.Struct, frozen=True):
         return is_undated and command.epoch == self.epoch and not trial_behind(command.id)
 
 
+class PermittedCounter(msgspec.Struct, frozen=True):
+    """The counter that may number its series. By `unix_s` it had used no run from `next_run` on."""
+
+    name: str = ""
+    next_run: int = 0
+    unix_s: float = 0.0
+    run_floor: int = 0  # Earlier counters may have used the runs up to this one.
+
+
 class AgentState(msgspec.Struct):
     runs: dict[str, int] = {}  # Of the newest series, oldest first.
     setting: Setting = {}  # These four are of the last steady epoch.
@@ -97,6 +106,7 @@ class AgentState(msgspec.Struct):
     counter_rests: bool = False  # So its last rise does not tell a successor when it was last read.
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
+    counter: PermittedCounter = PermittedCounter()
 
     @property
     def retuning(self) -> bool:

@@ -10,6 +10,7 @@ import asyncio
 from contextlib import closing
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.instrument import RUNS_A_SECOND
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.readable import RUN_LIMIT
 from beamloop.net.host import Host
@@ -19,7 +20,6 @@ from beamloop.storage.client import LogClient
 SILENT_FOR_S = 3.0
 STALLED_FOR_S = 15.0
 ASK_EVERY_S = 0.1
-RUNS_A_SECOND = 10  # More than any detector is armed, on average.
 # Without a date to count from, so much time is taken to have passed, plus the clock's place in a cycle. So a later
 # start from the same folders still leaps further. A clock that never came round would use up the run numbers.
 UNKNOWN_TIME_S, CYCLE_S = 86_400.0, 100 * 86_400.0

@@ -11,8 +11,9 @@ from pathlib import Path
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.errors import Unreachable
 from beamloop.net.access import addresses_across, credentials_of, folder_of, membership_of
+from beamloop.net.calls import running_background
 from beamloop.net.host import Connection, Digest, Disk, Handler
-from beamloop.net.real import CONNECT_TIMEOUT_S, RealHost
+from beamloop.net.real import CONNECT_TIMEOUT_S, RealHost, spawn
 from beamloop.net.wire import Buffer, Message, Packet
 from beamloop.sim.launch.conditions import POLL_S, Conditions, Routes, Told
 from beamloop.sim.launch.disk import FaultyDisk
@@ -65,7 +66,8 @@ class RigHost(RealHost):
 
         # Only detector lanes dial a port with a digest.
         async with super().listen(address, cuttable if digest is None else handler, digest=digest):
-            yield
+            with running_background(handler if digest is None else None, spawn):
+                yield
 
 
 class _Cuttable:

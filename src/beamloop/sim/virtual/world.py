@@ -9,6 +9,7 @@ from random import Random
 from typing import Any, NamedTuple, TypeVar
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
+from beamloop.net.calls import running_background
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Handler
 from beamloop.net.real import CONNECT_TIMEOUT_S
@@ -99,7 +100,8 @@ class VirtualHost:
         world.listeners[address] = listener = _Listener(self, handler, digest, {})
         world.owners[address] = self.name
         try:
-            yield
+            with running_background(handler, self.spawn):
+                yield
         finally:
             if world.listeners.get(address) is listener:
                 del world.listeners[address]

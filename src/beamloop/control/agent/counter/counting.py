@@ -92,7 +92,10 @@ class Counting:
             if series.id not in self._head.runs and (twin := twin_of(series, self._head.runs)):
                 self._name_run(series, self._head.runs[twin])
                 self._epochs.write(span.received)
-            run = self._head.runs.get(series.id) or series.run or timeline.next_run
+            if (series.run or 0) > timeline.run:  # Its frames are saved under that, whatever it was called.
+                self._head.runs.pop(series.id, None)
+            free_run = timeline.next_run if series.reserved_run is None else series.reserved_run
+            run = self._head.runs.get(series.id) or series.run or free_run
             if series.id not in self._head.runs and run > timeline.run:
                 over = series.remembered or (series is not listed[-1] and not series.may_grow)
                 if series.captured == series.first_frame and over:

@@ -1,0 +1,63 @@
+"""The gateway saves a series that is armed while the store or the agent is away. A cluster in virtual time."""
+
+import asyncio
+
+import pytest
+
+from tests.adapters.stream2 import end, start
+from tests.adapters.test_dectris import Beamline, frames
+from tests.adapters.test_dectris_series import Dealt
+
+
+@pytest.mark.parametrize("standby", [False, True])
+@pytest.mark.parametrize("away", ["store", "agent"])
+def test_series_are_saved_during_an_outage_and_counted_after_it(away, standby):
+    beamline = Beamline(standby=standby)
+
+    async def story():
+        beamline.world.kill(away)
+        for series in range(1, 51):
+            beamline.queue += [start(series, number_of_images=2), *frames(0, 1, series=series), end(series)]
+            await asyncio.sleep(0.2)
+        await asyncio.sleep(1.5)
+        assert sorted(beamline.pixels) == [(run, frame) for run in range(1, 51) for frame in (0, 1)]
+        beamline.world.start(away)
+        await beamline.until(lambda: beamline.seen.current and beamline.seen.current.run == 50)
+        assert await beamline.counts_when_final() == [[2, 2]] * 50
+
+    beamline.run(story)
+
+
+def test_a_gateway_that_restarts_in_the_outage_carries_on_the_run_that_it_gave():
+    beamline = Beamline()
+
+    async def story():
+        beamline.world.kill("agent")
+        beamline.queue += [start(), *frames(*range(10))]
+        await asyncio.sleep(2)
+        beamline.world.kill("gateway")
+        beamline.world.start("gateway")
+        beamline.queue += frames(*range(10, 20))
+        await asyncio.sleep(2)
+        assert sorted(beamline.pixels) == [(1, frame) for frame in range(20)]
+        beamline.world.start("agent")
+        beamline.queue.append(end())
+        assert await beamline.counts_when_final() == [[20, 20]]
+
+    beamline.run(story)
+
+
+def test_a_gateway_that_cannot_hear_its_rival_holds_its_images():
+    """The rival may be the one that the agent reads, and then the series would have two runs."""
+    beamline = Dealt()
+
+    async def story():
+        cuts = beamline.world.partition(["gateway"], ["standby", "agent"])
+        await asyncio.sleep(6)
+        beamline.sockets["gateway"].append(start())
+        await beamline.deal(range(200), 1)
+        beamline.world.heal(cuts)
+        beamline.sockets["gateway"].append(end())
+        assert await beamline.counts_when_final() == [[200, 200]]
+
+    beamline.run(story)
