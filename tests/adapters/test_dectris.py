@@ -121,6 +121,11 @@ class Beamline:
     def results(self):
         return [result for _, result in sorted(self.seen.results.items())]
 
+    @property
+    def runs(self):
+        """In order. Numbers are left out when another gateway takes over."""
+        return sorted({result.run for result in self.results})
+
     def reduce(self, run, frames, info):
         self.photon_evs |= dict(zip(info["frame"].tolist(), info["photon_ev"].tolist(), strict=True))
         self.pixels |= {(run, int(n)): it.item() for n, it in zip(info["frame"], frames, strict=True)}
@@ -352,7 +357,8 @@ def test_with_a_standby_either_gateway_can_fail_and_runs_and_settings_stay_right
             beamline.jet_um, moved_at[series] = float(series), beamline.number
             await beamline.expose(370, series=series)
             now = beamline.seen.current
-            assert (now.kind, now.run, now.setting["jet_um"]) == ("steady", series, series)
+            assert (now.kind, now.run, now.setting["jet_um"]) == ("steady", beamline.runs[series - 1], series)
+            assert len(beamline.runs) == series
             assert not now.edge.stale or fault == "cut from gateway"
             undo()
             await beamline.expose(300 - 7 * seed, series=series)
@@ -366,8 +372,9 @@ def test_with_a_standby_either_gateway_can_fail_and_runs_and_settings_stay_right
     beamline.run(story)
     for it in beamline.results:
         if it.kind == "steady" and it.edge.coverage.captured:
-            after = it.setting["jet_um"] == it.run
-            assert it.first_frame >= moved_at[it.run] if after else it.end_frame <= moved_at[it.run]
+            series = beamline.runs.index(it.run) + 1
+            after = it.setting["jet_um"] == series
+            assert it.first_frame >= moved_at[series] if after else it.end_frame <= moved_at[series]
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "cut from agent", "cut from gateway"])

@@ -214,7 +214,7 @@ def test_a_leader_that_wakes_with_an_earlier_series_does_not_end_the_one_of_a_st
         beamline.world.resume("gateway")
         await beamline.deal(range(100, 300), 2)
         shown = beamline.seen.current
-        assert (shown.run, shown.kind, shown.edge.stale) == (1, "steady", False)
+        assert (shown.run, shown.kind, shown.edge.stale) == (beamline.runs[0], "steady", False)
         beamline.sockets["gateway"].append(end(2))
         assert await beamline.counts_when_final() == [[300, 300], [5, 5]]
 

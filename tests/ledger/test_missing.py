@@ -56,3 +56,41 @@ def test_a_stray_frame_does_not_lengthen_the_last_transition_of_a_run_whose_end_
         assert (result.end_frame, result.edge.coverage.fraction) == (last.end_frame, 1)
 
     hutch.run(story)
+
+
+def in_two_racks():
+    hutch = Hutch(edges=4)
+    nodes = (
+        replace(it, rack=str(int(it.name[-1]) // 2)) if it.role == "edge" else it for it in hutch.cluster.node
+    )
+    hutch.cluster = replace(hutch.cluster, node=tuple(nodes))
+    return hutch
+
+
+def test_a_rack_that_stays_dead_does_not_keep_an_epoch_with_absent_frames_from_being_final():
+    hutch = in_two_racks()
+
+    async def story():
+        hutch.unsent = lambda frames: frames % 100 == 0
+        await asyncio.sleep(1)
+        hutch.world.power_loss("edge2"), hutch.world.power_loss("edge3")
+        await asyncio.sleep(1)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_ledger_that_does_not_hear_a_rack_calls_no_saved_frame_missing():
+    hutch = in_two_racks()
+
+    async def story():
+        hutch.world.partition(["ledger0", "ledger1"], ["edge2", "edge3"])
+        await asyncio.sleep(3)
+        hutch.change()
+        for _ in range(200):
+            await asyncio.sleep(0.1)
+            assert not any(it.edge.missing for it in hutch.seen.results.values())
+        hutch.world.heal()
+        await hutch.finish()
+
+    hutch.run(story)

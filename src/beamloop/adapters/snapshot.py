@@ -142,7 +142,7 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
             lacking, mark = testimony.noted_after(sequence) if silent else (lacking, testimony.watermark)
             for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
                 snapshot.map.apply(_of_the_map(writes), None)
-        snapshot = snapshot._replace(silent=frozenset([silent] if silent else ()))
+        snapshot = snapshot._replace(silent=frozenset(silent))
     return snapshot
 
 

@@ -124,7 +124,7 @@ class Agent:
 
     async def _read_ahead(self) -> None:
         """So that a restore has little of the witness left to read, and another past is noticed."""
-        testimony, _ = await self._witness.gather()
+        testimony, _ = await self._witness.gather(whole=False)
         self._set_apart = testimony.set_apart
 
     async def _check_rate(self) -> None:

@@ -16,8 +16,9 @@ from beamloop.control.agent import rules
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer
-from beamloop.control.agent.counter import run_permits, saved_frames
+from beamloop.control.agent.counter import saved_frames
 from beamloop.control.agent.counter.dating import Dating
+from beamloop.control.agent.counter.run_permits import RunPermits
 from beamloop.control.agent.counter.timestamps import OutageDating
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
@@ -30,7 +31,7 @@ from beamloop.control.log.contents import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KE
 from beamloop.control.reasons import with_failure
 from beamloop.control.steering import SubmitCommand, read_decision
 from beamloop.control.store import Store
-from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.model.commands import Command, Reply
 from beamloop.net.host import Host
 
@@ -65,9 +66,7 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
     headers = HeaderCheck(catalogue.geometry_of, head.setting)
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
     timeline.run_floor = run_floor
-    sequencer = Sequencer(cluster, head, timeline, catalogue, host.name, host.now())
-    timeline.run_floor = max(run_floor, head.counter.run_floor)  # These runs are of no other past.
-    return sequencer, sequence, opened
+    return Sequencer(cluster, head, timeline, catalogue, host.name, host.now()), sequence, opened
 
 
 def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float) -> None:
@@ -98,6 +97,7 @@ class AgentLeader:
         self._store = store
         self._term = term
         self._devices = devices
+        self._permits = RunPermits(sequencer, one_counter=devices.has_one_counter)
         devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
         self._read_now = asyncio.Event()  # A command waits for the next reading.
@@ -113,6 +113,7 @@ class AgentLeader:
             tasks.create_task(self._keep_deciding(mover))
             tasks.create_task(self.committer.keep_committing())
             tasks.create_task(self.committer.keep_noting())
+            tasks.create_task(self.committer.keep_choosing_dispensable())
             tasks.create_task(mover.keep_ordering())
             for name in self.sequencer.head.blockers:
                 tasks.create_task(mover.await_predecessor(name))
@@ -171,7 +172,7 @@ class AgentLeader:
     async def _read_counter(self, mover: Mover, outages: OutageDating) -> bool:
         sequencer, sent, sent_unix_s = self.sequencer, self._host.now(), self._host.unix_time()
         try:
-            permit = run_permits.permit_of(sequencer)
+            permit = self._permits.permit()
             listed = await self._devices.read_counter(sequencer.counting.current_series, permit)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
@@ -179,6 +180,8 @@ class AgentLeader:
                     if series.run is None and (run := sequencer.head.runs.get(series.id)):
                         await self._devices.assign(series.id, run)
         except BeamloopError as error:
+            if isinstance(error, NotListening):
+                self._permits.on_not_listening(self._host.now())
             self._note("counter", f"The frame counter cannot be read: {error}")
             return False
         self._note("counter", None)
@@ -186,7 +189,7 @@ class AgentLeader:
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover, outages)
         await outages.prepare(listed, span)
-        with run_permits.noting(sequencer, self._devices.numbering, sent_unix_s, span.received):
+        with self._permits.noting(self._devices.numbering, span, sent_unix_s):
             sequencer.counting.on_counter(listed, span)
         self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
         self._note("step", sequencer.counting.counter_trouble)

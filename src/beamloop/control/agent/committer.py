@@ -19,10 +19,12 @@ from beamloop.control.store.protocol import fits_one_commit
 from beamloop.errors import Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.host import Host
+from beamloop.storage.copies import Domain
 
 CHANGES_PER_COMMIT = 8
 RETRY_S = 0.03
 NOTE_EVERY_S = 0.5
+PROBE_EVERY_S = 0.2
 SLOWEST_COMMIT_S = 10.0  # A longer one has met an outage, and says nothing of the next.
 
 
@@ -54,6 +56,10 @@ class Committer:
         self._opened = opened
         self._begun = self._done = 0  # Commits.
         self._newest: tuple[int, Watermark] | None = None  # Committed, with the last entry before it.
+        self._dispensable = (
+            sequencer.head.dispensable
+        )  # As the next watermarks say. The store's head has them.
+        self._marked_in = 0  # The latest commit whose watermark was kept.
         self._due = asyncio.Event()
         self._committed = asyncio.Event()
 
@@ -85,6 +91,28 @@ class Committer:
                     with suppress(Unreachable):
                         await self._witness.save(self._entry(sequence, 0, map_writes([], mark)))
                         noted = place
+
+    async def keep_choosing_dispensable(self) -> NoReturn:
+        """Lets the store be opened without a failure domain: see `watermarks`.
+
+        A successor must not rely on such a domain alone either. So it is in the head before any watermark names it,
+        and stays there until one that does not has been kept.
+        """
+        sequencer, head = self._sequencer, self._sequencer.head
+        while True:
+            await asyncio.sleep(PROBE_EVERY_S)
+            wanted = await self._witness.keepers.choose_dispensable(head.dispensable)
+            if wanted == head.dispensable == self._dispensable or sequencer.timeline.epoch is None:
+                continue
+            head.dispensable = tuple(dict.fromkeys((*wanted, *head.dispensable)))
+            sequencer.on_head_changed(self._host.now())
+            await self.flush()
+            self._dispensable, begun = wanted, self._begun
+            while self._marked_in <= begun:
+                await self.confirm_leadership()
+            if head.dispensable != wanted:
+                head.dispensable = wanted
+                sequencer.on_head_changed(self._host.now())
 
     async def keep_committing(self) -> NoReturn:
         changes = self._sequencer.changes
@@ -128,7 +156,7 @@ class Committer:
 
     async def _commit(self, writes: dict[str, bytes], taken: list[Change]) -> None:
         """A watermark is dated only once the one before has landed or never will. Followers' ages rest on that."""
-        unsettled = False
+        unsettled, dispensable = False, self._dispensable
         # A try may have landed unheard, so no later one goes back to an older watermark.
         mark, made_at = (taken[-1].watermark, taken[-1].made_at) if taken else (None, 0.0)
         while True:
@@ -137,24 +165,28 @@ class Committer:
                     await self._lease.commit({})
                 unsettled = True
                 if len(taken) < len(self._sequencer.changes.uncommitted):
-                    await self._keep(
-                        None
-                    )  # The present one may lie beyond a boundary that is not in this commit.
+                    # The present one may lie beyond a boundary that is not in this commit.
+                    await self._keep(mark, dispensable)
                 else:
-                    await self._keep(present := self._sequencer.watermark(now := self._host.now()))
+                    await self._keep(
+                        present := self._sequencer.watermark(now := self._host.now()), dispensable
+                    )
                     mark, made_at = present, now
+                self._marked_in = self._begun if mark else self._marked_in
                 dated = mark and replace(mark, lag_s=mark.lag_s + self._host.now() - made_at)
                 await self._lease.commit(writes | map_writes([], dated))
                 self._newest = (self._next - 1, dated) if dated else self._newest
                 return
             await asyncio.sleep(RETRY_S)
 
-    async def _keep(self, mark: Watermark | None) -> None:
+    async def _keep(self, mark: Watermark | None, dispensable: tuple[Domain, ...] = ()) -> None:
         """It precedes every commit and follows its entry, so an agent that is fenced off has witnessed all it did."""
         try:
             committed_beat = self._newest[1].beat if self._newest else 0
-            follows = Follows(self._opened, self._next - 1) if mark else None
-            await self._witness.keepers.keep(mark, self._lease.term, committed_beat, follows)
+            follows = Follows(self._opened, self._next - 1, self._lease.term) if mark else None
+            await self._witness.keepers.keep(
+                mark, self._lease.term, committed_beat, follows, dispensable, self._sequencer.head.dispensable
+            )
         except Unreachable as error:
             self.trouble = f"The watermark waits. {error}"
             raise

@@ -38,6 +38,7 @@ class Devices:
         self._host = host
         self._config = config
         self._counters = deque(Caller(host, address) for address in config.counters)
+        self.has_one_counter = len(self._counters) == 1
         self._gateway = Caller(host, config.motors) if config.motors else None
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
         self._lags = GatewayLags(config, {}, "")

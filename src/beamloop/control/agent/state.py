@@ -25,6 +25,7 @@ from beamloop.model.epochs import Watermark
 from beamloop.model.indexing import Indexer
 from beamloop.model.tags import Tagging
 from beamloop.model.trials import trial_behind
+from beamloop.storage.copies import Domain
 
 HEAD_KEY = "agent/head"
 MAX_UNCOMMITTED = 1000  # Beyond it the agent resigns, and its successor starts from what the store has.
@@ -107,6 +108,7 @@ class AgentState(msgspec.Struct):
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
     counter: PermittedCounter = PermittedCounter()
+    dispensable: tuple[Domain, ...] = ()  # Every failure domain that a watermark may still call so.
 
     @property
     def retuning(self) -> bool:

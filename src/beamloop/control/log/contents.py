@@ -100,6 +100,12 @@ class ControlLogContents:
         return not _follows(self.kept, self._chain().entries)
 
     @property
+    def has_last_kept_entry(self) -> bool:
+        """Whether the very entry that the newest kept watermark follows has been read."""
+        follows = self.kept.follows
+        return follows is not None and (follows.opened, follows.term, follows.sequence) in self._entries
+
+    @property
     def last(self) -> Entry | None:
         entries = self._chain().entries
         return entries[max(entries)] if entries else None

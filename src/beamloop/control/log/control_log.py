@@ -5,7 +5,7 @@ Each change is witnessed before it is committed, so the witness knows all that t
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import aclosing, suppress
 
 import msgspec
@@ -20,6 +20,7 @@ from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
+from beamloop.storage.copies import enough_answered
 from beamloop.storage.streams import of_streams, stream_kind
 
 __all__ = ["SEQUENCE_KEY", "ControlLog", "ControlLogContents", "Entry", "as_records"]
@@ -65,16 +66,22 @@ class ControlLog:
             await self._log.save(as_records(entry), HEDGE_AFTER_S)
             self._testimony.add(entry)
 
-    async def gather(self, patience_s: float = WAIT_FOR_ALL_S) -> tuple[ControlLogContents, str | None]:
-        """Reads all edge nodes but at most one, so one of any two copies. Also returns the name of that one."""
-        return self._testimony, await self._with_most(self._read_all, patience_s)
+    async def gather(
+        self, patience_s: float = WAIT_FOR_ALL_S, *, whole: bool = True
+    ) -> tuple[ControlLogContents, list[str]]:
+        """Reads all edge nodes but at most one, so one of any two copies. Also returns the names of the silent ones.
+
+        Unless it must be `whole`, a dispensable failure domain may be silent. Any entry may then be missing, but the
+        kept watermark still shows how far the store has come. Raises `Unreachable` if too few answer.
+        """
+        return self._testimony, await self._with_most(self._read_all, patience_s, whole)
 
     def unread(self, batches: BatchSet) -> BatchSet:
         """Those of them that belong to the witness, and that `gather` has not brought."""
         return of_streams(batches, lambda stream: stream_kind(stream) == Kind.WITNESS) - self._read
 
     async def fence(self, term: int, seal: bytes) -> None:
-        """All edge nodes but at most one refuse lower terms from now on, so no such agent can commit again.
+        """Enough edge nodes refuse lower terms from now on, so no such agent can commit again.
 
         If another store has claimed this term or a later one, `ControlLogContents.highest_term` rises above it.
         """
@@ -84,28 +91,38 @@ class ControlLog:
             if kept.seal != seal:
                 self._testimony.highest_term = max(self._testimony.highest_term, term + 1)
 
-        await self._with_most(fence, 0.0)
+        await self._with_most(fence, 0.0, whole=False)
 
     def close(self) -> None:
         self._log.close()
         self.keepers.close()
 
-    async def _with_most(self, ask: Callable[[Node], Awaitable[None]], patience_s: float) -> str | None:
+    async def _with_most(
+        self, ask: Callable[[Node], Awaitable[None]], patience_s: float, whole: bool
+    ) -> list[str]:
+        def is_enough(silent: Collection[str]) -> bool:
+            may_spare = not whole and 1 < len(silent) < len(edges)
+            return enough_answered(silent, self._testimony.kept.dispensable if may_spare else ())
+
         members = self._host.membership.members
         while True:
-            known = members.known
-            silent = await self._with_each(known.read(self._edges), ask, patience_s)
+            edges = (known := members.known).read(self._edges)
+            silent = await self._with_each(edges, ask, patience_s, is_enough)
             # An answer may have named other nodes, or a batch may have moved to one that was read before.
             if members.known is known:
                 break
-        if len(silent) > 1:
+        if not is_enough(silent):
             raise Unreachable(f"It waits for all but one of the edge nodes {', '.join(silent)}.")
-        return next(iter(silent), None)
+        return silent
 
     async def _with_each(
-        self, edges: Sequence[Node], ask: Callable[[Node], Awaitable[None]], patience_s: float
+        self,
+        edges: Sequence[Node],
+        ask: Callable[[Node], Awaitable[None]],
+        patience_s: float,
+        is_enough: Callable[[Collection[str]], bool],
     ) -> list[str]:
-        """Returns the names of those that did not answer. The last one gets only `patience_s`."""
+        """Returns the names of those that did not answer. Those that can be done without get only `patience_s`."""
         silent = {node.name: node for node in edges}
         began = self._host.now()
 
@@ -118,7 +135,7 @@ class ControlLog:
 
         async with asyncio.TaskGroup() as tasks:
             asking = [tasks.create_task(keep_asking(node)) for node in edges]
-            while silent and self._host.now() <= began + (GIVE_UP_S if len(silent) > 1 else patience_s):
+            while silent and self._host.now() <= began + (patience_s if is_enough(silent) else GIVE_UP_S):
                 await asyncio.sleep(RETRY_S / 5)
             for task in asking:
                 task.cancel()

@@ -7,8 +7,8 @@ results, which may be old, until a ledger has published again.
 Another store may still be serving, as after a move to another machine. So the edge nodes are first told to refuse all
 earlier terms, and what the witness holds after that is all that will ever be committed under those.
 
-A store that shows no loss can do without one edge node. One that does cannot: the node that holds the other copy may
-have lost its disk too, and would not know.
+A store that shows no loss can do without one edge node, or a dispensable failure domain. One that does cannot: the
+node that holds the other copy may have lost its disk too, and would not know.
 
 If neither the store nor the witness has anything, the experiment is new or the hutch has lost all. Unless it is known
 to be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
@@ -67,7 +67,7 @@ class Restorer:
     async def attempt(self) -> None:
         """It may return with the store still sealed, if somebody else has come between."""
         witness = self._witness
-        testimony, silent = await witness.gather(self._patience_s)
+        testimony, silent = await witness.gather(self._patience_s, whole=False)
         testimony, held = await self._compared(testimony, silent)
         if not self._awaited_archive:
             heard = self._has_run(testimony) or not self._has_archive() or await self._caught_up()
@@ -80,15 +80,15 @@ class Restorer:
             return
         await witness.fence(floor, self.seal)
         # Only now is the witness complete. A node that was just done without is not waited for again.
-        testimony, silent = await witness.gather(0.0 if silent else self._patience_s)
+        testimony, silent = await witness.gather(0.0 if silent else self._patience_s, whole=False)
         testimony, held = await self._compared(testimony, silent)
         if testimony.highest_term <= floor:
             await self._open(held, testimony, floor)
 
     async def _compared(
-        self, testimony: ControlLogContents, silent: str | None
+        self, testimony: ControlLogContents, silent: list[str]
     ) -> tuple[ControlLogContents, dict[str, bytes]]:
-        """What to go on from, and what the store has. Raises `Unreachable` if it needs the silent node."""
+        """What to go on from, and what the store has. Raises `Unreachable` if it needs a silent node."""
         keys = [SEQUENCE_KEY, WATERMARK_KEY, CLAIM_KEY, OPENED_KEY, FOLLOWS_KEY, RUN_FLOOR_KEY, APPLIED_KEY]
         held = await self._store.read(keys=keys, prefixes=[lease.PREFIX])
         patience_s, self._patience_s = self._patience_s, min(2 * self._patience_s, MAX_PATIENCE_S)
@@ -101,7 +101,11 @@ class Restorer:
         is_old = len(testimony.after(sequence)) > 1 or trails_keepers
         if silent and (SEQUENCE_KEY not in held or is_old):
             raise Unreachable(
-                f"It is empty or old, so it waits for every edge node, and {silent} does not answer."
+                f"It is empty or old, so it waits for every edge node, and {', '.join(silent)} does not answer."
+            )
+        if len(silent) > 1 and not testimony.has_last_kept_entry:
+            raise Unreachable(
+                f"Its last change is on none of the edge nodes that answer. It waits for {', '.join(silent)}."
             )
         self._patience_s = patience_s
         return testimony, held

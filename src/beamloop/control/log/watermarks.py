@@ -7,11 +7,15 @@ A watermark holds only if no boundary below it is missing. So it names the entry
 
 A keeper also remembers the highest term that it has heard of, and no agent of a lower one can commit. A lease could
 not ensure that: after a move to another machine there may be two stores, each with an agent that holds its lease.
+
+Both keepers may lie in one failure domain. But a watermark can name domains as *dispensable*: until a later one that
+does not is kept outside such a domain, none is kept inside it alone. The nodes outside then know of every commit.
 """
 
 import asyncio
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from itertools import compress
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -27,13 +31,14 @@ from beamloop.net.members import ByNode
 from beamloop.net.stamps import FOUNDED_SUFFIX, restarted_since
 from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
-from beamloop.storage.copies import require_name
+from beamloop.storage.copies import Domain, failure_domains, require_name
 from beamloop.storage.placement import in_order_of_preference
 
 COPIES = 2
 ASKED_AT_ONCE = 3  # So that one slow or silent node costs no time.
 ASK_MORE_AFTER_S = 0.2
 TIMEOUT_S, ASK_TIMEOUT_S = 5.0, 2.0
+SILENT_AFTER_S = 0.5
 FILE = "watermark"
 FENCE_FILE = "term"
 MAX_LINES = 4096  # Then the file is begun again.
@@ -47,12 +52,14 @@ class Follows(NamedTuple):
 
     opened: int  # See `Entry`.
     sequence: int
+    term: int = 0  # Release 0.4.0 did not say.
 
 
 class Marked(NamedTuple):
     watermark: Watermark | None = None
     committed_beat: int = 0
     follows: Follows | None = None  # Earlier releases did not say.
+    dispensable: tuple[Domain, ...] = ()
 
 
 class KeepWatermark(Message, frozen=True):
@@ -60,6 +67,7 @@ class KeepWatermark(Message, frozen=True):
     term: int | None = None  # Of the agent that is about to commit.
     committed_beat: int = 0  # Of the newest watermark that the store is known to hold.
     follows: Follows | None = None
+    dispensable: tuple[Domain, ...] = ()
 
 
 class AskKept(Message, frozen=True):
@@ -87,10 +95,11 @@ class Kept(Message, frozen=True):
         None  # Then, if this is not its first process: the Unix time of the first.
     )
     follows: Follows | None = None
+    dispensable: tuple[Domain, ...] = ()
 
     @property
     def marked(self) -> Marked:
-        return Marked(self.watermark, self.committed_beat, self.follows)
+        return Marked(self.watermark, self.committed_beat, self.follows, self.dispensable)
 
 
 class Outranked(Unreachable):
@@ -108,6 +117,7 @@ class _Line(msgspec.Struct, frozen=True):
     beat: int
     committed_beat: int | None = None
     follows: Follows | None = None
+    dispensable: tuple[Domain, ...] = ()
 
 
 def newest(*marks: Watermark | None) -> Watermark | None:
@@ -173,6 +183,7 @@ class WatermarkReplica:
                 self._founded,
                 self._restarted_since,
                 self._kept.follows,
+                self._kept.dispensable,
             )
 
     async def _raise_fence(self, fence: _Fence) -> None:
@@ -181,10 +192,16 @@ class WatermarkReplica:
             self._fence = fence
 
     async def _raise_to(self, offer: KeepWatermark) -> None:
-        new = latest([self._kept, Marked(offer.watermark, offer.committed_beat, offer.follows)])
+        new = latest(
+            [self._kept, Marked(offer.watermark, offer.committed_beat, offer.follows, offer.dispensable)]
+        )
         if offer.watermark and new.watermark and not (self._lines and _place(self._kept) == _place(new)):
             lines, self._lines = self._lines % MAX_LINES, 0
-            besides = {"committed_beat": new.committed_beat, "follows": new.follows}
+            besides = {
+                "committed_beat": new.committed_beat,
+                "follows": new.follows,
+                "dispensable": new.dispensable,
+            }
             line = _line(msgspec.structs.asdict(new.watermark) | besides)
             await self._host.offload(self._write, line, lines == 0)
             self._lines = lines + 1
@@ -193,7 +210,7 @@ class WatermarkReplica:
     def _load(self) -> None:
         def marked(mark: Watermark, line: _Line) -> Marked:
             committed = line.beat - UNCOMMITTED_BEATS if line.committed_beat is None else line.committed_beat
-            return Marked(mark, max(committed, 0), line.follows)
+            return Marked(mark, max(committed, 0), line.follows, line.dispensable)
 
         self._kept = latest(map(marked, self._read(FILE, Watermark), self._read(FILE, _Line)))
         self._fence = next(iter(self._read(FENCE_FILE, _Fence)), _Fence())
@@ -221,7 +238,7 @@ def _line(content: msgspec.Struct | dict[str, object]) -> bytes:
 
 
 def _place(kept: Marked) -> object:
-    return kept.watermark and (kept.watermark.run, kept.watermark.frame, kept.follows and kept.follows.opened)
+    return kept.watermark and (kept.watermark.run, kept.watermark.frame, kept.follows, kept.dispensable)
 
 
 def _in_line(known: MemberList, edges: Sequence[Node]) -> list[Node]:
@@ -246,13 +263,25 @@ class WatermarkQuorum:
         term: int | None = None,
         committed_beat: int = 0,
         follows: Follows | None = None,
+        dispensable: tuple[Domain, ...] = (),
+        not_only: tuple[Domain, ...] = (),
     ) -> None:
-        """Raises `Unreachable` unless two nodes hold it, and know of no later term than this."""
-        wanted, request = min(COPIES, len(self._callers)), KeepWatermark(mark, term, committed_beat, follows)
+        """Raises `Unreachable` unless two nodes hold it, and know of no later term than this.
+
+        The two must not both lie in a domain that is `dispensable`, or that an earlier watermark may have called so
+        and is therefore among `not_only`.
+        """
+        wanted, request = (
+            min(COPIES, len(self._callers)),
+            KeepWatermark(mark, term, committed_beat, follows, dispensable),
+        )
+        # A domain is all that there is once the other nodes have been retired.
+        too_few = [set(it) for it in (*dispensable, *not_only) if not self._line.keys() <= set(it)]
+        holders: set[str] = set()
         asked: set[str] = set()
         waiting: set[asyncio.Task[Kept | None]] = set()
         answered: set[asyncio.Task[Kept | None]] = set()
-        while wanted > 0:
+        while len(holders) < wanted or any(holders <= it for it in too_few):
             if not answered or not waiting:
                 line = [name for name in self._line if name not in self._failed]
                 line += [name for name in self._failed if name in self._line]
@@ -262,7 +291,12 @@ class WatermarkQuorum:
                     waiting.add(call := asyncio.create_task(self._tell(name, request)))
                     self._calls[name] = call
             if not waiting and not self._calls:
-                raise Unreachable("Fewer than two edge nodes can save it.")
+                raise Unreachable(
+                    "Fewer than two edge nodes can save it."
+                    if len(holders) < wanted
+                    else f"Only {', '.join(sorted(holders))} can save it, and the other edge nodes were told that they "
+                    "would miss nothing. Start one of those, or retire them."
+                )
             # A node that is still busy with an earlier watermark is asked once it has answered.
             earlier = set(self._calls.values()) - waiting
             done, _ = await asyncio.wait(
@@ -275,10 +309,33 @@ class WatermarkQuorum:
                     "The edge nodes obey a later agent, so another control store may have been opened. Stop the one "
                     "that is not wanted. If that is the other, then restart this one's store nodes."
                 )
-            wanted -= len(answers)
+            holders.update(kept.name for kept in answers)
 
     async def ask(self, name: str) -> Kept:
         return await self._call(name, AskKept())
+
+    async def choose_dispensable(self, before: Sequence[Domain]) -> tuple[Domain, ...]:
+        """The domains that watermarks should call so now. A single node always is dispensable, and is left out.
+
+        With three that answer, any one may fail and leave two. Otherwise only silent ones can be done without.
+        """
+        domains = failure_domains([*self._nodes.values()])
+        if all(len(it) == 1 for it in domains):
+            return ()
+
+        async def answers(name: str) -> bool:
+            # The call's own time limit would close the connection, with other calls on it.
+            with suppress(BeamloopError, TimeoutError):
+                async with asyncio.timeout(SILENT_AFTER_S):
+                    return bool(await self.ask(name))
+            return False
+
+        names = list(self._line)
+        heard = set(compress(names, await asyncio.gather(*map(answers, names))))
+        silent = [it for it in domains if heard.isdisjoint(it)]
+        if len(domains) - len(silent) > COPIES:
+            return tuple(it for it in domains if len(it) > 1)
+        return tuple(it for it in silent if it in before or (len(it) > 1 and len(heard) >= COPIES))
 
     async def fence(self, name: str, term: int, seal: bytes) -> Kept:
         return await self._call(name, FenceAgents(term, seal))
@@ -287,7 +344,7 @@ class WatermarkQuorum:
         """Put the newest that any of these holds on two nodes that stay."""
         answers = [await self.ask(name) for name in holders if name in self._callers]
         if (it := latest(kept.marked for kept in answers)).watermark:
-            await self.keep(it.watermark, None, it.committed_beat, it.follows)
+            await self.keep(it.watermark, None, it.committed_beat, it.follows, it.dispensable)
 
     def close(self) -> None:
         for call in self._calls.values():

@@ -54,13 +54,13 @@ async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Call
 async def _has_all_saved(accounts: LedgerState, edge_log: LogClient) -> bool:
     """Whether this ledger has taken every frame that was acknowledged when it asked.
 
-    Such a frame is on two nodes, so one may be silent. A batch that only one node shows may be among them, and counts
+    Such a frame is on two nodes, so some may be silent. A batch that only one node shows may be among them, and counts
     once its other holder is heard or repair has copied it.
     """
-    holdings = (await edge_log.holdings(HOLDINGS_TIMEOUT_S)).values()
-    if sum(held is None for held in holdings) > 1:
+    holdings = await edge_log.holdings(HOLDINGS_TIMEOUT_S)
+    if not accounts.following.enough_without([name for name, held in holdings.items() if held is None]):
         return False
-    unread = of_kind(BatchSet.union(held.batches for held in holdings if held), *FRAME_KINDS)
+    unread = of_kind(BatchSet.union(held.batches for held in holdings.values() if held), *FRAME_KINDS)
     with suppress(TimeoutError):
         async with asyncio.timeout(ASK_AGAIN_S):
             while unread := unread - accounts.reports.accepted - accounts.following.deferred:

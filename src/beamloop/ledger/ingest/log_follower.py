@@ -1,7 +1,7 @@
 """Reads every edge node's log, and hands on each batch once it counts."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import aclosing
 from functools import partial
 
@@ -16,9 +16,11 @@ from beamloop.net.members import ByNode
 from beamloop.storage.batch import Lot, parse_lots
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow_unparsed
+from beamloop.storage.copies import enough_answered, failure_domains
 from beamloop.storage.protocol import FollowLog
 
 DOWN_AFTER_S = 1.0
+GONE_AFTER_S = 10.0
 FULL_PAUSE_S = 0.02
 # Waking up costs more than folding, so the more nodes there are, the longer each waits between two deliveries.
 NODES_AND_PAUSES_S = (0, 32, 64), (0.0, 0.032, 0.1)
@@ -45,22 +47,33 @@ class LogFollower:
         self._current: set[str] = set()  # Nodes that have sent all they held, since they were last dialled.
         self._repeat: set[str] = set()
 
-    def down(self) -> list[str]:
+    def down(self, for_s: float = DOWN_AFTER_S) -> list[str]:
+        """The nodes that have been silent for longer than this."""
         now = self._host.now()
-        return [name for name in self.nodes if now - self._heard_at.get(name, now) > DOWN_AFTER_S]
+        return [name for name in self.nodes if now - self._heard_at.get(name, now) > for_s]
+
+    def enough_without(self, silent: Collection[str]) -> bool:
+        """Whether the other nodes are taken to hold every acknowledged frame.
+
+        A failure domain that is cut off with a lane goes on saving, and cannot be told from one that is dead. So it
+        is waited for during `GONE_AFTER_S`.
+        """
+        is_gone = len(silent) > 1 and set(silent) <= set(self.down(GONE_AFTER_S))
+        return enough_answered(silent, failure_domains([*self.nodes.values()]) if is_gone else ())
 
     def sight(self) -> int:
         """How many nodes this ledger is reading."""
         return 0 if self._full() else len(self.nodes) - len(self.down())
 
     def caught_up(self) -> bool:
-        """Whether most nodes answer, and all that do have sent all they held, but for the deferred batches.
+        """Whether half or enough of the nodes answer, and those have sent all they held but the deferred batches.
 
         Silence never means complete.
         """
         down = self.down()
         waited_for, current = set(self.nodes).difference(down), self._current - self._repeat
-        return 2 * len(down) <= len(self.nodes) and waited_for <= current and not self._full()
+        are_heard = 2 * len(down) <= len(self.nodes) or self.enough_without(down)
+        return are_heard and waited_for <= current and not self._full()
 
     def vouch(self, batches: BatchSet) -> None:
         self._repeat.update(self._reports.vouch(batches))
@@ -91,10 +104,10 @@ class LogFollower:
     def start_afresh(self) -> None:
         """Dial every node again. `caught_up` then speaks of all that they held at this moment.
 
-        A node that alone is down stays so. Silence of several may be this ledger's own pause.
+        Nodes that can be done without stay down. Silence of more may be this ledger's own pause.
         """
-        down = self.down()
-        self._heard_at |= {name: self._host.now() for name in self._heard_at if [name] != down}
+        stay_down = down if self.enough_without(down := self.down()) else []
+        self._heard_at |= {name: self._host.now() for name in self._heard_at if name not in stay_down}
         self._repeat.update(self._heard_at)
         self._current.clear()
 

@@ -4,42 +4,76 @@ One counter has the permit at a time. It assigns at most `RUNS_A_SECOND` by itse
 place, the runs that the time would have allowed are left out, and two series never share one.
 """
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import PermittedCounter
-from beamloop.control.instrument import RUNS_A_SECOND, Numbering, RunPermit
+from beamloop.control.instrument import AGENT_WAIT_S, RUNS_A_SECOND, Numbering, RunPermit
 from beamloop.control.log.other_pasts import highest_possible_run
 
-
-def permit_of(sequencer: Sequencer) -> RunPermit | None:
-    """The permit to send with a reading. None unless a successor would know all that it says."""
-    permitted, timeline = sequencer.head.counter, sequencer.timeline
-    if sequencer.changes.uncommitted or not permitted.name or timeline.next_run > permitted.next_run:
-        return None
-    return RunPermit(permitted.name, timeline.next_run, timeline.run if timeline.epoch else 0)
+CLOCKS_AGREE_WITHIN_S = 10.0  # Those of two agents.
 
 
-@contextmanager
-def noting(
-    sequencer: Sequencer, numbering: Numbering | None, sent_unix_s: float, now: float
-) -> Iterator[None]:
-    """Keeps `AgentState.counter` true around the counting of a reading that was asked for at `sent_unix_s`."""
-    head, timeline = sequencer.head, sequencer.timeline
-    name, next_run = (numbering.counter, numbering.next_run) if numbering else ("", 0)
-    if is_another := name != (before := head.counter).name:
-        used = _highest_run_of(before, timeline.unix_time()) if before.name else 0
-        run_floor = max(before.run_floor, used, next_run)
-        head.counter = PermittedCounter(name, run_floor + 1, sent_unix_s, run_floor)
-        timeline.run_floor = max(timeline.run_floor, run_floor)
-    yield
-    known = max(head.counter.next_run, next_run)
-    head.counter = PermittedCounter(name, max(known, timeline.next_run), sent_unix_s, head.counter.run_floor)
-    if is_another or (name and timeline.next_run > known):
-        sequencer.write(now)
+class RunPermits:
+    """Keeps `AgentState.counter` true during one tenure."""
 
+    def __init__(self, sequencer: Sequencer, *, one_counter: bool) -> None:
+        self._one_counter = one_counter
+        self._ended_by = math.inf  # Since its latest reading.
+        self._sequencer, self._head, self._timeline = sequencer, sequencer.head, sequencer.timeline
+        self._timeline.run_floor = max(self._timeline.run_floor, self._head.counter.run_floor)
+        self._idle_until: float | None = (
+            None  # Before this, the counter assigns no run that it has not reserved yet.
+        )
 
-def _highest_run_of(counter: PermittedCounter, unix_s: float) -> int:
-    """The highest run that this counter can have assigned by now."""
-    return highest_possible_run(counter.next_run, min(counter.unix_s, unix_s - 1 / RUNS_A_SECOND), unix_s)
+    def permit(self) -> RunPermit | None:
+        """The permit to send with a reading. None unless a successor would know all that it says."""
+        permitted, timeline = self._head.counter, self._timeline
+        if (
+            self._sequencer.changes.uncommitted
+            or not permitted.name
+            or timeline.next_run > permitted.next_run
+        ):
+            return None
+        return RunPermit(permitted.name, timeline.next_run, timeline.run if timeline.epoch else 0)
+
+    def on_not_listening(self, now: float) -> None:
+        """The counter's machine has said that no process has its port."""
+        if self._one_counter:
+            self._ended_by = min(self._ended_by, now)
+
+    @contextmanager
+    def noting(self, numbering: Numbering | None, span: Span, sent_unix_s: float) -> Iterator[None]:
+        """Goes around the counting of a reading. Runs may have to be left out before it, and noted after it."""
+        head, timeline = self._head, self._timeline
+        name, next_run = (numbering.counter, numbering.next_run) if numbering else ("", 0)
+        if is_another := name != head.counter.name:
+            run_floor = max(head.counter.run_floor, self._highest_run(span.received), next_run)
+            head.counter = PermittedCounter(name, run_floor + 1, sent_unix_s, run_floor)
+            timeline.run_floor = max(timeline.run_floor, run_floor)
+        # One that has rivals may go on for that long after another has taken over.
+        self._idle_until = span.sent + AGENT_WAIT_S * self._one_counter
+        self._ended_by = math.inf
+        yield
+        known = max(head.counter.next_run, next_run)
+        head.counter = PermittedCounter(
+            name, max(known, timeline.next_run), sent_unix_s, head.counter.run_floor
+        )
+        if is_another or (name and timeline.next_run > known):
+            self._sequencer.write(span.received)
+
+    def _highest_run(self, now: float) -> int:
+        """The highest run that the permitted counter can have assigned by now."""
+        counter, unix_s = self._head.counter, self._timeline.unix_time()
+        if not counter.name:
+            return 0
+        if self._idle_until is None:
+            return highest_possible_run(counter.next_run, counter.unix_s, unix_s + CLOCKS_AGREE_WITHIN_S)
+        return (
+            counter.next_run
+            - 1
+            + math.ceil(RUNS_A_SECOND * max(min(now, self._ended_by) - self._idle_until, 0.0))
+        )

@@ -1,0 +1,157 @@
+"""The store opens without a dead failure domain, unless that could forget a commit."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Node
+from beamloop.errors import Unreachable
+from beamloop.storage.copies import enough_answered, failure_domains
+from tests.control.bench import Bench
+
+FIRST, SECOND = ["edge0", "edge1"], ["edge2", "edge3"]
+
+
+def in_pairs(pairs=2, field="rack"):
+    """Two edge nodes to each rack or machine."""
+    bench = Bench(edges=2 * pairs)
+    nodes = (
+        replace(it, **{field: f"p{int(it.name[-1]) // 2}"}) if it.role == "edge" else it
+        for it in bench.cluster.node
+    )
+    bench.cluster = replace(bench.cluster, node=tuple(nodes))
+    return bench
+
+
+def lose(bench, *names):
+    for name in names:
+        bench.world.power_loss(name)
+
+
+def start(bench, *names):
+    for name in names:
+        bench.world.start(name)
+
+
+async def opens_within(bench, seconds):
+    """Whether the watermark moves again."""
+    beat = bench.map.watermark.beat
+    await asyncio.sleep(seconds)
+    return bench.map.watermark.beat > beat + 10
+
+
+@pytest.mark.parametrize("field", ["rack", "machine"])
+@pytest.mark.parametrize("restarted", [[], ["agent0", "agent1", *FIRST]], ids=["store", "hutch"])
+def test_the_store_opens_without_a_domain_that_was_dead_before(field, restarted):
+    bench = in_pairs(field=field)
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        for jet_um in (1, 2):
+            await bench.change(set={"jet_um": jet_um})
+            lose(bench, "store0", *restarted)
+            await asyncio.sleep(4)
+            start(bench, "store0", *restarted)
+            assert await opens_within(bench, 3)
+
+    bench.run(story)
+
+
+def test_one_of_three_racks_may_die_together_with_the_store():
+    bench = in_pairs(3)
+
+    async def story():
+        await asyncio.sleep(1)
+        await bench.change(set={"jet_um": 1})
+        lose(bench, "store0", *SECOND)
+        await asyncio.sleep(4)
+        start(bench, "store0")
+        assert await opens_within(bench, 3)
+        await bench.change(set={"jet_um": 2})
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("first_was_alone", [False, True])
+def test_an_old_store_waits_for_the_rack_that_has_both_copies_of_a_commit(first_was_alone):
+    """The old store and the first rack agree with each other, so nothing that they have shows the loss."""
+    bench = in_pairs()
+
+    async def story():
+        if first_was_alone:
+            lose(bench, *SECOND)
+            await asyncio.sleep(2)
+            start(bench, *SECOND)
+        await asyncio.sleep(3)
+        old = bench.world.disks["store0"].snapshot()
+        lose(bench, *FIRST)
+        await asyncio.sleep(2)
+        await bench.change(set={"jet_um": 5})
+        lose(bench, *SECOND, "agent0", "agent1")
+        bench.world.rollback("store0", old)
+        start(bench, "store0", *FIRST, "agent0", "agent1")
+        await asyncio.sleep(30)
+        with pytest.raises(Unreachable, match="stays closed"):
+            await bench.decision("c1")
+        start(bench, *SECOND)
+        assert await opens_within(bench, 5)
+        assert (await bench.decision("c1")).state == "settled"
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("new_agents", [False, True])
+def test_nothing_is_committed_on_a_rack_alone_that_the_others_would_do_without(new_agents):
+    bench = in_pairs()
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        agents = ["agent0", "agent1"] * new_agents
+        lose(bench, *FIRST, *agents)
+        start(bench, *SECOND, *agents)
+        assert not await opens_within(bench, 10)
+        start(bench, "edge0")
+        assert await opens_within(bench, 8)
+        lose(bench, "edge0")
+        assert await opens_within(bench, 3)
+
+    bench.run(story)
+
+
+def test_an_old_store_waits_for_the_dead_rack_too():
+    bench = in_pairs()
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        old = bench.world.disks["store0"].snapshot()
+        await bench.change(set={"jet_um": 5})
+        bench.world.rollback("store0", old)
+        start(bench, "store0")
+        assert not await opens_within(bench, 10)
+        start(bench, *SECOND)
+        assert await opens_within(bench, 10)
+        assert (await bench.decision("c1")).state == "settled"
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    ("places", "domains"),
+    [
+        ([("m0", "r0"), ("m1", "r0"), ("m2", "r1")], [("a", "b"), ("c",)]),
+        ([("m0", "r0"), ("m1", "r0"), ("m1", "r0")], [("a",), ("b", "c")]),
+        ([("m0", None), ("m1", None), ("m0", None)], [("a", "c"), ("b",)]),
+        ([("m0", None)] * 3, [("a",), ("b",), ("c",)]),
+    ],
+)
+def test_a_failure_domain_is_a_rack_or_else_a_machine_or_else_a_node(places, domains):
+    nodes = [
+        Node(name, "edge", f"{host}:{ord(name)}", rack=rack)
+        for name, (host, rack) in zip("abc", places, strict=True)
+    ]
+    assert failure_domains(nodes) == domains
+    assert all(enough_answered(it, domains) for it in domains) and not enough_answered("abc", domains)
