@@ -2,13 +2,17 @@
 
 import asyncio
 import logging
+import math
 from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
+
+import msgspec
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.agent_leader import AgentLeader, resume
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.inheritance import AskUncommitted, Uncommitted, ask_rivals
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.paths import Paths
 from beamloop.control.agent.readings import require_energy_in_ev, require_iocs, require_numeric_distance
@@ -27,7 +31,7 @@ from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.indexing import NO_CELL, Indexer
-from beamloop.net.calls import Router, keep_trying
+from beamloop.net.calls import Answer, Done, Router, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.science.cell import read_cell
@@ -36,6 +40,7 @@ log = logging.getLogger(__name__)
 
 LEASE = "agent"
 SEAL_POLL_S = 0.1
+STORE_AWAY_S, OUTAGE_RECENT_S = 1.5, 5.0
 RATE_POLL_S = 1.0
 READ_AHEAD_EVERY_S = 10.0
 OTHER_PAST = (
@@ -70,12 +75,15 @@ class Agent:
             cell_file = cluster.path(cluster.indexing.cell)
             self._cell = storable_cell(read_cell(cell_file).text()) if cell_file.is_file() else ""
         self._tenure: AgentLeader | None = None
+        self._committer: Committer | None = None  # Of the latest tenure, which may be over.
+        self._store_seen_at, self._store_missed_at = host.now(), -math.inf
         self._seal_trouble: str | None = None
         self._set_apart = 0
 
     async def run(self, address: str) -> None:
         router = Router()
         router.call(SubmitCommand, self._submit)
+        router.call(AskUncommitted, self._answer_uncommitted)
         answer_health(router, self._health)
         hear_members(router, self._host)
         self._steward.register(router)
@@ -98,12 +106,13 @@ class Agent:
 
     async def _work(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
-        sequencer, sequence, opened = await resume(host, cluster, self._store, lease.term)
+        offers = await ask_rivals(host, self._rivals) if self._store_was_away() else []
+        sequencer, stored = await resume(host, cluster, self._store, lease.term, offers + self._uncommitted())
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
         sequencer.on_tagging(cluster.tags.tagging, host.now())
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
-        committer = Committer(host, lease, self._witness, sequencer, sequence, opened)
+        self._committer = committer = Committer(host, lease, self._witness, sequencer, stored)
         self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer)
         mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
         try:
@@ -112,6 +121,22 @@ class Agent:
                 await self._tenure.run(cluster, mover)
         finally:
             self._tenure = None
+
+    def _uncommitted(self) -> list[Uncommitted]:
+        return self._committer.uncommitted() if self._committer else []
+
+    async def _answer_uncommitted(self, _: AskUncommitted, __: memoryview) -> Answer:
+        return Done(), [msgspec.msgpack.encode(self._uncommitted())]
+
+    def _store_was_away(self) -> bool:
+        """Only then is a predecessor worth waiting for, which may be dead."""
+        now = self._host.now()
+        return now > self._store_seen_at + STORE_AWAY_S or now < self._store_missed_at + OUTAGE_RECENT_S
+
+    def _note_store_open(self) -> None:
+        if (now := self._host.now()) > self._store_seen_at + STORE_AWAY_S:
+            self._store_missed_at = now
+        self._store_seen_at = now
 
     async def _hear_other_past(self, sequencer: Sequencer) -> None:
         while sequencer.other_past.last_run and sequencer.other_past.version is None:
@@ -146,6 +171,8 @@ class Agent:
                             self._host, self._cluster, self._sealed_store, self._witness, seal
                         )
                     await restorer.attempt()
+                else:
+                    self._note_store_open()
             except BeamloopError as error:
                 trouble = (
                     f"The control store is closed until it is known to be current. {error}" if seal else None

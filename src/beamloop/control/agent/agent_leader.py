@@ -6,6 +6,7 @@ motor does not hold up the watermark.
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
@@ -15,7 +16,7 @@ from beamloop.control import epoch_map
 from beamloop.control.agent import rules
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
-from beamloop.control.agent.committer import Committer
+from beamloop.control.agent.committer import Committer, Stored
 from beamloop.control.agent.counter import saved_frames
 from beamloop.control.agent.counter.dating import Dating
 from beamloop.control.agent.counter.run_permits import RunPermits
@@ -23,10 +24,11 @@ from beamloop.control.agent.counter.timestamps import OutageDating
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.headers import HeaderCheck
+from beamloop.control.agent.inheritance import Uncommitted, inherited
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
-from beamloop.control.agent.timeline import Timeline
+from beamloop.control.agent.timeline import Timeline, beat_before
 from beamloop.control.log.contents import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.reasons import with_failure
 from beamloop.control.steering import SubmitCommand, read_decision
@@ -48,14 +50,20 @@ class _Waiting(NamedTuple):
     reply: asyncio.Future[Reply]
 
 
-async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple[Sequencer, int, int]:
-    """Also returns the sequence number of the last witnessed entry that the store holds, and the store's opening."""
+async def resume(
+    host: Host, cluster: Cluster, store: Store, term: int, offers: Sequence[Uncommitted] = ()
+) -> tuple[Sequencer, Stored]:
+    """Returns a sequencer that goes on from the store, and from those of the predecessors' `offers` that fit it."""
     numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
     entries = await store.read(keys=[HEAD_KEY, *numbers], prefixes=[epoch_map.PREFIX])
-    head = decode_head(entries.pop(HEAD_KEY, None))
     sequence, opened, run_floor = (int(entries.pop(key, 0)) for key in numbers)
+    stored = Stored(sequence, opened, entries.pop(HEAD_KEY, None))
     known = epoch_map.EpochMap(cluster.detector.rate_hz)
     known.apply(entries, None)
+    changes = inherited(offers, sequence, stored.head, beat_before(term, known.watermark), host.now())
+    for change in changes:
+        known.apply({key: it for key, it in change.writes.items() if key.startswith(epoch_map.PREFIX)}, None)
+    head = decode_head(changes[-1].writes[HEAD_KEY] if changes else stored.head)
     head.make_readable()
     head.fit_held(cluster.instrument)
     _give_up_if_stale(head, cluster.instrument, host.unix_time())
@@ -66,7 +74,9 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
     headers = HeaderCheck(catalogue.geometry_of, head.setting)
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
     timeline.run_floor = run_floor
-    return Sequencer(cluster, head, timeline, catalogue, host.name, host.now()), sequence, opened
+    sequencer = Sequencer(cluster, head, timeline, catalogue, host.name, host.now())
+    sequencer.changes.put_first(changes)
+    return sequencer, stored
 
 
 def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float) -> None:
@@ -105,13 +115,15 @@ class AgentLeader:
 
     async def run(self, cluster: Cluster, mover: Mover) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.committer.keep_committing())
+            if self.sequencer.changes.committed < 0:  # The rest takes an inherited head for committed.
+                await self.committer.flush()
             tasks.create_task(mover.keep_surveying())
             tasks.create_task(self._keep_reading(mover, OutageDating(self._host, cluster, self.sequencer)))
             tasks.create_task(
                 saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images)
             )
             tasks.create_task(self._keep_deciding(mover))
-            tasks.create_task(self.committer.keep_committing())
             tasks.create_task(self.committer.keep_noting())
             tasks.create_task(self.committer.keep_choosing_dispensable())
             tasks.create_task(mover.keep_ordering())

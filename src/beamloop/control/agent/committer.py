@@ -4,12 +4,13 @@ import asyncio
 import itertools
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
+from beamloop.control.agent.inheritance import Uncommitted
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.agent.state import Change
+from beamloop.control.agent.state import HEAD_KEY, Change, decode_head
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.lease import Lease
 from beamloop.control.log.contents import SEQUENCE_KEY, Entry
@@ -42,9 +43,17 @@ def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, byt
     return taken, writes
 
 
+class Stored(NamedTuple):
+    """What the store held when a tenure began."""
+
+    sequence: int  # Of the last witnessed entry.
+    opened: int  # See `Entry.opened`.
+    head: bytes | None
+
+
 class Committer:
     def __init__(
-        self, host: Host, lease: Lease, witness: ControlLog, sequencer: Sequencer, sequence: int, opened: int
+        self, host: Host, lease: Lease, witness: ControlLog, sequencer: Sequencer, stored: Stored
     ) -> None:
         self.trouble: str | None = None
         self.commit_s = 0.0  # What the latest commit took.
@@ -52,13 +61,16 @@ class Committer:
         self._lease = lease
         self._witness = witness
         self._sequencer = sequencer
-        self._first = self._next = sequence + 1
-        self._opened = opened
+        self._first = self._next = stored.sequence + 1
+        self._opened = stored.opened
+        self._stored = stored.sequence, stored.head  # After the latest commit.
+        self._under_way = 0  # The changes in the next, which may have landed unheard.
         self._begun = self._done = 0  # Commits.
         self._newest: tuple[int, Watermark] | None = None  # Committed, with the last entry before it.
-        self._dispensable = (
-            sequencer.head.dispensable
-        )  # As the next watermarks say. The store's head has them.
+        # As the next watermarks say. The store's head has them.
+        self._dispensable = tuple(
+            it for it in decode_head(stored.head).dispensable if it in sequencer.head.dispensable
+        )
         self._marked_in = 0  # The latest commit whose watermark was kept.
         self._due = asyncio.Event()
         self._committed = asyncio.Event()
@@ -79,6 +91,17 @@ class Committer:
         while self._done < wanted:
             self.beat()
             await self._committed.wait()
+
+    def uncommitted(self) -> list[Uncommitted]:
+        """All that the sequencer has seen up to now, for each state that this tenure can have left the store in."""
+        self._sequencer.on_head_changed(now := self._host.now())
+        changes = [it._replace(made_at=it.made_at - now) for it in self._sequencer.changes.uncommitted]
+        offers = [Uncommitted(*self._stored, changes)]
+        if landed := self._under_way:
+            offers.append(
+                Uncommitted(self._stored[0] + 1, changes[landed - 1].writes[HEAD_KEY], changes[landed:])
+            )
+        return offers
 
     async def keep_noting(self) -> NoReturn:
         """The keepers' files are not archived, so the witness also gets the watermark now and then."""
@@ -123,12 +146,14 @@ class Committer:
             self._due.clear()
             self._begun, began = self._begun + 1, self._host.now()
             taken, writes = _next_commit(changes.uncommitted)
+            self._under_way = len(taken)
             if writes:
                 writes[SEQUENCE_KEY] = b"%d" % self._next
                 await self._witnessed(self._entry(self._first, self._next, writes))
                 self._next += 1
             await self._commit(writes, taken)
             changes.mark_committed(len(taken))
+            self._stored, self._under_way = (self._next - 1, writes.get(HEAD_KEY, self._stored[1])), 0
             self._done, self.commit_s = self._done + 1, min(self._host.now() - began, SLOWEST_COMMIT_S)
             self._committed.set()
             self._committed = asyncio.Event()

@@ -6,6 +6,7 @@ and no motor a command before it is committed.
 
 import math
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -165,6 +166,11 @@ class Changes:
 
     def add(self, change: Change) -> None:
         self.uncommitted.append(change)
+
+    def put_first(self, inherited: Sequence[Change]) -> None:
+        """Queue a predecessor's changes before anything is committed. They take the numbers up to 0."""
+        self.uncommitted.extendleft(reversed(inherited))
+        self.committed -= len(inherited)
 
     def check_bound(self) -> None:
         if len(self.uncommitted) > MAX_UNCOMMITTED:

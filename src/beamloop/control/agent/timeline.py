@@ -27,6 +27,11 @@ _OF_ONE_SERIES = (
 _BEATS_PER_TERM = 1 << 28
 
 
+def beat_before(term: int, mark: Watermark | None) -> int:
+    """The beat above which an agent of this term goes on from this watermark."""
+    return max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
+
+
 class Timeline:
     def __init__(
         self,
@@ -48,7 +53,7 @@ class Timeline:
         self.unix_time = dating.unix_time
         self._headers = headers
         self._count_ago_s = 0.0  # The age of the newest counted frame at the latest reading.
-        self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
+        self._beat = beat_before(term, mark)
         self._unwritten: dict[int, Epoch] = {}
 
     @property
