@@ -32,7 +32,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from beamloop.config.cluster import Node, machine_of
+from beamloop.config.cluster import Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.instrument import RELOAD
 from beamloop.control.instrument import Setting
@@ -44,7 +44,7 @@ from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Message
 from beamloop.science.energies import KnobEnergies
-from beamloop.storage.placement import racks_of
+from beamloop.storage.copies import places_of
 
 KEY = "reduction"
 FILES = ("geometry", "mask", "calibration")
@@ -183,12 +183,6 @@ def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConf
     return detector
 
 
-def _failure_domains(nodes: Sequence[Node]) -> dict[str, str]:
-    """By name, what a node does not share with its partner: its rack, or else its machine, or else only its name."""
-    choices = racks_of(nodes), {node.name: machine_of(node) for node in nodes}
-    return next((it for it in choices if len({*it.values()}) > 1), {node.name: node.name for node in nodes})
-
-
 class Reducers:
     """The agent's end. A node that does not answer a load is not waited for, nor asked again."""
 
@@ -293,7 +287,7 @@ class Reducers:
             caller.close()
 
     def _partners_among_all_but(self, names: set[str]) -> list[str]:
-        domains = _failure_domains(self._members.known.active(self._edges))
+        domains = places_of(self._members.known.active(self._edges))
         others = sorted(domains.keys() - names)
         return others if len({domains[name] for name in others}) > 1 else []
 

@@ -27,6 +27,8 @@ LOOK_EVERY_S = 0.1
 PLEDGE_EVERY_S = 0.5  # Restoring the control store reads every pledge, so they are kept few.
 HOLDINGS_TIMEOUT_S = 0.5
 ASK_AGAIN_S = 3.0
+# A failure domain that is cut off with a lane goes on saving, and looks like a dead one. It is waited for so long.
+GONE_AFTER_S = 10.0
 
 
 async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Callable[[], bool]) -> NoReturn:
@@ -58,7 +60,10 @@ async def _has_all_saved(accounts: LedgerState, edge_log: LogClient) -> bool:
     once its other holder is heard or repair has copied it.
     """
     holdings = await edge_log.holdings(HOLDINGS_TIMEOUT_S)
-    if not accounts.following.enough_without([name for name, held in holdings.items() if held is None]):
+    silent, following = {name for name, held in holdings.items() if held is None}, accounts.following
+    if not following.enough_without(silent) or (
+        len(silent) > 1 and silent - set(following.down(GONE_AFTER_S))
+    ):
         return False
     unread = of_kind(BatchSet.union(held.batches for held in holdings.values() if held), *FRAME_KINDS)
     with suppress(TimeoutError):

@@ -20,7 +20,6 @@ from beamloop.storage.copies import enough_answered, failure_domains
 from beamloop.storage.protocol import FollowLog
 
 DOWN_AFTER_S = 1.0
-GONE_AFTER_S = 10.0
 FULL_PAUSE_S = 0.02
 # Waking up costs more than folding, so the more nodes there are, the longer each waits between two deliveries.
 NODES_AND_PAUSES_S = (0, 32, 64), (0.0, 0.032, 0.1)
@@ -53,13 +52,8 @@ class LogFollower:
         return [name for name in self.nodes if now - self._heard_at.get(name, now) > for_s]
 
     def enough_without(self, silent: Collection[str]) -> bool:
-        """Whether the other nodes are taken to hold every acknowledged frame.
-
-        A failure domain that is cut off with a lane goes on saving, and cannot be told from one that is dead. So it
-        is waited for during `GONE_AFTER_S`.
-        """
-        is_gone = len(silent) > 1 and set(silent) <= set(self.down(GONE_AFTER_S))
-        return enough_answered(silent, failure_domains([*self.nodes.values()]) if is_gone else ())
+        """Whether these lie in one failure domain, so that the others are taken to hold a copy of every batch."""
+        return enough_answered(silent, failure_domains([*self.nodes.values()]) if len(silent) > 1 else ())
 
     def sight(self) -> int:
         """How many nodes this ledger is reading."""

@@ -6,6 +6,7 @@ Its commits go one at a time, each computed after the one before has landed. Vie
 import asyncio
 import logging
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
 from beamloop.control import epoch_map
@@ -22,6 +23,7 @@ from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.saved_results import ResultSaver
 from beamloop.net.host import Host
 from beamloop.storage.client import LogClient
+from beamloop.storage.copies import enough_answered
 
 log = logging.getLogger(__name__)
 
@@ -105,7 +107,7 @@ class LedgerLeader:
             await self._rivals.hear_floors()
             floor.hear(stored)
         if restored:
-            await self._vouch_for_single_copies()
+            await self._vouch_for_single_copies(store_is_empty=PROGRESS_KEY not in entries)
         progress = floor.progress
         accounts.following.vouch(progress.counted)
         give_up_at = self._host.now() + GIVE_UP_S
@@ -144,10 +146,12 @@ class LedgerLeader:
                 accounts.fold()
             self._publisher.renew(book, recalled=book.epoch.number in recalled)
 
-    async def _vouch_for_single_copies(self) -> None:
+    async def _vouch_for_single_copies(self, *, store_is_empty: bool) -> None:
         """Nobody may remember what was published. So any batch may have been, whose other copy is now out of reach."""
         following, reports = self._accounts.following, self._accounts.reports
-        while not following.caught_up() or len(following.down()) > 1:
+        # Both copies may lie in one failure domain, so one is done without only if the store names what was counted.
+        is_enough = partial(enough_answered, dispensable=()) if store_is_empty else following.enough_without
+        while not (following.caught_up() and is_enough(following.down())):
             await asyncio.sleep(RETRY_S)
         single, until = reports.single(), self._host.now() + SECOND_REPORT_S
         while (single := single - reports.accepted) and self._host.now() < until:

@@ -226,7 +226,7 @@ class CatchUp:
             for request in ranges:
                 located.update(BatchSet.union((await index.locate(request)).values()))
         await self._read(callers, lambda: located & self._following.deferred)
-        if len(index.silent) <= 1 and not located & self._following.deferred:
+        if self._following.enough_without(index.silent) and not located & self._following.deferred:
             ranges.clear()
 
     async def _held(self) -> dict[str, BatchSet]:
@@ -250,7 +250,7 @@ class CatchUp:
                 return
             held = await self._held()
             available = batches & BatchSet.union(held.values())
-            all_there = available == batches or len(held) >= len(callers) - 1
+            all_there = available == batches or self._following.enough_without(callers.keys() - held.keys())
             with (
                 suppress(Unreachable),
                 closing(Merge(Reading(callers, held, self._position.of, backwards), available)) as merge,
