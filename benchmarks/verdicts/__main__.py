@@ -73,6 +73,7 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
 def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
     # Of a roughening and the calm that follows it, only the first is hard.
     changes = [change for change in changes if change.after.sigma >= change.before.sigma]
+    changes = [change for change in changes if not change.due("yield_")]
     wrong = np.mean([bool(change.wrong) for change in changes])
     each = "/".join(str(sum(metric in change.wrong for change in changes)) for metric in METRICS)
     row = f"false {wrong:.1%} of {len(changes)} ({each})"
@@ -144,7 +145,7 @@ def main() -> int:
             jobs.append((suite, case, [pool.submit(play, case, run, *how) for run in runs]))
         for suite, case, runs in jobs:
             changes = [change for run in runs for change in run.result()]
-            is_timed = any(change.due("yield_") for change in changes)
+            is_timed = all(change.due("yield_") for change in changes)
             row, met = (speed_row if is_timed else trust_row)(case, changes)
             all_met &= met or suite == "open"
             print(f"{'ok  ' if met else 'MISS'} {case.name:34} {row}", flush=True)

@@ -26,6 +26,13 @@ def scale_hits(factor: float, setting: Setting, random: np.random.Generator) -> 
 twofold_hits = partial(scale_hits, 2)
 
 
+def twofold_or_upset(share: float, setting: Setting, random: np.random.Generator) -> Setting:
+    """Half of the moves make a twofold change. This share of the others upsets the jet."""
+    if random.random() < 0.5:
+        return replace(twofold_hits(setting, random), upset_share=0.0)
+    return replace(setting, upset_share=share)
+
+
 def twofold_indexing(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, index_prob=0.975 - setting.index_prob)
 
@@ -290,7 +297,26 @@ _LONG_UPSETS = [
     Case("sinks to half by 1.5 s, and back", _jet(**_DIP, upset_shape="swells", upset_s=(1.5, 1.5))),
     Case("halved, back over 3 s, on 38% over 18 s", _jet(**_DIP, **_LCLS, upset_s=(3, 3))),
 ]
+_MIXED_KNOBS = [
+    Case(
+        f"mixed: {name}, at {share:.0%} of idle moves",
+        _jet(**_DIP, **jet, upset_share=0.0),
+        partial(twofold_or_upset, share),
+        **_MIDDLING,
+        rate_hz=2000,
+        changes_a_run=24,
+    )
+    for name, jet, share in [
+        ("back over 6 s", {"upset_s": (6, 6)}, 0.5),
+        ("back over 6 s", {"upset_s": (6, 6)}, 0.25),
+        ("a ramp of 8 s", {"upset_s": (8, 8), "upset_shape": "ramps"}, 0.5),
+        ("sinks by 1.5 s", {"upset_s": (1.5, 1.5), "upset_shape": "swells"}, 0.5),
+        ("back over 6 s, on 16% over 29 s", {"upset_s": (6, 6), **_EUXFEL}, 0.5),
+        ("back over 3 s, on 38% over 18 s", {"upset_s": (3, 3), **_LCLS}, 0.5),
+    ]
+]
 ODD_TRUST = [
+    *_MIXED_KNOBS,
     *(replace(case, changes_a_run=50) for case in _LONG_UPSETS),
     *(Case(name, jet) for name, jet in ODD_JETS.items()),
     Case("on or off, stays of 2.5 s", _jet(flicker_s=0.1, seconds=2.5), hit_probs=(0.2,), rate_hz=2000),

@@ -141,6 +141,15 @@ def test_one_smooth_upset_among_real_changes_is_learnt_on_a_jet_that_does_not_dr
     assert shift.called_s("valve", upset) == np.inf
 
 
+def test_a_smooth_upset_that_the_filters_take_for_wander_is_learnt_among_real_changes():
+    shift, ages_s = Shift(valve=1.2), np.arange(300) * GRID.slice_s
+    swings = np.exp(0.12 * np.sin(2.5 * ages_s) + 0.1 * np.sin(0.5 * ages_s))
+    for share in [4 * USUAL, 2 * USUAL] * 3:
+        shift.move("valve", share * swings)
+    shift.move("valve", 2 * USUAL * swings * np.exp(-0.69 * np.exp(-ages_s / 6)))
+    assert shift.move("valve", level(2 * USUAL, 2))[0].wait_s > 6
+
+
 def test_a_knob_is_not_blamed_for_the_known_upset_of_one_that_moved_with_it():
     shift = Shift(valve=20.0, jet_um=1.2)
     assert shift.called_s("valve jet_um", halved_for(20), every_s=1) == np.inf
@@ -159,7 +168,25 @@ def test_a_steered_threshold_does_not_wait_for_knobs_that_stood_still():
     assert shift.called_s("min_peaks", level(USUAL / 3, 3)) <= 2
 
 
-@pytest.mark.xfail(strict=True, reason="A call must hold on the level during the upset too.")
-def test_a_gain_that_shows_only_after_a_declared_upset_is_called():
-    shares = np.r_[level(USUAL / 2, 8), level(2 * USUAL, 20)]
-    assert Shift(valve=8.0).move("valve", shares)[-1].hit_rate == "better"
+@pytest.mark.parametrize("upset", [0.0, 0.5, 1.0])
+def test_a_gain_that_shows_only_after_a_declared_upset_is_called(upset):
+    verdicts = Shift(valve=8.0).move("valve", np.r_[level(upset * USUAL, 8), level(2 * USUAL, 20)], every_s=1)
+    assert {it.hit_rate for it in verdicts[:10]} == {"undecided"}
+    assert (verdicts[-1].hit_rate, verdicts[-1].yield_) == ("better", "better")
+    assert verdicts[-1].change["yield"].value == pytest.approx(2, rel=0.1)
+    assert verdicts[-1].detail == "The change has held for 20 s."
+
+
+def test_each_change_behind_an_upset_is_called_for_the_level_that_it_leaves():
+    shift = Shift(valve=8.0)
+    for upset, share, call in [(0.5, 2, "better"), (4, 1, "worse"), (0.5, 1, None), (0.5, 2, "better")]:
+        verdicts = shift.move("valve", USUAL * np.r_[level(upset, 8), level(share, 12)], every_s=1)
+        assert {it.yield_ for it in verdicts} & {"better", "worse"} == {call} - {None}
+
+
+def test_a_step_during_the_wait_is_put_down_to_neither_the_move_nor_a_jet_that_often_steps():
+    shift = Shift(valve=8.0, jet_um=1.2)
+    shift.move("jet_um", np.concatenate([level(share * USUAL, 12) for share in (1, 2, 1, 2, 1)]))
+    verdicts = shift.move("valve", np.r_[level(USUAL, 7), level(2 * USUAL, 70)], every_s=7)
+    assert not {it.yield_ for it in verdicts} & {"better", "worse"}
+    assert "may be the move's doing or the jet's" in verdicts[-1].detail

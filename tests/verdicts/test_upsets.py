@@ -87,7 +87,9 @@ def test_after_an_upset_that_held_for_seconds_the_next_move_waits_for_as_long():
     assert stay(review, 1, np.r_[level(0.1, 3), level(0.2, 10)]).report().verdict.hit_rate == "undecided"
     hand = stay(review, 2, level(0.1, 0.25))
     shares = np.split(np.r_[level(0.1, 2.75), level(0.2, 4)], 27)
-    assert {go_on(hand, each).verdict.hit_rate for each in shares} == {"undecided"}
+    verdicts = [go_on(hand, each).verdict for each in shares]
+    assert {it.hit_rate for it in verdicts[:16]} == {"undecided"}  # Until the wait of 4.5 s is over.
+    assert {it.hit_rate for it in verdicts[16:]} <= {"undecided", "same"}
 
 
 def test_a_call_stands_while_the_change_is_likely_though_no_longer_sure():

@@ -23,18 +23,14 @@ from beamloop.verdicts.explanation import Question, explain
 from beamloop.verdicts.mixture import Errors
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
-from beamloop.verdicts.steps import SHORTEST_PART_S, STEP_VARIANCE
+from beamloop.verdicts.steps import GAP_RISK, PRIOR_STEPS, PRIOR_WATCHED_S, SHORTEST_PART_S, STEP_VARIANCE
 from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S
 
 # Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
 UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
-# Before a shift has shown how often its jet steps, it counts as having had this many steps in this time.
-PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
 # A step that the jet makes again: the variance of its size, and the time without any that a shift starts with.
 SAME_STEP_VARIANCE, SAME_STEP_PRIOR_S = 0.08**2, 15.0
-# What the jet did during a move is drawn once, however often the verdict is looked at, so a plain bound on it is valid.
-# The jet exceeds that bound with this chance. The bound is never under a twofold step, which any jet may make.
-GAP_RISK, LEAST_GAP_BOUND = 0.015, math.log(2)
+LEAST_GAP_BOUND = math.log(2)  # The bound on what the jet did in a move. Any jet may make a twofold step.
 WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )

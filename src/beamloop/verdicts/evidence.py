@@ -20,12 +20,13 @@ from beamloop.verdicts.dropouts import PER_FRAME, Dropouts, times_factor
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.knob_memory import PROMPT_S
 from beamloop.verdicts.levels import Levels, Noise, Stretch
-from beamloop.verdicts.mixture import Floats
+from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.moves import Memory, priors, remember
-from beamloop.verdicts.outcomes import agreement_of, dispersion_of
+from beamloop.verdicts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.reversals import SETTLED_S, Jump, find_jumps
+from beamloop.verdicts.reversals import JUMP_DEVIATIONS, SETTLED_S, Jump, find_jumps
+from beamloop.verdicts.steps import GAP_RISK, PRIOR_STEPS, PRIOR_WATCHED_S
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
 from beamloop.verdicts.wander import CRYSTALS, JET
@@ -87,6 +88,7 @@ class Evidence:
     jumps: tuple[Jump, ...] = ()  # That the move made.
     wait_s: float = UNSETTLED_S  # How long the stay must last to say anything of its level.
     left_out_s: float = 0.0  # The middle of a very long stay, which `mean.seconds` does not count.
+    hidden_s: float = 0.0  # For this long an upset hid the level that `start` gives.
 
     @property
     def seconds(self) -> float:
@@ -96,6 +98,12 @@ class Evidence:
     @property
     def has_settled(self) -> bool:
         return self.seconds >= self.wait_s
+
+    @property
+    def has_two_levels(self) -> bool:
+        """Whether the yield differs by more than its error between the start of a wait and its end."""
+        level = self.start.estimates.get("yield") if self.wait_s > UNSETTLED_S else None
+        return level is not None and max(level.below.unknown, level.above.unknown) ** 2 > level.variance
 
     def with_dropouts(self, whole: Dropouts, end: Dropouts) -> "Evidence":
         """A clog takes time to form, so the move that began the stay answers for the drop-outs of all of it."""
@@ -181,15 +189,16 @@ def weigh(
         stay,
         cuts,
         earlier.log_values,
-        earlier.jet.belief,
+        {"hit_rate": earlier.jet.belief, "index_rate": earlier.index_rate, "resolution": earlier.resolution},
         start,
         lambda part: part.learn(before, profile, [])[0],
     )
     sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
     if sizes and jumps and step_s < max(PROMPT_S, wait_s):
         sizes[0] = 0.0
+    start, hidden_s = replace(start, ends_at_step=bool(found)), 0.0
     if UNSETTLED_S < wait_s <= mean.seconds:
-        start = _also_once_settled(start, stay, cuts, oldest, upset_s)
+        start, hidden_s = _once_settled(start, stay, cuts, oldest, earlier, upset_s)
     elif step_s < SETTLING_S:
         start = _reaching_to(start, _log_values(whole.between(*bounds[1:3]).at_start(oldest, may_grow=False)))
     lessons = Lessons(
@@ -204,30 +213,76 @@ def weigh(
         (*earlier.step_sizes, *sizes)[-KEPT_SIZES:],
         agreement,
     )
-    start = replace(start, ends_at_step=bool(found))
     if places and (end - bounds[-2]) * slice_s < CONFIRM_S:
         # The last step may be a burst that was about to end, so the next call must also hold without it.
         last = _reaching_to(last, _log_values(whole.between(*bounds[-3:-1]).at_end(newest)))
     if wait_s > UNSETTLED_S and mean.seconds < wait_s:
         # The stay may end while it is still upset, so the next call must also hold against the level before it.
         last = _reaching_to(last, earlier.log_values)
-    return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]), jumps, wait_s)
+    kept = (*found[:1], *found[1:][1 - KEPT_STEPS :])
+    return Evidence(lessons, mean, start, last, kept, jumps, wait_s, hidden_s=hidden_s)
 
 
-def _also_once_settled(
-    start: Levels, stay: Stretch, steps: Sequence[int], noise: Noise, upset_s: float
-) -> Levels:
-    """`start`, with limits that take in the level after the upset, and after any steps that may have ended it."""
+def _once_settled(
+    start: Levels, stay: Stretch, steps: Sequence[int], noise: Noise, earlier: Lessons, upset_s: float
+) -> tuple[Levels, float]:
+    """The level that the move leaves, and for how long an upset hid it.
+
+    Between the `start` and the level after the wait, either an upset has ended or the jet has changed by itself. So
+    the limits reach from the later level towards the earlier, as far as the jet can go by itself in that time.
+    """
     watched = min(len(stay), math.ceil(max(PROMPT_S, wait_for(upset_s) + SETTLED_S) / stay.slice_s))
     first = max(math.ceil(upset_s / stay.slice_s), 3 * watched // 4, *(it for it in steps if it < watched))
     end = min((it for it in steps if it > first), default=len(stay))
     settled, estimates = stay.between(first, end).at_start(noise, may_grow=False), {}
+    if all(it * stay.slice_s <= wait_for(upset_s) for it in steps if it < watched) and (
+        level := _past_an_upset(start, settled, _own_reach(earlier, first * stay.slice_s))
+    ):
+        hidden_s = max((it * stay.slice_s for it in steps if it < watched), default=upset_s)
+        return replace(level, ends_at_step=end < len(stay)), hidden_s
     for metric, early in start.estimates.items():
         # The later level's own error counts as far as the two differ.
         late = settled.estimates.get(metric)
         variance = min(late.variance, (late.log_value - early.log_value) ** 2) if late else ANY_VARIANCE
         estimates[metric] = early.widened(variance=variance)
-    return _reaching_to(replace(start, estimates=estimates), _log_values(settled))
+    return _reaching_to(replace(start, estimates=estimates), _log_values(settled)), 0.0
+
+
+def _past_an_upset(early: Levels, late: Levels, reach: Mapping[str, float]) -> Levels | None:
+    """`late`, with limits that go each metric's `reach` towards `early`. None if those explain the difference."""
+    nearest, differs = {}, False
+    for metric, old in early.estimates.items():
+        if (new := late.estimates.get(metric)) is None:
+            return None
+        change = old.log_value - new.log_value
+        nearest[metric] = new.log_value + math.copysign(min(abs(change), reach[metric]), change)
+        differs |= abs(change) > math.hypot(
+            reach[metric], JUMP_DEVIATIONS * math.sqrt(old.variance + new.variance)
+        )
+    return _reaching_to(late, nearest) if differs else None
+
+
+def _own_reach(lessons: Lessons, seconds: float) -> dict[str, float]:
+    """For each metric, the log of a factor that it exceeds by itself in this time with a chance of `GAP_RISK`."""
+    sizes = lessons.step_sizes
+    steps = lessons.steps * np.count_nonzero(sizes) / max(len(sizes), 1)  # Without those that ended upsets.
+    chance = -math.expm1(-seconds * (steps + PRIOR_STEPS) / (lessons.watched_s + PRIOR_WATCHED_S))
+    hits, indexing, resolution = (
+        Errors.around_zero(belief, model.walk * seconds).bound(GAP_RISK)
+        for model, belief in [
+            (JET, lessons.jet.belief),
+            (CRYSTALS, lessons.index_rate),
+            (CRYSTALS, lessons.resolution),
+        ]
+    )
+    if chance > GAP_RISK:
+        hits = indexing = math.inf
+    return {
+        "hit_rate": hits,
+        "index_rate": indexing,
+        "yield": math.hypot(hits, indexing),
+        "resolution": resolution * RESOLUTION_WANDER,
+    }
 
 
 def _log_values(levels: Levels) -> dict[str, float]:

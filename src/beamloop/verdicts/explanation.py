@@ -42,7 +42,15 @@ class Question(NamedTuple):
     def went_back_s(self) -> float:
         """When a jump that a call rests on had gone back. 0 if none has."""
         metrics = self.called | ({"hit_rate", "index_rate"} if "yield" in self.called else set())
-        return min((it.held_s for it in self.later.jumps if it.held_s and it.metric in metrics), default=0.0)
+        # A call that was made past an upset does not rest on that upset's jump.
+        after_s = self.later.wait_s if self.later.hidden_s else 0.0
+        returns_s = (it.held_s for it in self.later.jumps if it.held_s > after_s and it.metric in metrics)
+        return min(returns_s, default=0.0)
+
+    @property
+    def held_s(self) -> float:
+        """For how long the level that the move left has been seen, or was until it went back."""
+        return (self.went_back_s or self.later.seconds) - self.later.hidden_s
 
 
 def explain(question: Question) -> tuple[str, str]:
@@ -56,8 +64,8 @@ def explain(question: Question) -> tuple[str, str]:
 
 def _on_holding(question: Question) -> str:
     if question.went_back_s:
-        return f"The change held for {question.went_back_s:.0f} s, and then went back."
-    return f"The change has held for {question.later.seconds:.0f} s." if question.called else ""
+        return f"The change held for {question.held_s:.0f} s, and then went back."
+    return f"The change has held for {question.held_s:.0f} s." if question.called else ""
 
 
 def _on_the_rates(question: Question) -> tuple[str, str]:
@@ -169,8 +177,11 @@ def _cause(question: Question) -> str:
             f"{question.gap_s:.0f} s lie between the two settings, and the jet may drift by {drift:.0f}% in that "
             f"time. A quicker move would show more, and {TRY_ADVICE}"
         )
-    if later.ends_at_step and later.seconds < SHORT_STAY_S and after > before:
-        return f"the jet changed by itself {later.seconds:.1f} s after the move. {TRY_ADVICE}"
+    is_cut_short = later.ends_at_step and later.seconds < SHORT_STAY_S and after > before
+    if is_cut_short or question.later.has_two_levels:
+        return (
+            f"the yield changed soon after the move, which may be the move's doing or the jet's. {TRY_ADVICE}"
+        )
     if earlier.seconds < SHORT_STAY_S and before > after:
         return (
             f"the earlier setting was seen steadily for only {earlier.seconds:.1f} s. Go back to it for longer. "

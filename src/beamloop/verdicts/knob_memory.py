@@ -21,6 +21,9 @@ REMEMBERED_MOVES = 22
 PROMPT_S, LATE_S = 10.0, 30.0
 # Two holds are alike within this factor. Those over `LATE_S` need the second.
 ALIKE, CLOSELY_ALIKE = 1.5, 1.25
+EXCESS_RETURNS = (
+    0.75  # Returns are the knob's doing if they are this many more than the jet alone would make.
+)
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -32,8 +35,9 @@ class Move(NamedTuple):
     watched_s: float  # The length of the stay, up to `LATE_S`.
     jumped: bool = False  # Some metric made a jump that could be called.
     held_s: float = 0.0  # When that jump had gone back. 0 if it has not.
-    sudden: bool = False  # It went back in a step, or faster than the jet drifts.
+    sudden: bool = False  # It went back in a step. It is stored, but `chance` allows for it.
     rose: bool = False  # The direction of the jump that went back.
+    chance: float = 0.0  # That the jet alone undoes such a jump as soon.
 
 
 Moves = dict[str, dict[int, Move]]
@@ -113,8 +117,8 @@ def _is_the_knobs_doing(move: Move, moves: Sequence[Move]) -> bool:
     """Whether this jump's return was the end of an upset.
 
     A jet that drifts or steps undoes some real changes by itself, but at no particular time, and rises as often as
-    falls. So the later and the smoother a return is, the more of the other moves must have jumped the same way and
-    gone back at about the same time.
+    falls. So the moves that jumped the same way and went back at about the same time must be more than the jet
+    alone would give.
     """
     factor = ALIKE if move.held_s <= LATE_S else CLOSELY_ALIKE
     alike = [
@@ -124,10 +128,9 @@ def _is_the_knobs_doing(move: Move, moves: Sequence[Move]) -> bool:
         and it.rose == move.rose
         and max(it.held_s, move.held_s) <= max(PROMPT_S, factor * min(it.held_s, move.held_s))
     ]
-    steps = sum(it.sudden for it in alike) * move.sudden
     jumps = sum(it.jumped and it.watched_s >= min(int(move.held_s), LATE_S) for it in moves)
     if move.held_s > LATE_S:
         return len(alike) >= max(3, 2 * jumps / 3)
     if move.held_s > PROMPT_S and len(alike) < 2 * sum(it.held_s > PROMPT_S for it in moves) / 3:
         return False
-    return steps > (move.held_s > PROMPT_S) or len(alike) > 0.5 + jumps / 4
+    return len(alike) > jumps * move.chance + EXCESS_RETURNS

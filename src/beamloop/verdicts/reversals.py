@@ -16,7 +16,7 @@ from beamloop.verdicts.levels import HORIZON_S, Levels, Noise, Stretch
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.wander import JET, Series
+from beamloop.verdicts.wander import CRYSTALS, JET, Series
 
 WATCHED_SLICES = 6000  # A long epoch keeps all of its first so many slices, which last five minutes.
 SETTLED_S = 2.5  # Without a step, a metric must be back for this long.
@@ -24,7 +24,8 @@ SETTLED_S = 2.5  # Without a step, a metric must be back for this long.
 LEAST_JUMPS = {"hit_rate": 0.3, "index_rate": 0.075, "resolution": 0.03}
 JUMP_DEVIATIONS, TURN_DEVIATIONS = 3.0, 5.0  # In errors of counting.
 GONE_BACK = 2 / 3  # Of a jump.
-SUDDEN_CHANCE = 0.03  # A return that the jet makes by itself less often than this is too fast to be drift.
+RARE_CHANCE = 0.03  # Of a change that is not put down to the jet.
+UNDOING_STEP_S = 240.0  # Real jets step once in about 120 s, and half of their steps go against a jump.
 
 
 class Jump(NamedTuple):
@@ -32,21 +33,22 @@ class Jump(NamedTuple):
 
     metric: str
     held_s: float = 0.0  # When it had gone back. 0 if it has not.
-    sudden: bool = False  # It went back in a step, or faster than the jet drifts.
+    sudden: bool = False  # It went back in a step.
     rose: bool = False  # The direction of a jump that has gone back.
+    chance: float = 0.0  # That the jet alone undoes such a jump as soon.
 
 
 def find_jumps(
     stay: Stretch,
     steps: Sequence[int],
     before: Mapping[str, float],
-    belief: Floats,
+    beliefs: Mapping[str, Floats],
     start: Levels,
     learn: Callable[[Stretch], Noise],
 ) -> tuple[Jump, ...]:
     """The jumps from the log values `before` the move to the `start` of its stay, and what became of each.
 
-    `belief` is about the jet's wander and drift before the move, so that this stay's upset cannot pass for either.
+    `beliefs` are about wander and drift before the move, so that this stay's upset cannot pass for either.
     `steps` are the first slices after the stay's steps, and `learn` fits the noise of a part of it.
     """
     stay, settled = stay.between(0, WATCHED_SLICES), math.ceil(SETTLED_S / stay.slice_s)
@@ -59,23 +61,53 @@ def find_jumps(
             # Where no step cuts the stay, its start is blurred with what came after the turn.
             part, cuts, horizon = stay.between(0, turn), [*steps, turn], turn
             level = part.at_start(learn(part), may_grow=False).estimates.get(metric, level)
-        if not _is_a_jump(metric, replace(level, log_value=(size := level.log_value - before[metric]))):
+        size = level.log_value - before[metric]
+        if metric == "hit_rate" and (
+            early := _early_jump(series, min([settled, *steps]), before[metric], beliefs[metric])
+        ):
+            size = early
+        elif not _is_a_jump(metric, replace(level, log_value=size)):
             continue
         if metric == "resolution":  # Its series has an origin of its own.
             border = _mean(series, 0, horizon)[0] - GONE_BACK * size / RESOLUTION_WANDER
         else:
-            border = math.exp(level.log_value - GONE_BACK * size)
-        if not (back := _first_return(series, border, size, steps, settled)):
+            border = math.exp(before[metric] + (1 - GONE_BACK) * size)
+        back = _first_return(series, border, size, steps, settled)
+        sudden = any(abs(cut - back) <= settled / 2 for cut in cuts)
+        if not back or (back < settled and not sudden):  # The filters allow for so short a smooth upset.
             jumps.append(Jump(metric))
             continue
-        sudden = any(abs(cut - back) <= settled / 2 for cut in cuts) or (
-            metric == "hit_rate"
-            and JET.chance_of_change(belief, GONE_BACK * size, back * stay.slice_s, SETTLED_S) < SUDDEN_CHANCE
-        )
+        chance = _chance_of_return(metric, beliefs[metric], size, back * stay.slice_s, sudden=sudden)
         # An upset may end in stages, and holds until the last.
         back = max([back, *(step for step in steps if step <= max(1.5 * back, PROMPT_S / stay.slice_s))])
-        jumps.append(Jump(metric, round(float(back * stay.slice_s), 2), sudden, bool(size > 0)))
+        jumps.append(Jump(metric, round(float(back * stay.slice_s), 2), sudden, bool(size > 0), chance))
     return tuple(jumps)
+
+
+def _early_jump(hit_rate: Series, end: int, before: float, belief: Floats) -> float:
+    """The jump to the plain mean of the first `end` slices, or 0 if counting or the jet explains it.
+
+    Early calls rest on those slices. Once a smooth upset has worn off, the filters take it for wander, and their level
+    at the move no longer shows what was called.
+    """
+    mean, variance = _mean(hit_rate, 0, end)
+    size = math.log(mean) - before if mean else 0.0
+    if abs(size) <= LEAST_JUMPS["hit_rate"] or abs(size) * mean <= JUMP_DEVIATIONS * math.sqrt(variance):
+        return 0.0
+    return size if JET.chance_of_change(belief, size, 0.0, SETTLED_S) < RARE_CHANCE else 0.0
+
+
+def _chance_of_return(metric: str, belief: Floats, size: float, held_s: float, *, sudden: bool) -> float:
+    """That the jet or the crystals undo a jump of this size by themselves, within `held_s` or `PROMPT_S`."""
+    if sudden:
+        return held_s / UNDOING_STEP_S if held_s > PROMPT_S else 0.0
+    model, scale = (
+        JET if metric == "hit_rate" else CRYSTALS,
+        RESOLUTION_WANDER if metric == "resolution" else 1,
+    )
+    return round(
+        model.chance_of_change(belief, GONE_BACK * size / scale, max(held_s, PROMPT_S), SETTLED_S), 4
+    )
 
 
 def _is_a_jump(metric: str, change: Estimate) -> bool:

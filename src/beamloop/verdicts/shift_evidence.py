@@ -159,9 +159,8 @@ class ShiftEvidence:
         knobs: Iterable[str] = self._moved(number)
         if last.held_s <= evidence.wait_s:
             knobs = [it for it in knobs if wait_for(self.memory.upset_s([it], number)) >= evidence.wait_s]
-        move = Move(
-            min(evidence.seconds // 1, LATE_S), bool(evidence.jumps), last.held_s, last.sudden, last.rose
-        )
+        watched_s = min(evidence.seconds // 1, LATE_S)
+        move = Move(watched_s, bool(evidence.jumps), last.held_s, last.sudden, last.rose, last.chance)
         self.memory.learn({knob: {number: move} for knob in knobs})
 
     def _moved(self, number: int) -> tuple[str, ...]:

@@ -20,6 +20,7 @@ from beamloop.verdicts.contrast import contrast, has_changed, tag_ratios
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence, pack, unpack
 from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.reversals import RARE_CHANCE
 from beamloop.verdicts.shift_evidence import Part, ShiftEvidence
 from beamloop.verdicts.tag_tally import sent_with, with_own_loss
 
@@ -162,7 +163,8 @@ class TagReview:
             evidence = weigh_kept(
                 *tables, lessons, steps, sample.book.slice_s, steady=steady, upset_s=history.upset_s(number)
             )
-            if any(jump.sudden for jump in evidence.jumps):  # An upset of one tag may not show in all frames.
+            # An upset of one tag may not show in all frames.
+            if any(jump.held_s and (jump.sudden or jump.chance < RARE_CHANCE) for jump in evidence.jumps):
                 history.learn_from(number, evidence)
             weighed.evidence[tag] = evidence.with_dropouts(*dropouts)
             if steady and 0 < tag < len(tagging.names):
