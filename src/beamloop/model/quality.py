@@ -19,7 +19,7 @@ class MergedShell(Snapshot, frozen=True):
     completeness: float
     multiplicity: float  # Observations for each reflection that has any.
     cc_half: float | None  # Without the fall of intensity with resolution, which would flatter it.
-    r_split: float | None
+    r_split: float | None  # Like `cc_half`, it gives less weight to reflections that were barely measured.
     i_over_sigma: float | None
 
 
@@ -45,7 +45,8 @@ class Quality(Snapshot, frozen=True):
     shells: list[MergedShell]  # Of equal volume, from low resolution to high.
     resolution_a: float | None  # Where CC1/2 falls to `USEFUL_CC_HALF`. None: it is lower everywhere.
     signal_at_edge: bool  # It never falls so far, and `resolution_a` is only where the measurements end.
-    growth: list[tuple[int, float | None]]  # `resolution_a` as predicted for fewer and for more crystals.
+    # `resolution_a` with half the crystals, with all, and as cautiously predicted for more.
+    growth: list[tuple[int, float | None]]
     aimed_resolution_a: float
     is_enough: bool  # Up to there, every shell has a useful CC1/2 and meets the aim, and the symmetry holds.
     differences: list[Difference]  # For each pair of tags.
