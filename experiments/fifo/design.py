@@ -86,7 +86,7 @@ def _unpack_without_pixels(work, payload):
 
 def substitutes(host, cluster, node):
     if node.role == "ledger":
-        dispatch.Scheduler, judge.Review = FirstInFirstOut, FinishedCounts
+        dispatch.Scheduler, judge.VerdictState = FirstInFirstOut, FinishedCounts
         _send_whole_hits()
     elif node.role == "broker":
         intake.unpack_work = _unpack_without_pixels

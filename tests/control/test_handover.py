@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.paths import Paths
 from beamloop.control.epics.channels import DELIVER_WITHIN_S
 from beamloop.control.lease import holder_in
 from beamloop.errors import Unreachable
@@ -154,5 +155,36 @@ def test_no_successor_acts_while_a_target_may_be_on_its_way_to_a_motor_record(mo
         assert await term(bench) == before
         await asyncio.sleep(1)
         assert await term(bench) == before + 1
+
+    bench.run(story)
+
+
+def test_the_lease_never_goes_to_an_agent_that_could_stop_fewer_motors(monkeypatch):
+    """The active agent has lost the counter, and the standby an IOC. Stop matters more than counts."""
+    bench, standbys = bench_with_records(monkeypatch, x_mm="m"), []
+    start = Paths.__init__
+
+    async def probe_pv(devices, _):
+        if devices._host.name in standbys:
+            raise Unreachable("No route.")
+
+    def start_with_a_counter_for_standbys(paths, host, *arguments):
+        async def probe_counter():
+            if standbys and host.name not in standbys:
+                raise Unreachable("No route.")
+
+        start(paths, host, *arguments)
+        assert "the frame counter" in paths._probes
+        paths._probes["the frame counter"] = probe_counter
+
+    monkeypatch.setattr(Devices, "probe_pv", probe_pv)
+    monkeypatch.setattr(Paths, "__init__", start_with_a_counter_for_standbys)
+
+    async def story():
+        await asyncio.sleep(3)
+        before = await term(bench)
+        standbys.append((await agents(bench))[1])
+        await asyncio.sleep(8)
+        assert await term(bench) == before
 
     bench.run(story)

@@ -7,6 +7,7 @@ import pytest
 from beamloop.api.sequel import sequel
 from beamloop.control.agent.devices import Devices
 from beamloop.control.lease import Lease
+from beamloop.errors import Unreachable
 from tests.control.bench import Bench
 
 
@@ -109,4 +110,43 @@ def test_noise_and_lags_pass_for_no_turn(lag_s, answer_s, monkeypatch):
 
     bench.instrument.read = read_with_noise
     monkeypatch.setattr(Devices, "read_knobs", answer_slowly)
+    bench.run(story)
+
+
+@pytest.mark.parametrize("lost", ["its agent", "the answer"])
+def test_a_move_that_stalls_unseen_is_not_taken_for_a_turn(lost, monkeypatch):
+    bench, move = Bench(), Devices.move
+
+    async def move_unanswered(devices, *arguments):
+        monkeypatch.undo()
+        await move(devices, *arguments)
+        if lost == "its agent":
+            asyncio.get_running_loop().call_soon(bench.world.kill, devices._host.name)
+            await asyncio.Future()
+        raise Unreachable("The answer was lost.")
+
+    async def story():
+        monkeypatch.setattr(Devices, "move", move_unanswered)
+        bench.instrument.stalls_at = 3.0
+        await bench.send(id="move", set={"jet_um": 5.0})
+        epoch = await bench.settled(0)
+        assert (epoch.setting["jet_um"], epoch.by_hand, len(bench.instrument.actuations)) == (3.0, (), 1)
+        assert (await bench.decision("move")).failure_code == "missed"
+
+    bench.run(story)
+
+
+def test_a_turn_towards_the_target_of_a_move_that_was_never_sent_is_a_turn():
+    bench = Bench(agents=1)
+
+    async def story():
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        await bench.send(id="move", set={"jet_um": 5.0})
+        bench.instrument.turn("jet_um", 3.0)
+        await asyncio.sleep(1)
+        bench.world.start("instrument")
+        assert (await bench.settled(0)).by_hand == ("jet_um",)
+        assert (await bench.decision("move")).failure_code == "outdated"
+
     bench.run(story)

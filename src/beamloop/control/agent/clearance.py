@@ -41,3 +41,14 @@ class Clearance:
         moved = differing(self._config, before, values)
         elsewhere = differing(self._config, before | targets, values)
         return [knob for knob in self._config.knobs if knob in moved and knob in elsewhere]
+
+    def rest_on_the_way(self, knobs: list[str], before: Setting, targets: Setting) -> bool:
+        """Whether each of these knobs rests between `before` and its target, as after a move that has stalled."""
+        values = self._rest[0] if self._rest else {}
+        return all(_is_between(before.get(knob), values.get(knob), targets.get(knob)) for knob in knobs)
+
+
+def _is_between(start: float | str | None, value: float | str | None, end: float | str | None) -> bool:
+    if isinstance(start, str | None) or isinstance(value, str | None) or isinstance(end, str | None):
+        return False
+    return min(start, end) < value < max(start, end)

@@ -67,9 +67,9 @@ class Devices:
             yield
 
     def probed_pvs(self) -> list[str]:
-        """The names for `probe_pv`: the image counter, and one field of each motor record."""
+        """The names for `probe_pv`: one field of each motor record, and then the image counter."""
         readbacks = sorted(f"{knob.pv}.RBV" for knob in self._config.knobs.values() if knob.pv)
-        return [name for name in (self._config.counter_pv, *readbacks) if name]
+        return [name for name in (*readbacks, self._config.counter_pv) if name]
 
     async def probe_pv(self, name: str) -> None:
         """Raises `Unreachable` unless the IOC of this PV answers."""

@@ -46,16 +46,16 @@ class Paths:
             members, cluster.nodes("edge"), lambda node: Caller(host, node.address), MemberList.active
         )
         self._gateways = {it: Caller(host, it) for it in (*config.counters, config.motors) if it}
-        # The most needed comes first: without the first three nothing is counted.
+        # The most needed comes first: Stop needs all but the counter, and matters more than counts.
         self._probes: dict[str, Callable[[], Awaitable[object]]] = {
             STORE: lambda: asyncio.wait_for(self._store.get(FLOOR_KEY), STORE_TIMEOUT_S),
             "two edge nodes": _Peers(self._edges, Probe(), COPIES).probe,
-            "the frame counter": self._any_gateway(*config.counters),
         }
         if config.motors:
             self._probes["the motors' gateway"] = self._any_gateway(config.motors)
         for name in devices.probed_pvs():
             self._probes[name] = partial(devices.probe_pv, name)
+        self._probes["the frame counter"] = self._any_gateway(*config.counters)
         self._answers_in_a_row = dict.fromkeys(self._probes, 0)
         self._answered_at = dict.fromkeys(self._probes, math.inf)
 

@@ -82,6 +82,7 @@ class Sequencer:
         self._vouched_at = -math.inf
         self._asked_at = -math.inf  # When the latest reading of the knobs was asked for.
         self._clearance, self._cleared_order = Clearance(config), 0
+        self._tried_order = head.order  # Moves up to this one may have been sent, unless they are withheld.
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
         self._separate_stops = False  # As the gateway last said.
@@ -327,11 +328,16 @@ class Sequencer:
         displaced = self._clearance.displaced(self.head.readback, order.targets, now)
         if displaced:
             self.end_outdated_epoch(now)
-            self._log.on_outdated(displaced)
+            may_be_sent = order.order <= self._tried_order and not self.head.move_withheld
+            if may_be_sent and self._clearance.rest_on_the_way(displaced, self.head.readback, order.targets):
+                self._log.on_ordered(order, "")
+            else:
+                self._log.on_outdated(displaced)
             self._rests.wait_for(displaced)
             self.write(now)
         elif displaced == [] and not self.steady:
             self._clearance.require_reading_from(now)  # For the next try.
+            self._tried_order = order.order
         return displaced == []
 
     def _correct(self, correction: corrections.Correction, cause: str, now: float) -> None:
