@@ -194,3 +194,34 @@ def test_a_distance_error_moves_the_spots_and_not_the_geometry():
             geometry.q(spots[:, 0], spots[:, 1], geometry.distance_mm * it) @ basis.T for it in (1, 1.03)
         )
         assert np.abs(true - np.rint(true)).max() < 0.25 < np.abs(told - np.rint(true)).max()
+
+
+def brightness_and_truth(sample, tag=0):
+    """The photons and the true intensity of each spot at low resolution, with each crystal's scale taken out."""
+    text = f"sample = {{ hit_prob = 0.9, index_ok = [1, 1], {sample} }}\n"
+    camera = Camera(truth_of(text + "tags = { names = ['dark', 'light'], by = 'frame' }"), SMALL_POOL)
+    frames, photons, indices = camera.truth.frames(0, 200), [], []
+    for spots, (basis,) in camera.patterns(frames[(frames["crystals"] > 0) & (frames["tag"] == tag)]):
+        q = camera.sensor.geometry.q(spots[:, 0], spots[:, 1])
+        low = np.linalg.norm(q, axis=1) < 1 / 4
+        photons.append(spots[low, 2] / spots[low, 2].mean())
+        indices.append(np.rint(q[low] @ basis.T).astype(int))
+    return np.concatenate(photons), [camera.intensities(np.concatenate(indices), each) for each in (0, 1)]
+
+
+@pytest.mark.parametrize("sample", ["all_reflections = false", "all_reflections = true"])
+def test_spots_follow_the_structure_factors_of_their_tag(sample):
+    for tag in 0, 1:
+        photons, truths = brightness_and_truth(f"{sample}, tag_difference.light = 1", tag)
+        assert np.corrcoef(photons, truths[tag])[0, 1] > 0.4
+        assert abs(np.corrcoef(photons, truths[1 - tag])[0, 1]) < 0.1
+
+
+def test_structure_factors_have_the_symmetry_and_no_more():
+    text = "sample = { cell = [80, 80, 40, 90, 90, 120], space_group = 'P6' }"
+    camera, hkl = Camera(truth_of(text), SMALL_POOL), np.random.default_rng(0).integers(1, 30, (3000, 3))
+    (h, k, last), own = hkl.T, camera.intensities(hkl)
+    assert stats.kstest(own, "expon").pvalue > 0.001
+    for mate in (-k, h + k, last), (-h, -k, -last), (h, k, -last):
+        assert np.array_equal(camera.intensities(np.stack(mate, 1)), own)
+    assert abs(np.corrcoef(camera.intensities(hkl[:, [1, 0, 2]]), own)[0, 1]) < 0.1

@@ -192,6 +192,8 @@ class Sample(Part, frozen=True):
     second_cell_frac: Share = 0.0
     d_min_a: Positive = 2.0
     peaks: Quantity = (45.0, 0.5)
+    all_reflections: bool = False  # Also those too faint to detect, so that frames show more than `peaks`.
+    tag_difference: dict[str, Share] = {}  # By the tag's name: the rms change of its structure factors.
     background_photons: Annotated[float, Meta(ge=0, le=1000)] = 0.5
     solvent_ring_photons: Annotated[float, Meta(ge=0, le=1000)] = 2.0
     index_ok: tuple[Share, Share] = (0.7, 0.5)
@@ -431,8 +433,11 @@ class Scenario(Part, frozen=True):
                 self.place(name)
 
     def _check_tags(self) -> None:
-        unknown = {name for sample in self.samples() for name in sample.tag_hit_factor} - set(self.tags.names)
-        _require(not unknown, f"tag_hit_factor names {min(unknown, default='')!r}, which is not under [tags]")
+        for key in "tag_hit_factor", "tag_difference":
+            unknown = {name for sample in self.samples() for name in getattr(sample, key)} - set(
+                self.tags.names
+            )
+            _require(not unknown, f"{key} names {min(unknown, default='')!r}, which is not under [tags]")
         _require(
             self.tags.by != "slot" or self.detector.train, 'Tags by "slot" need a `train` under [detector]'
         )

@@ -100,9 +100,13 @@ class Camera:
         patterns = [_NO_PATTERN] * len(frames)
         for (phase, second_cell, missing), hits in self._hits(frames, self._marks(frames)).items():
             crystals, unfit = self._crystals(phase, second_cell), self._unfit(missing)
-            for place, seed, _, lattices, on_lattice in hits:
-                patterns[place] = crystals.pattern(seed, lattices, bool(on_lattice), unfit)
+            for place, seed, _, lattices, on_lattice, tag in hits:
+                patterns[place] = crystals.pattern(seed, lattices, bool(on_lattice), tag, unfit)
         return patterns
+
+    def intensities(self, hkl: Image, tag: int = 0, phase: int = 0) -> Image:
+        """The true |F|^2 of (n, 3) reflections of the first cell, without the fall with resolution."""
+        return self._crystals(phase, False).intensities(hkl, tag)
 
     def _marks(self, frames: Table) -> dict[int, list[Artefact]]:
         marks: dict[int, list[Artefact]] = {}
@@ -118,7 +122,7 @@ class Camera:
             hits, chance = frames.take(places), self.truth.chance
             seeds = chance.seeds("crystal", hits["crystal"]), chance.seeds("photons", hits["tick"])
             columns = hits["phase"], hits["second_cell"], places, *seeds, hits["crystals"], hits["indexable"]
-            for phase, second_cell, *row in np.array(columns).T.tolist():
+            for phase, second_cell, *row in np.array([*columns, hits["tag"]]).T.tolist():
                 missing = _missing_modules(marks.get(row[0], []))
                 groups.setdefault((phase, bool(second_cell), missing), []).append(row)
         return groups
@@ -168,7 +172,8 @@ class Camera:
         return [artefact.photons(int(row["tick"]), phase, lit) for artefact in artefacts]
 
     def _make_crystals(self, phase: int, second_cell: bool) -> Crystals:
-        return Crystals(self.sensor.detector, self.truth.phases[phase], second_cell, self._brightness)
+        tags = self.truth.scenario.tags.names
+        return Crystals(self.sensor.detector, self.truth.phases[phase], second_cell, self._brightness, tags)
 
     def _make_unfit(self, missing_modules: tuple[int, ...]) -> Image:
         if missing_modules:

@@ -1,8 +1,10 @@
 """Bragg spots of crystals in fresh orientations.
 
 A lattice shows the reflections that lie closest to the Ewald sphere, favouring low resolution. Every spot can be
-detected: it is bright enough for its background, and clear of bad pixels and of the other spots. The geometry here is
-written independently of the pipeline's, so that an error in either shows as a disagreement.
+detected: it is bright enough for its background, and clear of bad pixels and of the other spots. Its photons beyond
+that least number follow its structure factor and its partiality. With `all_reflections`, `whole_pattern` gives the
+spots instead. The geometry here is written independently of the pipeline's, so that an error in either shows as a
+disagreement.
 """
 
 import math
@@ -15,7 +17,9 @@ from beamloop.science.cell import Cell
 from beamloop.science.compile.jit import kernel
 from beamloop.sim.physics.sensor import Image, Sensor, deposit
 from beamloop.sim.physics.spots import scatter_photons
+from beamloop.sim.physics.structure import Structure, intensity
 from beamloop.sim.physics.truth import Phase
+from beamloop.sim.physics.whole_pattern import all_spots, residue
 from beamloop.sim.scenario import Detector, median_and_sigma
 
 SEPARATION_PIXELS = 4.5
@@ -41,6 +45,7 @@ class Exposure(NamedTuple):
     sigma_peaks: float
     min_peaks: float
     least_photons: float
+    all_reflections: bool
 
 
 def least_photons(phase: Phase) -> float:
@@ -51,7 +56,9 @@ def least_photons(phase: Phase) -> float:
 class Crystals:
     """The crystals of one form, under one phase."""
 
-    def __init__(self, detector: Detector, phase: Phase, second_cell: bool, brightness: float) -> None:
+    def __init__(
+        self, detector: Detector, phase: Phase, second_cell: bool, brightness: float, tags: tuple[str, ...]
+    ) -> None:
         sample = phase.sample
         basis = Cell(*(sample.second_cell if second_cell and sample.second_cell else sample.cell)).basis
         distance_pixels = phase.true_distance_mm / detector.pixel_mm
@@ -61,6 +68,8 @@ class Crystals:
         self._order = np.argsort(np.linalg.norm(basis, axis=1), kind="stable")
         self._basis = basis[self._order]
         self._absent = np.ascontiguousarray(_absences(sample.space_group).transpose(self._order))
+        differences = [sample.tag_difference.get(name, 0.0) for name in tags or ("",)]
+        self._structure = Structure.of(sample.space_group, self._order, differences)
         median_peaks, sigma_peaks = median_and_sigma(sample.peaks)
         self._exposure = Exposure(
             1 / detector.wavelength_a,
@@ -72,36 +81,50 @@ class Crystals:
             float(sigma_peaks),
             float(detector.min_peaks),
             brightness * least_photons(phase),
+            sample.all_reflections,
+        )
+
+    def intensities(self, hkl: Image, tag: int = 0) -> Image:
+        """The true |F|^2 of (n, 3) reflections, without the fall with resolution. The mean is 1."""
+        return np.array(
+            [intensity(h, k, last, self._structure, tag) for h, k, last in hkl[:, self._order].tolist()]
         )
 
     def expose(self, words: Image, hits: Image, sensor: Sensor, unfit: Image) -> None:
         """Add spots to a stack of frames, in one call that leaves the GIL alone.
 
         A row of `hits` is a place in the stack, the seeds of its pattern and of its photons, its number of lattices,
-        and whether its spots lie on them.
+        whether its spots lie on them, and its tag.
         """
         flat = words.reshape(len(words), -1)
-        _expose(flat, hits, self._basis, self._absent, self._exposure, unfit, *sensor.response())
+        _expose(
+            flat, hits, self._basis, self._absent, self._structure, self._exposure, unfit, *sensor.response()
+        )
 
-    def pattern(self, seed: int, lattices: int, on_lattice: bool, unfit: Image) -> Pattern:
-        spots, bases = np.empty((lattices * MAX_SPOTS_A_LATTICE, 3)), np.empty((lattices, 3, 3))
-        count = _pattern(seed, self._basis, self._absent, self._exposure, on_lattice, unfit, spots, bases)
+    def pattern(self, seed: int, lattices: int, on_lattice: bool, tag: int, unfit: Image) -> Pattern:
+        spots, bases = np.empty((lattices * _MAX_CANDIDATES, 3)), np.empty((lattices, 3, 3))
+        count = _pattern(
+            seed,
+            self._basis,
+            self._absent,
+            self._structure,
+            self._exposure,
+            on_lattice,
+            tag,
+            unfit,
+            spots,
+            bases,
+        )
         conventional = np.empty_like(bases)
         conventional[:, self._order] = bases
         return Pattern(spots[:count], conventional[: lattices * on_lattice])
 
 
 def _absences(space_group: str) -> Image:
-    """Whether a reflection is absent, looked up by `_residue` of each index. Absences repeat every 12."""
+    """Whether a reflection is absent, looked up by `residue` of each index. Absences repeat every 12."""
     hkl = np.indices((13, 13, 13), np.int32).reshape(3, -1).T
     operations = gemmi.find_spacegroup_by_name(space_group).operations()
     return np.asarray(operations.systematic_absences(np.ascontiguousarray(hkl))).reshape(13, 13, 13)
-
-
-@kernel(inline="always")
-def _residue(index: int) -> int:
-    """Zero is kept apart from 12, because screw axes only thin out the reflections along them."""
-    return (index - 1) % 12 + 1 if index else 0
 
 
 @kernel()
@@ -153,7 +176,11 @@ def _crossings(star: Image, h: int, wave_number: float, nearest: Image, misses: 
 def _near_sphere(
     turned: Image, star: Image, absent: Image, exposure: Exposure, width: float, found: Image
 ) -> int:
-    """Reflections within `width` of the Ewald sphere, as rows of pixels from the beam and a rank. Lower is brighter."""
+    """Reflections within `width` of the Ewald sphere, as rows.
+
+    A row holds x and y in pixels from the beam, a rank (the lowest is shown first), the indices, the miss and the fall
+    with resolution.
+    """
     wave_number, q_max = exposure.wave_number, exposure.q_max
     h_max = int(q_max * math.sqrt(turned[0, 0] ** 2 + turned[0, 1] ** 2 + turned[0, 2] ** 2))
     k_max = int(q_max * math.sqrt(turned[1, 0] ** 2 + turned[1, 1] ** 2 + turned[1, 2] ** 2))
@@ -170,13 +197,16 @@ def _near_sphere(
                 y = h * star[0, 1] + k * star[1, 1] + last * star[2, 1]
                 z = h * star[0, 2] + k * star[1, 2] + last * star[2, 2] + wave_number
                 q_squared = x * x + y * y + (z - wave_number) ** 2
-                if z <= 0 or q_squared > q_max**2 or absent[_residue(h), _residue(k), _residue(int(last))]:
+                if z <= 0 or q_squared > q_max**2 or absent[residue(h), residue(k), residue(int(last))]:
                     continue
-                brightness = math.exp(-q_squared * exposure.d_min_a**2) * (0.5 + 0.5 * np.random.random())
+                fall = math.exp(-q_squared * exposure.d_min_a**2)
+                brightness = fall * (0.5 + 0.5 * np.random.random())
                 if misses[side, column] <= width * brightness and count < len(found):
                     found[count, 0] = x / z * exposure.distance_pixels
                     found[count, 1] = y / z * exposure.distance_pixels
                     found[count, 2] = misses[side, column] / brightness
+                    found[count, 3], found[count, 4], found[count, 5] = h, k, last
+                    found[count, 6], found[count, 7] = misses[side, column], fall
                     count += 1
     return count
 
@@ -193,23 +223,50 @@ def _has_room(fs: float, ss: float, unfit: Image, spots: Image, count: int) -> b
 
 
 @kernel()
+def _place(found: Image, wanted: int, least: float, shape: tuple[int, int], spots: Image) -> int:
+    """Keeps the spots that land on the detector, and scales them so that `wanted` have `least` photons or more."""
+    count = 0
+    for spot in found:
+        fs, ss = spot[0] + shape[1] / 2 - 0.5, spot[1] + shape[0] / 2 - 0.5
+        if 0 <= fs <= shape[1] - 1 and 0 <= ss <= shape[0] - 1:
+            spots[count, 0], spots[count, 1], spots[count, 2] = fs, ss, spot[2]
+            count += 1
+    faintest = np.inf
+    for _ in range(min(wanted, count // 4 + 1)):
+        below = 0.0
+        for place in range(count):
+            below = max(below, spots[place, 2] if spots[place, 2] < faintest else 0.0)
+        faintest = below or faintest
+    for place in range(count):
+        spots[place, 2] *= least / faintest
+    return count
+
+
+@kernel()
 def _pattern(
     seed: int,
     basis: Image,
     absent: Image,
+    structure: Structure,
     exposure: Exposure,
     on_lattice: bool,
+    tag: int,
     unfit: Image,
     spots: Image,
     bases: Image,
 ) -> int:
     np.random.seed(seed)
-    found, star = np.empty((_MAX_CANDIDATES, 3)), np.empty((3, 3))
+    found, star = np.empty((_MAX_CANDIDATES, 8)), np.empty((3, 3))
     count = 0
     for lattice in range(len(bases)):
         volume = _orient(basis, exposure.cell_spread, bases[lattice], star)
         drawn = exposure.median_peaks * math.exp(exposure.sigma_peaks * np.random.randn())
         wanted, first = int(min(max(drawn + 0.5, exposure.min_peaks), MAX_SPOTS_A_LATTICE)), count
+        if exposure.all_reflections and on_lattice:
+            beam = exposure.wave_number, exposure.distance_pixels, exposure.q_max, exposure.d_min_a
+            left = all_spots(bases[lattice], star, absent, structure, tag, beam, found)
+            count += _place(found[:left], wanted, exposure.least_photons, unfit.shape, spots[count:])
+            continue
         # A shell of this half-width holds several times the reflections wanted. If too few fit, it is doubled.
         width = min(7 * wanted / (2 * math.pi * exposure.q_max**2 * volume), MAX_MISS_Q)
         for _ in range(6):
@@ -221,8 +278,10 @@ def _pattern(
                     if found[candidate, 2] < lowest:
                         best, lowest = candidate, found[candidate, 2]
                 x, y = found[best, 0], found[best, 1]
+                h, k, last = int(found[best, 3]), int(found[best, 4]), int(found[best, 5])
+                share = found[best, 7] * math.exp(-0.5 * (found[best, 6] / (0.2 * width)) ** 2)
                 left -= 1
-                for column in range(3):
+                for column in range(8):
                     found[best, column] = found[left, column]
                 if not on_lattice:
                     radius = math.sqrt(x * x + y * y) * (1 - 0.05 * np.random.random())
@@ -231,7 +290,8 @@ def _pattern(
                 fs, ss = x + unfit.shape[1] / 2 - 0.5, y + unfit.shape[0] / 2 - 0.5
                 if _has_room(fs, ss, unfit, spots, count):
                     spots[count, 0], spots[count, 1] = fs, ss
-                    spots[count, 2] = exposure.least_photons * (1 + 0.5 * math.exp(0.8 * np.random.randn()))
+                    share *= intensity(h, k, last, structure, tag) * math.exp(0.1 * np.random.randn())
+                    spots[count, 2] = exposure.least_photons * (1 + share)
                     count += 1
             if count == first + wanted or (width >= MAX_MISS_Q and count >= first + exposure.min_peaks):
                 break
@@ -245,14 +305,16 @@ def _expose(
     hits: Image,
     basis: Image,
     absent: Image,
+    structure: Structure,
     exposure: Exposure,
     unfit: Image,
     pedestal: Image,
     gain: Image,
     top: float,
 ) -> None:
-    spots = np.empty((3 * MAX_SPOTS_A_LATTICE, 3))
+    spots = np.empty((3 * _MAX_CANDIDATES, 3))
     for hit in hits:
-        count = _pattern(hit[1], basis, absent, exposure, hit[4] > 0, unfit, spots, np.empty((hit[3], 3, 3)))
+        bases = np.empty((hit[3], 3, 3))
+        count = _pattern(hit[1], basis, absent, structure, exposure, hit[4] > 0, hit[5], unfit, spots, bases)
         pixels, photons = scatter_photons(hit[2], spots[:count], unfit.shape[0], unfit.shape[1])
         deposit(words[hit[0]], pixels, photons, pedestal, gain, top)
