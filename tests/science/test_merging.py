@@ -114,6 +114,15 @@ def test_unrelated_intensities_are_never_enough(group):
     assert [resolution_a for _, resolution_a in figures.growth] == [None] * 5
 
 
+def test_a_sharp_ring_in_unrelated_intensities_is_no_evidence_of_symmetry():
+    sample = sample_of("P4")
+    stills = sample.stills(1000, unrelated=True)[0]
+    lengths = np.linalg.norm(stills.reflections["hkl"] @ np.linalg.inv(sample.cell.basis).T, axis=1)
+    stills.reflections["intensity"] *= 1 + np.sin(1500 * lengths**2) / 2
+    figures = quality(merged(stills, sample.cell)[0])
+    assert figures.resolution_a is None and "more symmetry" not in figures.symmetry_advice
+
+
 def test_the_resolution_and_its_growth_foretell_what_more_crystals_give():
     sample = sample_of("P422", 2.0, 40.0)
     stills = sample.stills(3200, noise=40.0)[0]

@@ -13,7 +13,7 @@ import numpy.typing as npt
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
 from beamloop.science.merging.scaling import Floats, agreement
-from beamloop.science.merging.unique import DEN, Integers, Uniques
+from beamloop.science.merging.unique import DEN, Integers, Uniques, centred
 
 _MOST_PASSES = 40
 _FIRST_TRUST = 0.2  # The power to which likelihoods are raised in the first pass. It rises to 1.
@@ -53,16 +53,19 @@ def settle(
         starts = np.append(np.unique(owners[own], return_index=True)[1], len(own))
         relative, weights = observations["relative"][own], observations["weight"][own]
         _settle(uniques.numbers(hkl[own]), relative, weights, starts, expected[half])
-    for _ in range(2):  # First to turn the second half like the first, and then to compare them.
-        numbers = uniques.numbers(uniques.hkl)
-        turned = np.where(numbers >= 0, expected[1][numbers], 1.0)
-        products = (expected[0, :, None] - 1) * (turned - 1)
-        norm = math.sqrt(np.square(expected - 1).sum(axis=1).prod()) or 1.0
-        correlations = products.sum(axis=0) / norm
-        if not (best := int(np.argmax(correlations))):
-            break
-        expected[1] = turned[:, best]
-    return Settled(expected, correlations, math.sqrt(np.square(products).sum(axis=0).mean()) / norm)
+    numbers = uniques.numbers(uniques.hkl)
+    best = int(np.argmax(_compared(expected, numbers).correlations))
+    expected[1] = np.where(numbers[:, best] >= 0, expected[1][numbers[:, best]], 1.0)
+    return _compared(expected, numbers)
+
+
+def _compared(expected: Floats, numbers: Table) -> Settled:
+    first, second = (centred(half, (half != 1).astype(float)) for half in expected)
+    products = first[:, None] * np.where(numbers >= 0, second[numbers], 0.0)
+    norm = math.sqrt((first @ first) * (second @ second)) or 1.0
+    return Settled(
+        expected, products.sum(axis=0) / norm, math.sqrt(np.square(products).sum(axis=0).mean()) / norm
+    )
 
 
 def joined(rotations: Integers, labellings: Integers) -> Integers:

@@ -12,14 +12,11 @@ from beamloop.science.merging.difference import difference
 from beamloop.science.merging.merge import Merge, Merged
 from beamloop.science.merging.reference import Reference
 from beamloop.science.merging.scaling import Floats, mean_intensities
-from beamloop.science.merging.unique import Integers
+from beamloop.science.merging.unique import Integers, centred
 
 SHELLS = 10  # Of equal volume.
 _FINE_SHELLS = 25  # For the resolution.
 _LEAST_IN_A_SHELL, _LEAST_PAIRS = 50, 10
-# The mean of so many neighbours in resolution is taken off before correlating. Whatever depends only on the resolution
-# would otherwise give even unrelated intensities a CC1/2 near 1, once enough of them are merged.
-_LEVEL_REFLECTIONS = 10
 _SURE_SIGMAS = 3.0  # A CC1/2 counts as useful only if it stands so far above 0.
 _AMOUNTS = 1, 2, 4, 8
 
@@ -36,12 +33,7 @@ class _Halves:
         self.weights = (
             a.weights * b.weights / np.maximum(a.weights * b.weights + a.weights + b.weights, 1e-30)
         )
-        levels = (np.cumsum(self.weights > 0) - 1).clip(0) // _LEVEL_REFLECTIONS
-        total = np.bincount(levels, self.weights) + 1e-30
-        self.centred = [
-            half.relative - (np.bincount(levels, self.weights * half.relative) / total)[levels]
-            for half in (a, b)
-        ]
+        self.centred = [centred(half.relative, self.weights) for half in (a, b)]
 
     def spans(self, limit_a: float, most: int) -> list[tuple[slice, float]]:
         """Shells of equal volume up to this resolution, and the resolution at which each ends."""

@@ -16,6 +16,7 @@ Floats = npt.NDArray[np.float64]
 
 DEN = 24  # Labellings are whole multiples of its inverse: those of a centred cell may hold fractions.
 MOST_UNIQUE = 1_000_000
+_NEIGHBOURS = 10
 _MOST_OBLIQUITY_DEG = 0.5  # A lattice this near to a higher symmetry is indexed in either way.
 
 
@@ -61,6 +62,17 @@ def finest_limit_a(cell: Cell, symmetry: Symmetry) -> float:
     """The resolution at which there are about `MOST_UNIQUE` reflections."""
     volume = abs(np.linalg.det(cell.to_primitive @ cell.basis))
     return float((4 / 3 * math.pi * volume / len(symmetry.rotations) / MOST_UNIQUE) ** (1 / 3))
+
+
+def centred(values: Floats, weights: Floats) -> Floats:
+    """Each unique reflection's value, less the weighted mean of a few neighbours in resolution. 0 without a weight.
+
+    Whatever depends only on the resolution would otherwise make even unrelated intensities correlate, once enough of
+    them are merged.
+    """
+    levels = (np.cumsum(weights > 0) - 1).clip(0) // _NEIGHBOURS
+    means = np.bincount(levels, weights * values) / (np.bincount(levels, weights) + 1e-30)
+    return np.where(weights > 0, values - means[levels], 0.0)
 
 
 def proper(rotations: Integers) -> Integers:
