@@ -9,6 +9,7 @@ from beamloop.model.clock_time import FrameTimes
 from beamloop.model.indexing import Reindex
 
 Call = Literal["better", "worse", "same", "undecided"]
+SoFarCall = Literal["higher", "lower", "gone_back", "undecided"]
 # Whose outcomes a figure rests on: the built-in indexer at the hutch, or the compute centre's.
 Site = Literal["hutch", "centre"]
 
@@ -88,6 +89,29 @@ class HutchResult(Snapshot, frozen=True):
     stale: bool = False  # The last seconds had hits, and none of them is in the sample.
 
 
+class Statement(Snapshot, frozen=True):
+    """How one metric has stood since the move against what the jet would have given. It need not last."""
+
+    call: SoFarCall = "undecided"
+    held_s: float = 0.0  # For how long after the move that has been so, or was until it went back.
+
+
+class SoFar(Snapshot, frozen=True):
+    """The quick statements on a move. They are no verdict: an upset of the jet makes them true as well."""
+
+    hit_rate: Statement = Statement()
+    index_rate: Statement = Statement()
+    yield_: Statement = msgspec.field(name="yield", default=Statement())
+
+
+class IndexedRate(Snapshot, frozen=True):
+    """Indexed frames a second: the hits that were counted, times the share of their sample that was indexed."""
+
+    now: float  # Over the newest `over_s`.
+    mean: float  # Over the whole stay.
+    over_s: float
+
+
 class Verdict(Snapshot, frozen=True):
     against: int | None = None
     hit_rate: Call = "undecided"
@@ -105,6 +129,7 @@ class Verdict(Snapshot, frozen=True):
     # How long the later of the two settings has been watched, or how long a called change held before it went back.
     held_s: float = 0.0
     wait_s: float = 0.0  # No call comes sooner after the move, since it may have upset the jet.
+    so_far: SoFar = SoFar()  # Only in an epoch's own verdict, on all its frames.
 
 
 class Contrast(Snapshot, frozen=True):
@@ -258,6 +283,7 @@ class Result(Snapshot, frozen=True):
     advice: Advice | None = None
     tags: tuple[TagResult, ...] = ()
     rate_hz: float | None = None  # The measured frame rate. None if it is the cluster file's `rate_hz`.
+    indexed_per_s: IndexedRate | None = None  # Of an open, steady epoch, by its `indexer`.
 
     @property
     def figures(self) -> HutchResult | RemoteResult:
