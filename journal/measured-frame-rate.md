@@ -77,7 +77,7 @@ Epochs of 3 s or more that are over 3% off, of about 1,100, with 1,000 Hz declar
 | **Such a stretch strays by at least 0.1 s; the later half is used if it is more exact** | 0 | 2 | 3 | 3 |
 
 The three changes of the second row were not measured apart. The later half is for a count that begins to follow saved frames ([counter-steps.md](counter-steps.md)): without it, 15,000 Hz was called
-13,900 Hz after 12 s. What is left: at 960 Hz with the frequent stalls, 59 epochs (992 before), nearly all with the declared rate. An epoch whose agent is lost in its first second does not take the successor's figure.
+13,900 Hz after 12 s. What is left: at 960 Hz with the frequent stalls, 59 epochs (992 before), nearly all with the declared rate. An epoch whose agent was lost in its first second kept the old rate. A successor now treats an inherited epoch like its own if its frames so far fit its age, which shows that it had no pause.
 
 ## Result and costs
 

@@ -116,6 +116,32 @@ def test_the_epochs_of_a_series_have_its_rate_across_a_move_and_a_change_of_agen
     bench.run(story)
 
 
+@pytest.mark.parametrize("away_s", [0, 20])
+@pytest.mark.parametrize("factor", [0.8, 0.9, 1.06])
+def test_an_epoch_gets_its_rate_though_the_agents_are_lost_before_they_have_measured_it(factor, away_s):
+    bench = Rearmed()
+
+    async def story():
+        bench.hz = factor * RATE_HZ
+        taking = asyncio.create_task(bench.arm())
+        while bench.map.current.run < 2:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.4)
+        agents = [it.name for it in bench.cluster.nodes("agent")]
+        for name in agents:
+            bench.world.kill(name)
+        await asyncio.sleep(away_s)
+        for name in agents:
+            bench.world.start(name)
+        await asyncio.sleep(20)
+        rates = [it.rate_hz for it in bench.map.epochs if it.run == 2 and it.kind == "steady"]
+        assert rates == pytest.approx([bench.hz] * len(rates), rel=0.03)
+        assert rates
+        taking.cancel()
+
+    bench.run(story)
+
+
 def test_a_rate_that_changes_within_a_series_begins_an_epoch_and_leaves_earlier_times_alone():
     bench = Rearmed()
 
@@ -271,8 +297,8 @@ def test_readings_that_stall_do_not_spoil_the_rate(monkeypatch, stalls, stall_s)
     bench.check = lambda: None  # The instrument's truth knows only the declared rate.
     bench.instrument.extra = lambda it: replace(it, captured=it.captured * 4 // 5) if it.id == "1" else it
 
-    async def stalling(devices, current):
-        listed = await read(devices, current)
+    async def stalling(*arguments):
+        listed = await read(*arguments)
         if due and due.pop():
             await asyncio.sleep(stall_s)
         return listed

@@ -58,7 +58,7 @@ class Dating:
         """`rate_hz` is the cluster file's."""
         self.unix_time = unix_time
         self.rate = FrameRate(rate_hz)
-        self._epoch_rate: EpochRate | None = None  # None while the open epoch is a predecessor's.
+        self._epoch_rate: EpochRate | None = None  # None for a predecessor's epoch that has had a pause.
         self._stamped: tuple[int, FrameTimes] = 0, ()  # A run, and the times of its latest outage's frames.
 
     def starting_at(self, frame: int, captured: int, ago_s: float = 0.0) -> FrameTimes:
@@ -140,6 +140,7 @@ class Dating:
             return epoch
         unix_s = self.unix_time() - ended.least_s
         self.rate.note(epoch.run, captured, unix_s, epoch.first_frame)
+        self._epoch_rate = self._epoch_rate or self._inherited_rate(epoch, captured, unix_s)
         if self._epoch_rate is None:
             return epoch
         self._epoch_rate.note(captured, unix_s, self.rate.gaps.longest_gap_s)
@@ -153,6 +154,14 @@ class Dating:
         """The times of an epoch that takes over at `frame`, if this one's are full or it has another rate."""
         times = self._from(epoch, frame)
         return times if len(times) < MAX_TIMES <= len(epoch.frame_times) or self.has_other_rate(epoch) else ()
+
+    def _inherited_rate(self, epoch: Epoch, captured: int, unix_s: float) -> EpochRate | None:
+        """A predecessor's epoch can take a new rate only if its frames so far show that it had no pause."""
+        if not epoch.frame_times:
+            return None
+        frames, seconds = captured - epoch.frame_times[0][0], unix_s - epoch.frame_times[0][1]
+        had_no_pause = abs(frames / self.rate.hz - seconds) <= PAUSE_S
+        return EpochRate(MAX_TIMES, frames, seconds) if had_no_pause else None
 
     def _hz_of(self, epoch: Epoch) -> float:
         return epoch.rate_hz or self.rate.declared_hz

@@ -18,12 +18,12 @@ _MOST_MISFIT = 0.1  # Of the epoch's duration, besides `PAUSE_S`.
 
 
 class EpochRate:
-    """The rises of the counter since one epoch began. An agent that has not seen them all makes none of these."""
+    """The rises of the counter since one epoch began."""
 
-    def __init__(self, most_times: int) -> None:
-        """The epoch may have up to `most_times` clock times."""
+    def __init__(self, most_times: int, frames: int = 0, seconds: float = 0.0) -> None:
+        """The epoch may have up to `most_times` clock times. It has had `frames` already, in `seconds`."""
         self._most_times = most_times
-        self._frames, self._seconds = 0, 0.0  # Without pauses.
+        self._frames, self._seconds = frames, seconds  # Without pauses.
         self._last: tuple[int, float] | None = None
         self._samples: list[tuple[int, float]] = []  # Frames and their Unix times.
         self._is_final = False
