@@ -58,3 +58,4 @@ Moves were recorded once, at 2 kHz in shifts of 24, and rules were tried on the 
 
 With both, 60 of the 336 are never called, and 21% are later than 5 s (0.4.0: 22%).
 The mixed knob is still over 5%. Its 16 shifts had only 11 moves without effect each, so one unknowable first upset in each would already be 9%. Longer shifts were not measured.
+That guess was wrong: [smooth-upsets-and-the-level-after.md](smooth-upsets-and-the-level-after.md) has the cause and the cure.
