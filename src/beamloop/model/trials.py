@@ -13,12 +13,15 @@ COMMAND_PREFIX = "try-"
 # The id of a trial's command ends in the number of its move. The last ends in one of these, and then in the number of
 # the attempt if it had to be sent again.
 TO_THE_WINNER, BACK = "won", "back"
+TO_WHAT_GAVE_MORE = "kept"  # Of a quick trial. It is no win, so the other setting has not lost.
 BEGIN, END = "begin", "end"  # These two move nothing. The agent accepts a trial's moves only between them.
-_COMMAND_ID = re.compile(rf"{COMMAND_PREFIX}(.+)-([0-9]+|{BEGIN}|{END}|(?:{TO_THE_WINNER}|{BACK})[0-9]*)")
+_LAST_MOVES = f"{TO_THE_WINNER}|{TO_WHAT_GAVE_MORE}|{BACK}"
+_COMMAND_ID = re.compile(rf"{COMMAND_PREFIX}(.+)-([0-9]+|{BEGIN}|{END}|(?:{_LAST_MOVES})[0-9]*)")
 ID_PATTERN = "^[A-Za-z0-9_-]{1,64}$"
 
+Side = Literal["old", "new"]
 Kept = Literal["old", "new", "other", "unknown"]
-Ending = Literal["sure", "limit", "cancelled", "client_lost", "interrupted", "failed"]
+Ending = Literal["sure", "gave_more", "limit", "cancelled", "client_lost", "interrupted", "failed"]
 
 
 class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -34,6 +37,7 @@ class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     by: Annotated[str, msgspec.Meta(max_length=100)] = ""
     experiment: str = ""
     decisions: int | None = None  # As in a command.
+    quick: bool = False  # End as soon as one setting has surely given more, and keep it. That is no verdict.
 
 
 class Trial(Snapshot, frozen=True):
@@ -55,6 +59,9 @@ class Trial(Snapshot, frozen=True):
     epoch: int | None = None
     report: tuple[str, ...] = ()  # All of the above in words, the headline first.
     busy_unix_s: float = 0.0  # The clock time at which it last took a turn, or had a move under way.
+    # The setting that has surely given the higher yield during this trial. It may only have swung: this is no verdict.
+    gave_more: Side | None = None
+    measured_ratio: float | None = None  # The yield of the new setting's stays over that of the old one's.
 
 
 class ScreenedCounts(Snapshot, frozen=True):
