@@ -10,9 +10,9 @@ def pixels_are_accounted_for(record):
     """Each hit is in one class of `edge.pixels`. Those without pixels are listed, warned of and named by the export."""
     for result in (view["result"] for view in record["views"]):
         pixels, where = result["edge"]["pixels"], f"epoch {result['epoch']} version {result['version']}"
-        if sum(pixels.values()) != result["edge"]["hits"] or pixels["one"] or min(pixels.values()) < 0:
+        if sum(pixels.values()) != result["edge"]["hits"] or min(pixels.values()) < 0:
             yield f"{where} has {result['edge']['hits']} hits, but their pixels are {pixels}"
-        if result["state"] == "final" and pixels["pending"]:
+        if result["state"] == "final" and (pixels["pending"] or pixels["one"]):
             yield f"{where} is final, but its pixels are {pixels}"
     shown = versions_shown(record)
     for result, lists in zip(record["final"], record["lists"], strict=True):

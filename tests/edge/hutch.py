@@ -22,6 +22,7 @@ from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, reducer_for_lane
 from beamloop.sim.virtual import World
 from beamloop.sim.virtual.network import VirtualConnection
+from tests.edge.overload import noting_rows
 from tests.storage.site import info_for
 
 MACHINES, RATE_HZ, SLICE_FRAMES, RUN_FRAMES, BLOCK_FRAMES = 4, 2500, 125, 32, 8
@@ -85,15 +86,23 @@ class Hutch:
         self.surging = (surge_s <= self.taken_s) & (self.taken_s < calm_s)
         self.hit = chance.random(len(self.taken_s)) < np.where(self.surging, SURGE, CALM)
         self.lane_of = chance.integers(MACHINES, size=len(self.taken_s) // RUN_FRAMES + 1)
-        self.saved_s = np.full(len(self.taken_s), math.inf)
+        self.saved_s, self.rows_saved_s = np.full((2, len(self.taken_s)), math.inf)
         self.links = Links(self.world, RATE_HZ * SURGE * hit_bytes / MACHINES / times)
         prepare(self)
-        with patch.object(VirtualConnection, "_launch", lambda *both: self.links.launch(*both)):
+        with (
+            patch.object(VirtualConnection, "_launch", lambda *both: self.links.launch(*both)),
+            noting_rows(self.rows_saved_s, lambda: self.world.now() - self._began),
+        ):
             self.world.run(self._story())
+
+    @property
+    def counted_s(self):
+        """When each frame was acknowledged, or its row had two copies if that was sooner."""
+        return np.minimum(self.saved_s, self.rows_saved_s)
 
     def ages_s(self):
         """Every 10 ms from 1 s on, of the newest slice's length of frames of which most have reached a viewer."""
-        runs = np.lib.stride_tricks.sliding_window_view(self.saved_s, SLICE_FRAMES)[::4]
+        runs = np.lib.stride_tricks.sliding_window_view(self.counted_s, SLICE_FRAMES)[::4]
         seen_s = np.sort(runs, axis=1)[:, SLICE_FRAMES // 2] + TO_VIEWER_S
         middle_s = self.taken_s[4 * np.arange(len(runs)) + SLICE_FRAMES // 2]
         return np.array(

@@ -20,12 +20,26 @@ from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, reducer_for_lane
 from beamloop.sim.virtual import World
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
+from beamloop.storage.writer import Writer
 from tests.storage.site import Site, info_for
 
 RATE_HZ, SLICE_FRAMES, TRAIN_FRAMES = 4000, 200, 400
 HIT_BYTES, HIT_COST = 3000, 4  # A hit takes a processor as long as this many blanks.
 BOTTLENECKS = ("lanes", "nodes", "disks")
 TO_VIEWER_S = 0.1  # Allowed for counting and publishing.
+
+
+def noting_rows(rows_saved_s, clock):
+    """A patch that notes, by frame, when a row that went ahead first had two copies."""
+    save = Writer.save
+
+    async def noted(writer, pieces, **how):
+        batch = await save(writer, pieces, **how)
+        for piece in pieces if pieces[0].kind == Kind.ROWS else ():
+            np.minimum.at(rows_saved_s, piece.rows["frame"], clock())
+        return batch
+
+    return patch.object(Writer, "save", noted)
 
 
 class Overload:
@@ -45,12 +59,20 @@ class Overload:
         rich = self.frames % TRAIN_FRAMES < TRAIN_FRAMES // 4
         self.hit = chance.random(len(self.frames)) < np.where(rich, 0.1 * rich_factor, 0.1)
         self._lane_of = chance.choice(3, len(self.frames) // self._block_frames, p=[0.4, 0.33, 0.27])
-        self.saved_s = np.full(len(self.frames), math.inf)
+        self.saved_s, self.rows_saved_s = np.full((2, len(self.frames)), math.inf)
         self.lost, self.reduced, self.reduced_in_lane = np.zeros((3, len(self.frames)), bool)
         self.nodes = [Node(f"edge{n}", "edge", f"edge{n}:1", threads=1) for n in range(3)]
         self.lanes = []
-        with patch.object(outbox, "SMALL_BLOCK_BYTES", 0):
+        with (
+            patch.object(outbox, "SMALL_BLOCK_BYTES", 0),
+            noting_rows(self.rows_saved_s, lambda: self.world.now() - self._began),
+        ):
             self.world.run(self._story())
+
+    @property
+    def counted_s(self):
+        """When each frame was acknowledged, or its row had two copies if that was sooner."""
+        return np.minimum(self.saved_s, self.rows_saved_s)
 
     def saved_share(self, first_s, end_s):
         """Acknowledged in this time, over captured in it."""
@@ -58,7 +80,7 @@ class Overload:
 
     def ages_s(self):
         """Every 10 ms, of the newest slice's length of frames of which most have reached a viewer."""
-        runs = np.lib.stride_tricks.sliding_window_view(self.saved_s, SLICE_FRAMES)[::8]
+        runs = np.lib.stride_tricks.sliding_window_view(self.counted_s, SLICE_FRAMES)[::8]
         seen_s = np.sort(runs, axis=1)[:, SLICE_FRAMES // 2] + TO_VIEWER_S
         middle_s = (8 * np.arange(len(runs)) + SLICE_FRAMES // 2) / RATE_HZ
         times = np.arange(1, len(self.frames) / RATE_HZ, 0.01)

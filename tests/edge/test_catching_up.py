@@ -42,7 +42,7 @@ def test_catching_up_costs_no_frame_and_other_work_gives_way_too(monkeypatch):
 
 
 def test_records_that_wait_for_a_lane_that_never_catches_up_are_saved_before_they_age_out(monkeypatch):
-    monkeypatch.setattr("beamloop.edge.sending.outbox.RECORDS_KEPT_S", 20.0)
+    monkeypatch.setattr("beamloop.edge.sending.holdings.RECORDS_KEPT_S", 20.0)
     run = OneMachine(0.7, 30)
     assert run.lost.any()
     assert (run.reduced & run.lost).sum() <= 0.01 * run.lost.sum()

@@ -53,10 +53,9 @@ def test_new_blocks_wait_where_only_that_saves_every_old_one():
 def behind_with_reducing():
     """A lane whose reducer has raw blocks waiting, and that has so far sent only small records."""
     outbox = Outbox(1.0, 1 << 40)
-    outbox.set_reducing(True, 0.0)
+    outbox.reducing = True
     outbox.frame_bytes = RAW_BYTES
     outbox.channels += [Channel(n, 1 << 40, troubled=False, same_machine=n == 0) for n in range(4)]
-    outbox.sent(outbox.channels[0], 10_000)
     for ticket in range(8):
         outbox.add(Block(ticket, 1, info_for(ticket, 1), None, RAW_BYTES, 0.0))
     return outbox
@@ -69,5 +68,5 @@ def test_only_one_large_raw_block_tries_a_path_that_has_carried_only_records():
 
 def test_no_raw_block_is_sent_into_a_network_that_has_lately_been_full():
     outbox = behind_with_reducing()
-    outbox.note_crossing(0, -5.0)
+    outbox.hear(0, 0.0, -5.0, saturated=False, crossing=True)
     assert not outbox.assign(outbox.channels, 0.2)

@@ -2,7 +2,6 @@
 
 from collections import deque
 
-from beamloop.edge.sending.away import AwayWindow
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
 from tests.storage.site import info_for
@@ -48,28 +47,6 @@ def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
     assert max(late) < 0.1
 
 
-def test_a_path_away_that_is_full_and_futile_rests_but_only_while_home_saves():
-    away = AwayWindow()
-    away.block_bytes = 8 << 20
-    assert away.admits(0, now=0.0)
-    assert not away.admits(1, now=0.0)
-    for step in range(60):
-        away.saved_at_home(now=step / 600)
-    away.answered(0.1, now=0.1, timely=True)
-    assert not away.admits(0, now=0.2)
-    assert away.admits(0, now=1.2)
-
-
-def test_a_path_away_that_keeps_up_with_a_slow_home_does_not_rest():
-    away = AwayWindow()
-    away.block_bytes = 8 << 20
-    for step in range(60):
-        away.saved_at_home(now=step / 60)
-    assert not away.admits(1, now=1.0)
-    away.answered(0.1, now=1.0, timely=True)
-    assert away.admits(0, now=1.0)
-
-
 def test_a_spare_node_that_was_given_too_much_is_used_again_at_once():
     outbox, home, spare = (
         Outbox(5.0, 1),
@@ -85,7 +62,6 @@ def test_a_spare_node_that_was_given_too_much_is_used_again_at_once():
             saved += channel is spare
         answers = [answer for answer in answers if answer[0] > now]
         for channel, block in outbox.assign([home, spare] * 8, now):
-            outbox.sent(channel, 1000)
             free_at[channel] = max(free_at[channel], now) + 0.04
             answers.append((free_at[channel], channel, block.ticket))
     assert saved > 0.8 * 4 / 0.04

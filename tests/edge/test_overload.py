@@ -91,9 +91,8 @@ def test_disks_that_are_only_slow_to_sync_do_not_limit_the_rate(sync_s):
     assert max(site.saved_at[frame] - site.offered_at[frame] for frame in range(1600, 2400)) < 4 * sync_s
 
 
-def test_once_records_are_dropped_unsent_frames_are_dropped_before_they_are_reduced():
+def test_results_stay_fresh_while_records_are_dropped_unsent():
     run = Overload("disks", lambda t: 1 / 3 if t < 10 else 3, 10, block_frames=8, max_bytes=600_000)
     late = slice(5 * RATE_HZ, 9 * RATE_HZ)
     assert run.lost[late].mean() > 0.5
-    assert (run.reduced & run.lost)[late].sum() < 0.35 * run.lost[late].sum()
     assert (run.ages_s() < 1).mean() >= 0.95

@@ -117,40 +117,18 @@ def test_a_host_knows_that_loopback_is_local():
     assert asyncio.run(RealHost("lane").is_local("127.0.0.1:1"))
 
 
-@pytest.mark.parametrize(("frame_bytes", "rests"), [(1 << 17, True), (1 << 23, False)])
-def test_the_reducer_rests_only_while_small_blocks_go_raw_and_the_event_loop_is_late(frame_bytes, rests):
-    box, channel = outbox.Outbox(5.0, 1), outbox.Channel(0, credit_bytes=1, troubled=False)
-    box.channels.append(channel)
-    box.set_reducing(True, 0.0)
-    box.frame_bytes = frame_bytes
-    for ticket in range(9):
-        box.add(Block(ticket, 1, info_for(ticket, 1), None, 0, 0.0))
-    box.ticked(0.05, 0.2)
-    assert box.take_to_reduce(0.2)
-    assert box.assign([channel], 0.2)
-    assert (box.take_to_reduce(0.2) is None) == rests
-    assert box.assign([channel], 0.8)
-    assert box.take_to_reduce(0.8)
-
-
 def behind_on_the_same_machine(record_bytes):
     """A lane that has reduced blocks of 16 small frames into records of this size, and has one more waiting."""
     box, channel = outbox.Outbox(5.0, 1), outbox.Channel(0, credit_bytes=1, troubled=False, same_machine=True)
     box.channels.append(channel)
-    box.set_reducing(True, 0.0)
+    box.reducing = True
     box.frame_bytes = 1 << 17
     for ticket in range(30):
         box.add(Block(ticket, 1, info_for(16 * ticket, 16), None, 0, 0.0))
         box.reduced(box.take_to_reduce(0.0), Packed(None, [memoryview(bytes(16 * record_bytes))]), 0.0)
-        box.remove(ticket)
+        box.held.remove(ticket)
     box.add(Block(30, 1, info_for(480, 16), None, 0, 0.0))
     return box, channel
-
-
-def test_large_blocks_of_small_frames_go_to_the_same_machine_only_when_at_risk():
-    box, channel = behind_on_the_same_machine(record_bytes=600)
-    assert not box.assign([channel], 1.9)
-    assert box.assign([channel], 2.1)
 
 
 @pytest.mark.parametrize(
@@ -159,5 +137,4 @@ def test_large_blocks_of_small_frames_go_to_the_same_machine_only_when_at_risk()
 def test_a_lane_that_is_short_of_cpu_hands_such_blocks_over_only_if_they_have_many_hits(record_bytes, goes):
     for now in (0.2, 2.1):
         box, channel = behind_on_the_same_machine(record_bytes)
-        box.ticked(0.05, now)
         assert bool(box.assign([channel], now)) == goes

@@ -10,6 +10,7 @@ import pytest
 from beamloop.adapters.winners import Winners
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.recount import Counts, Recount
+from beamloop.ledger.publishing.published_high_water import result_above
 from beamloop.ledger.queries import messages
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
@@ -107,5 +108,21 @@ def test_pixels_that_never_come_are_listed_as_lost_also_by_a_new_ledger_until_th
             await asyncio.sleep(10)
         await hutch.save(AHEAD)
         await hutch.until(lambda: not hutch.seen.results[0].edge.pixels.lost, 2)
+
+    hutch.run(story)
+
+
+def test_a_final_result_whose_pixels_vanish_warns_that_they_are_lost_and_not_that_they_are_late():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await close_an_epoch_with_rows_ahead(hutch)
+        with_rows_alone = hutch.seen.results[0]
+        await hutch.save(AHEAD)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final", 2)
+        result = result_above(with_rows_alone, hutch.seen.results[0])
+        assert (result.state, result.edge.pixels.lost) == ("final", len(AHEAD_HITS))
+        (warning,) = [it for it in result.warnings if "pixels:" in it]
+        assert warning.startswith(f"lost pixels: {len(AHEAD_HITS)} hits")
 
     hutch.run(story)

@@ -14,8 +14,11 @@ from beamloop.control import instrument, lease
 from beamloop.control.agent import rules
 from beamloop.control.log import watermarks
 from beamloop.control.store import Update
+from beamloop.edge.lane import Lane
+from beamloop.ledger.counting import kernels
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.publishing.publisher import Publisher
+from beamloop.model.entries import Fact
 from beamloop.model.records import Kind
 from beamloop.net.experiment import Badge
 from beamloop.sim.seeded import run
@@ -42,6 +45,35 @@ async def quietly(work):
 
 def one_copy(patch):
     patch.setattr(Writer, "store", lambda self, batches, **_: self._log.append(batches))
+
+
+def acknowledge_on_rows_alone(patch):
+    create = Lane.__init__
+
+    def settling_with_the_rows(self, *arguments, **keywords):
+        create(self, *arguments, **keywords)
+        discard = self._rows.discard
+
+        def acknowledged(ticket):
+            discard(ticket)
+            if block := self._held.remove(ticket):
+                self._on_saved(block.run, block.reported_info)
+
+        self._rows.discard = acknowledged
+
+    patch.setattr(Lane, "__init__", settling_with_the_rows)
+
+
+def rows_beat_a_whole_record(patch):
+    fold = kernels.fold_rows
+
+    def keeping_rows(page, places, records, *rest):
+        kept = places[page["facts"][places] & Fact.ROW_ALONE.value != 0]
+        before, conflicts = page[kept], fold(page, places, records, *rest)
+        page[kept] = before
+        return conflicts
+
+    patch.setattr(kernels, "fold_rows", keeping_rows)
 
 
 def no_deduplication(patch):
@@ -146,6 +178,16 @@ def no_experiment_check(patch):
             "Promise 1: every acknowledged",
         ),
         (one_copy, Focus(("wipe",), ("edge",)), "Promise 1: every acknowledged"),
+        (
+            acknowledge_on_rows_alone,
+            Focus(("disks_full_of_pixels",), ("edge",)),
+            "Promise 1: every acknowledged",
+        ),
+        (
+            rows_beat_a_whole_record,
+            Focus(("disks_full_of_pixels",), ("edge",)),
+            "Final results say which hits",
+        ),
         (no_deduplication, Focus(("pause",), ("edge",)), "Promise 2: final counts"),
         (epoch_by_arrival_time, Focus(("delay",), ("edge",)), "Promise 2: final counts"),
         (publish_before_commit, Focus(("kill",), ("ledger",)), "A result is committed"),
@@ -157,7 +199,8 @@ def no_experiment_check(patch):
 )
 def test_a_planted_bug_is_caught(plant, focus, caught_by, monkeypatch, caplog):
     caplog.set_level(logging.CRITICAL)
-    monkeypatch.setattr(run, "DRAIN_S", 10.0)  # A broken cluster never comes to rest.
+    if plant is not rows_beat_a_whole_record:  # That one shows only once pixels have been awaited for 60 s.
+        monkeypatch.setattr(run, "DRAIN_S", 10.0)  # A broken cluster never comes to rest.
     plant(monkeypatch)
     for seed in range(MAX_SEEDS):
         report, _ = run.run_seed(seed, focus)

@@ -94,6 +94,7 @@ def _result_metrics(result: Result) -> Iterator[Metric]:
         "frames_included": edge.coverage.included,
         "frames_missing": edge.missing,
         "hits": edge.hits,
+        "hits_pixels_one_copy": edge.pixels.one,
         "hits_pixels_pending": edge.pixels.pending,
         "hits_pixels_lost": edge.pixels.lost,
         "hits_refined": remote.hits_refined,

@@ -37,6 +37,7 @@ class ReducedBlock(Message, frozen=True):
         None  # If set, the block is sent again once these frames have a reducer.
     )
     changed: bool = False  # It failed its checksum.
+    may_return: bool = False
     generation: int | None = (
         None  # Of the settings that this node knew when it reduced them. None: the lane did that.
     )
@@ -56,7 +57,9 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
     generation = None
     try:
         if isinstance(block, RecordBlock):
-            live.give_version(records := unpack_records(block, packet.payload), block.digest)
+            records = unpack_records(block, packet.payload)
+            if not block.finished:
+                live.give_version(records, block.digest)
         else:
             with threads:
                 generation = live.generation
@@ -74,7 +77,12 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
         records.rows["lane"] = block.lane
     return Packet(
         ReducedBlock(
-            block.ticket, len(packet.payload), records, overloaded=block.overloaded, generation=generation
+            block.ticket,
+            len(packet.payload),
+            records,
+            overloaded=block.overloaded,
+            generation=generation,
+            may_return=isinstance(block, FrameBlock) and block.may_return,
         )
     )
 

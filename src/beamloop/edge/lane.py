@@ -6,7 +6,8 @@
 
 It reduces frames where they lie, on threads of its own, and sends only their records. Until it has the edge nodes'
 reducer it sends raw frames, and so it does with the blocks that its threads do not get to. Every block that is offered
-ends in exactly one call of `on_saved` or `on_lost`.
+ends in exactly one call of `on_saved` or `on_lost`. A lost block may still be counted, since the rows and peaks of one
+that is late are saved ahead of its pixels.
 """
 
 import asyncio
@@ -26,16 +27,22 @@ from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags,
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
     MAX_FRAMES_A_BLOCK,
+    ROWS_AHEAD_AFTER_S,
     BlockAnswers,
     DamagedOnTheWay,
     LaneState,
+    RecordBlock,
 )
 from beamloop.edge.reduce_block import HUNG_AFTER_S, fingerprint, reduce_block
 from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.channel import Channel
 from beamloop.edge.sending.dialling import Dialling
 from beamloop.edge.sending.lane_reducer import Build, LaneReducer
-from beamloop.edge.sending.outbox import Channel, Outbox
+from beamloop.edge.sending.losses import Losses
+from beamloop.edge.sending.outbox import Outbox
 from beamloop.edge.sending.ranking import ranked
+from beamloop.edge.sending.rows_ahead import RowsAhead
+from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
@@ -48,6 +55,7 @@ TICK_S = 0.025
 SILENCE_S = 2.0
 REDUCER_WITHIN_S = 10.0  # How long `ready` waits for it. The first use on a machine compiles it.
 ALARMS_EVERY_S = 1.0
+_NEVER_WAITED_FOR = 1 << 62  # As the news that a lane without threads has followed.
 SHED = "They came faster than frames could be saved, and newer ones went first."
 _DEADLY = (
     "Three edge nodes in a row died while they had these frames, which may have crashed the reducer. "
@@ -83,11 +91,15 @@ class Lane:
         threads: int | None = None,
         on_saved: Callable[[int, Table], None] = lambda run, info: None,
         on_lost: Callable[[int, Table, str], None] = _log_loss,
+        on_reduced: Callable[[int, Table], None] = lambda run, info: None,
+        rows_after_s: float = ROWS_AHEAD_AFTER_S,
         build: Build = setup_transfer.build,
     ) -> None:
         """Lane `number` prefers the edge node at that place. It keeps pixels for `window_s`, and pixels and
         records up to `max_bytes`. It reduces on `threads`, by default as many as that node has, and never more than
         it has cores; with 0 it sends raw frames.
+        `on_reduced` is told when a block's pixels are needed no more, since the lane holds its record.
+        Rows go ahead of their pixels once a record has been unsaved for `rows_after_s`.
         `build` stands in for what makes the real reducer.
         """
         if not edge_nodes:
@@ -98,8 +110,11 @@ class Lane:
         home = self._nodes[0]
         self._host = host
         self._number = number % (1 << 16)
-        self._on_saved, self._on_lost = on_saved, on_lost
+        self._on_saved, self._on_lost, self._on_reduced = on_saved, on_lost, on_reduced
         self._outbox = Outbox(window_s, max_bytes)
+        self._held, self._pace = self._outbox.held, (0.0, 0)
+        self._rows = RowsAhead(host, self._outbox, self._nodes, self._number, rows_after_s)
+        self._losses = Losses(self._number, self._outbox, self._nodes)
         self._threads = min(home.threads if threads is None else threads, host.cores)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._offered = asyncio.Event()
@@ -112,7 +127,7 @@ class Lane:
         self._tickets = itertools.count()
         self._idle: dict[Channel, asyncio.Future[Block]] = {}
         self._settled = asyncio.Event()
-        self._trouble, self._closed = "", False
+        self._closed = False
         self._stack = AsyncExitStack()
 
     @property
@@ -122,6 +137,16 @@ class Lane:
     @property
     def resent_blocks(self) -> int:
         return self._outbox.resent_blocks
+
+    @property
+    def record_bytes(self) -> int:
+        """The memory that its records take."""
+        return self._held.record_bytes
+
+    @property
+    def saves_only_rows(self) -> bool:
+        """Whether the edge nodes take rows, and none takes pixels, as when their disks are full."""
+        return self._outbox.takes_only_rows
 
     def offer(
         self,
@@ -160,18 +185,24 @@ class Lane:
         self._offered.set()
         self._hand_out()
 
+    def release(self) -> bool:
+        """Free the memory of a record that a node has synced once. Returns False if there is none."""
+        return self._held.release_a_kept()
+
     def shed(self) -> bool:
         """Give up the waiting block that is of least use, for a source that bounds its own memory.
 
-        Returns False, and drops nothing, if no block waits or if none has been saved in the last second.
+        Returns False, and drops nothing, if no block waits, or if the edge nodes have saved none in the last second
+        and take no rows alone either.
         """
         if block := self._outbox.shed(self._host.now()):
+            self._losses.note(block, self._host.now())
             self._lose(block, SHED)
         return block is not None
 
     async def ready(self) -> None:
-        """Wait until some edge node takes frames, and then a little for the lane's reducer."""
-        while not self._outbox.healthy_nodes(self._host.now()):
+        """Wait until some edge node takes frames or their rows, and then a little for the lane's reducer."""
+        while not (self._outbox.healthy_nodes(self._host.now()) or self.saves_only_rows):
             await asyncio.sleep(TICK_S)
         deadline = self._host.now() + REDUCER_WITHIN_S
         while not self._reducer.reducer and self._reducer.loading and self._host.now() < deadline:
@@ -191,6 +222,7 @@ class Lane:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._reducer.run())
+                tasks.create_task(self._rows.run())
                 for _ in range(self._threads):
                     tasks.create_task(self._reduce_forever())
                 while True:
@@ -198,14 +230,12 @@ class Lane:
                     self._dial(tasks)
                     due = self._host.now() + TICK_S
                     await asyncio.sleep(TICK_S)
-                    self._outbox.ticked(self._host.now() - due, self._host.now())
+                    self._outbox.ticked(self._host.now() - due)
                     self._read_alarms()
                     self._tell_if_behind()
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
                     self._hand_out()
-                    if self._outbox.has_unreduced:
-                        self._offered.set()
         finally:
             self._close()
 
@@ -247,14 +277,15 @@ class Lane:
                 records = None
             self._age_out()  # Pixels are to be trusted only within the window.
             self._outbox.reduced(block, records, self._host.now())
+            if records and block.content is records:
+                self._rows.add(block, records)
+                self._on_reduced(block.run, block.reported_info)
             self._hand_out()
 
     def _follow(self) -> None:
         """Act on the edge nodes' news, and tell them so once nothing is left to load."""
-        self._outbox.set_reducing(self._reducer.reducer is not None, self._host.now())
+        self._outbox.reducing = self._reducer.reducer is not None
         self._offered.set()
-        if not self._threads:
-            return
         waiting = self._reducer.reducer and self._reducer.loading
         nearest = min(self._connections, key=lambda channel: channel.node, default=None)
         for channel, connection in self._connections.items():
@@ -262,13 +293,20 @@ class Lane:
             state = LaneState(
                 followed, self._alarms if channel is nearest else (), generation=self._reducer.generation
             )
+            if not self._threads:
+                state = (
+                    LaneState(_NEVER_WAITED_FOR, state.alarms)
+                    if state.alarms or channel.state.followed
+                    else channel.state
+                )
             if state != channel.state:
                 channel.state = state
                 connection.send(state)
 
     def _read_alarms(self) -> None:
         if self._host.now() >= self._alarms_read_at + ALARMS_EVERY_S:
-            self._alarms, self._alarms_read_at = tuple(self._reducer.alarms()), self._host.now()
+            self._alarms_read_at = self._host.now()
+            self._alarms = *self._reducer.alarms(), *self._losses.alarms(self._host.now())
             self._follow()
 
     def _tell_if_behind(self) -> None:
@@ -288,7 +326,7 @@ class Lane:
         self._nodes[:] = self._rank(self._ranked_by)  # The reducer has the same list.
         for place, running in enumerate(self._conversations):
             if before[place] != self._nodes[place]:
-                self._outbox.forget_node(place)
+                self._outbox.routes.pop(place, None)
                 while running:
                     running.pop().cancel()
         self._conversations += [[] for _ in self._nodes[len(before) :]]
@@ -319,7 +357,11 @@ class Lane:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._send(channel, connection))
                     while True:
-                        self._hear(channel, expect(await receive_within(connection, SILENCE_S), BlockAnswers))
+                        packet = await receive_within(connection, SILENCE_S)
+                        if isinstance(packet.message, RecordBlock):
+                            self._take_back(channel, Packed(packet.message, [packet.payload]))
+                        else:
+                            self._hear(channel, expect(packet, BlockAnswers))
         except asyncio.CancelledError:
             by_lane = True
             raise
@@ -340,7 +382,7 @@ class Lane:
             self._hand_out()
             block = await waiting
             if packed := await self._packed(channel, block):
-                self._outbox.sent(channel, packed.size_bytes)
+                channel.sent_bytes += packed.size_bytes
                 overloaded = self._outbox.overloaded(self._host.now())
                 message = replace(packed.message, overloaded=overloaded, lane=self._number, tags=block.tags)
                 connection.send(message, *packed.payload)
@@ -349,21 +391,29 @@ class Lane:
         """None if it must not be sent. Raw pixels are read first, and only then known to have been read in time."""
         if isinstance(content := block.content, Packed):
             return content
+        if content is None:  # Another node has kept it meanwhile.
+            self._outbox.forget(channel, block.ticket)
+            return None
         try:
             async with asyncio.timeout(HUNG_AFTER_S):
                 pixels = await self._host.compute(content) if callable(content) else content
             packed = sealed(pack(block.ticket, block.run, block.info, pixels))
+            packed = packed._replace(message=replace(packed.message, may_return=True))
         except Exception as error:  # The sender's function may raise anything, or return anything.
             reason = (
                 str(error) if isinstance(error, InputError) else f"Their pixels could not be read: {error!r}"
             )
             self._reject(channel, block.ticket, reason)
             return None
+        if isinstance(
+            block.content, Packed
+        ):  # Another node has returned it, so its pixels may be in use again.
+            return block.content
         if block.fingerprint and fingerprint(pixels) != block.fingerprint:
             self._give_up(block, _OVERWRITTEN)
         self._age_out()
-        if block.ticket not in self._outbox.blocks:
-            channel.forget(block.ticket)
+        if block.ticket not in self._held.unreduced:
+            self._outbox.forget(channel, block.ticket)
             return None
         self._outbox.frame_bytes = packed.size_bytes // len(block.info)
         return packed
@@ -377,46 +427,55 @@ class Lane:
     def _hear(self, channel: Channel, answers: BlockAnswers) -> None:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
-        channel.crowded, channel.heard_at = answers.crowded, now
+        channel.crowded, channel.takes_rows, channel.heard_at = answers.crowded, answers.takes_rows, now
         self._members.learn(answers.members)
-        self._outbox.set_rate(answers.rate_hz, answers.pattern_frames, now)
-        self._outbox.set_disks(channel.node, answers.sync_s, now, saturated=answers.saturated)
-        if answers.crossing:
-            self._outbox.note_crossing(channel.node, now)
-        self._trouble = answers.trouble or ("" if answers.saved else self._trouble)
+        if answers.rate_hz and (pace := (answers.rate_hz, answers.pattern_frames)) != self._pace:
+            self._pace, period_s = pace, period_for(*pace)
+            for order in self._held.raw, self._held.records:
+                order.set_pace(answers.rate_hz, period_s)
+        self._outbox.hear(
+            channel.node, answers.sync_s, now, saturated=answers.saturated, crossing=answers.crossing
+        )
+        self._losses.trouble = answers.trouble or ("" if answers.saved else self._losses.trouble)
         if self._threads and answers.news.serial != channel.news_serial:
             channel.news_serial = answers.news.serial
             self._reducer.hear(channel.node, answers.news)
             self._follow()
+        for ticket in answers.kept:
+            self._outbox.kept(channel, ticket, now)
         for ticket in answers.saved:
             if block := self._outbox.saved(channel, ticket, now):
+                self._rows.note_saved(block)
                 self._on_saved(block.run, block.reported_info)
                 self._settled.set()
-        if any(ticket in self._outbox.blocks for ticket in answers.changed):
+        if any(ticket in self._held.unreduced for ticket in answers.changed):
             self._connections[channel].send(DamagedOnTheWay())
         for ticket in answers.refused:
             self._outbox.refused(channel, ticket, now)
         for ticket, reason in answers.rejected:
             self._reject(channel, ticket, reason)
         # What a mere heartbeat changes can wait for the next tick.
-        if answers.saved or answers.refused or answers.rejected:
+        if answers.saved or answers.kept or answers.refused or answers.rejected:
             self._hand_out()
 
+    def _take_back(self, channel: Channel, record: Packed) -> None:
+        """The node has reduced a raw block and saved its rows. From here on it is a record like any other."""
+        channel.heard_at = self._host.now()
+        if block := self._outbox.returned(channel, record.message.ticket, record, self._host.now()):
+            self._on_reduced(block.run, block.reported_info)
+        self._hand_out()
+
     def _reject(self, channel: Channel, ticket: int, reason: str) -> None:
-        if block := self._outbox.rejected(channel, ticket):
+        if block := self._outbox.rejected(channel, ticket, self._host.now()):
+            self._rows.discard(ticket)
             self._lose(block, reason)
 
     def _age_out(self) -> None:
         for block in self._outbox.age_out(self._host.now()):
-            if self._reducer.reducer and not isinstance(block.content, Packed) and not block.irreducible:
-                self._lose(
-                    block, "They were not reduced in time. Give the lane more threads, or use more lanes."
-                )
-            else:
-                self._lose(block, f"No edge node acknowledged them in time. {self._trouble}".strip())
+            self._lose(block, self._losses.note(block, self._host.now()))
 
     def _give_up(self, block: Block, reason: str) -> None:
-        if self._outbox.remove(block.ticket):
+        if block.ticket in self._held.unreduced and self._held.remove(block.ticket):
             self._lose(block, reason)
 
     def _lose(self, block: Block, reason: str) -> None:

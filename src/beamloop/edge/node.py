@@ -3,14 +3,23 @@ synced on two nodes. It reduces the frames of a lane that does not do so itself.
 
 Reduced blocks wait in memory only within the credit that their connections were given. When nothing can be
 saved, the node says so and lanes go elsewhere.
+
+Rows that go ahead of their pixels are saved in batches of their own, which count their frames and acknowledge nothing.
+While whole records are late here or find no room, a raw block's rows are saved so, and its lane gets its record.
 """
 
 import asyncio
 import logging
+import math
 import threading
+from collections import defaultdict
 from dataclasses import dataclass, field
+from enum import IntEnum
 from functools import partial
-from typing import NoReturn
+from itertools import groupby
+from typing import Any, NamedTuple, NoReturn
+
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList
@@ -20,9 +29,11 @@ from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.intake import ReducedBlock, reduce_packet
+from beamloop.edge.packing import pack_records
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
     HEARTBEAT_S,
+    ROWS_AHEAD_AFTER_S,
     AskSetup,
     AskSetupFile,
     BlockAnswers,
@@ -36,10 +47,13 @@ from beamloop.edge.settings.reduction import LiveReducer
 from beamloop.edge.settings.setup_transfer import SetupServer
 from beamloop.edge.settings.setups import SetupSaver, require_storable
 from beamloop.errors import BeamloopError, Corrupt, InputError
+from beamloop.model.records import Kind, Records
 from beamloop.net.calls import expect
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
+from beamloop.net.large_packets import LargePacketWatch
 from beamloop.storage.commit_times import QUICK_S
+from beamloop.storage.second_copies import SecondCopies
 from beamloop.storage.service import Storage
 
 log = logging.getLogger(__name__)
@@ -68,13 +82,32 @@ class _Sender:
 _Waiting = tuple[_Sender, ReducedBlock]
 
 
+class _Way(IntEnum):
+    """What becomes of a block. Blocks share a batch only if they go the same way."""
+
+    ROWS = 0  # They came alone.
+    RETURNED = 1  # It came raw. Its rows are saved, and its record goes back.
+    RAW = 2  # It came raw, and is saved twice at once.
+    RECORD = 3  # Its second copy may be put off.
+
+
+class _Receipt(NamedTuple):
+    """What is needed to answer for a block, without its pixels."""
+
+    sender: _Sender
+    ticket: int
+    frames: int
+    generation: int | None
+
+
 class Edge:
     def __init__(self, host: Host, storage: Storage, live: LiveReducer, cluster: Cluster) -> None:
         self._host, self._rate_hz = host, cluster.detector.rate_hz
         self._pattern_frames = len(cluster.tags.tagging.pattern) * (cluster.tags.by == "frame")
         self._followers, self._recall, self._in_force = live.followers, live.recall, live.in_force
         live.followers.tell = self._answer_all
-        self._storage = storage
+        self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
+        self._saving: dict[object, float] = {}  # When each save of whole records began, oldest first.
         self._senders: list[_Sender] = []
         self._waiting: list[_Waiting] = []
         self._arrived = asyncio.Event()
@@ -93,6 +126,14 @@ class Edge:
         if self._host.now() < self._overloaded_until and self._storage.repair.pressing:
             return "The edge is overloaded, and saved frames that have one copy left come first."
         return self._storage.writer.trouble
+
+    @property
+    def _pixels_wait(self) -> bool:
+        now, storage = self._host.now(), self._storage
+        late = now - next(iter(self._saving.values()), now) > ROWS_AHEAD_AFTER_S
+        return bool(self.trouble) or (
+            late and (self.copies.deferring or storage.log.times.saturated_lately(now))
+        )
 
     @property
     def _crossing(self) -> bool:
@@ -137,8 +178,13 @@ class Edge:
                 await self._arrived.wait()
                 self._arrived.clear()
                 waiting, self._waiting = self._waiting, []
-                for batch in _gather(waiting):
-                    saves.create_task(self._save(batch))
+                most_bytes = (
+                    min(self.copies.batch_bytes, BATCH_BYTES) if self.copies.deferring else BATCH_BYTES
+                )
+                for way, batch in _gather(waiting, most_bytes, returning=self._pixels_wait):
+                    saves.create_task(
+                        self._save_rows(batch, way) if way < _Way.RAW else self._save(batch, way)
+                    )
                 del waiting, batch
                 await asyncio.sleep(BATCH_PERIOD_S)
 
@@ -159,7 +205,7 @@ class Edge:
                 self._answer_all()
 
     def health(self, reducer_alarms: list[str]) -> Health:
-        reason, rejected_at = self._rejection
+        (reason, rejected_at), deferred = self._rejection, len(self._storage.writer.deferred)
         alarms = self._storage.alarms() + reducer_alarms
         if reason and self._host.now() < rejected_at + ALARM_S:
             alarms.append(f"frames: {reason}")
@@ -167,6 +213,8 @@ class Edge:
             alarms.append(
                 "network: Second copies are slow to reach the partner, whose disk keeps up. The network between the "
                 "edge nodes is too narrow for these pixels, unless their machines are short of processor time."
+                + f" {deferred:,} batches have one copy here until it has room."
+                * bool(deferred)
             )
         return Health(
             ready=self.listening and (bool(self._storage.log.closed) or not self.trouble),
@@ -175,31 +223,66 @@ class Edge:
             members=self._host.membership.members.known,
         )
 
-    async def _save(self, batch: list[_Waiting]) -> None:
-        pieces = [block.records for _, block in batch]
-        saved, began = True, self._host.now()
+    async def _save(self, batch: list[_Waiting], way: _Way) -> None:
+        receipts, began = _receipts(batch), self._host.now()
+        credit = [(sender, block.raw_bytes) for sender, block in batch]
+
+        def give_credit() -> None:
+            while credit:
+                sender, size_bytes = credit.pop()
+                sender.answered_bytes += size_bytes
+
+        def kept() -> None:
+            give_credit()
+            self._answer_each("kept", receipts)
+
+        def settle(saved: bool) -> None:
+            give_credit()
+            done = self._valid(receipts, began) if saved else set()
+            self._counts["frames_saved_total"] += sum(it.frames for it in done)
+            self._counts["frames_refused_total"] += sum(it.frames for it in receipts if it not in done)
+            self._answer_each("saved", [it for it in receipts if it in done])
+            self._answer_each("refused", [it for it in receipts if it not in done])
+
+        self._saving[key := object()] = began
+        await self.copies.save([it.records for _, it in batch], settle, kept if way == _Way.RECORD else None)
+        del self._saving[key]
+        self._storage.log.precedence.note_save(self._host.now() - began)
+        self._unsaved_bytes -= sum(len(block.records.bulk) for _, block in batch)
+
+    async def _save_rows(self, batch: list[_Waiting], way: _Way) -> None:
+        receipts, began = _receipts(batch), self._host.now()
+        pieces: list[Records] = [block.records for _, block in batch]
         try:
-            await self._storage.writer.save(pieces)
-            self._storage.log.precedence.note_save(self._host.now() - began)
+            await self._storage.writer.save(
+                [Records(Kind.ROWS, it.run, it.rows, it.details) for it in pieces]
+            )
+            done = self._valid(receipts, began)
         except BeamloopError as error:
-            log.debug("%s refused a batch: %s", self._host.name, error)
-            saved = False
-        self._unsaved_bytes -= sum(len(piece.bulk) for piece in pieces)
+            log.debug("%s refused rows: %s", self._host.name, error)
+            done = set()
+        for (sender, block), receipt in zip(batch, receipts, strict=True):
+            sender.answered_bytes += block.raw_bytes
+            self._unsaved_bytes -= len(block.records.bulk)
+            if way == _Way.RETURNED and receipt in done:
+                record, payload = pack_records(block.ticket, 0, [block.records])
+                sender.connection.send(replace(record, finished=True), *payload)
+        self._answer_each("counted", [it for it in receipts if it in done and way == _Way.ROWS])
+        self._answer_each("refused", [it for it in receipts if it not in done])
+
+    def _valid(self, receipts: list[_Receipt], began: float) -> set[_Receipt]:
+        """Superseded settings may have taken a hit for a blank. The lane still has the pixels of a raw block."""
         partners_generation = self._storage.peers.settings_generation_since(began)
         self._in_force.hear_generation(partners_generation)
         generation = max(partners_generation, self._in_force.reduction.generation)
-        tickets: dict[tuple[_Sender, bool], list[int]] = {}
-        for sender, block in batch:
-            # Superseded settings may have taken a hit for a blank. The lane still has the pixels of a raw block.
-            done = saved and (block.generation is None or block.generation >= generation)
-            self._counts["frames_saved_total" if done else "frames_refused_total"] += len(block.records.rows)
-            sender.answered_bytes += block.raw_bytes
-            tickets.setdefault((sender, done), []).append(block.ticket)
-        for (sender, done), settled in tickets.items():
-            if done:
-                self._answer(sender, saved=tuple(settled))
-            else:
-                self._answer(sender, refused=tuple(settled))
+        return {it for it in receipts if it.generation is None or it.generation >= generation}
+
+    def _answer_each(self, answer: str, receipts: list[_Receipt]) -> None:
+        tickets = defaultdict[_Sender, list[int]](list)
+        for receipt in receipts:
+            tickets[receipt.sender].append(receipt.ticket)
+        for sender, its in tickets.items():
+            self._answer(sender, **{answer: tuple(its)})
 
     def _reject(self, sender: _Sender, block: ReducedBlock) -> None:
         if self._host.now() >= self._rejection[1] + ALARM_S:
@@ -213,14 +296,7 @@ class Edge:
         for sender in self._senders:
             self._answer(sender)
 
-    def _answer(
-        self,
-        sender: _Sender,
-        saved: tuple[int, ...] = (),
-        refused: tuple[int, ...] = (),
-        rejected: tuple[tuple[int, str], ...] = (),
-        changed: tuple[int, ...] = (),
-    ) -> None:
+    def _answer(self, sender: _Sender, **tickets: Any) -> None:
         credit_bytes = sender.answered_bytes + WINDOW_BYTES
         known = self._host.membership.members.known
         members, sender.members = (None if known == sender.members else known), known
@@ -228,33 +304,44 @@ class Edge:
         sender.connection.send(
             BlockAnswers(
                 credit_bytes,
-                saved,
-                refused,
-                rejected,
-                self.trouble,
-                self._followers.news,
-                self._rate_hz,
-                self._sync_s,
-                saturated=self._storage.log.times.saturated_lately(now) or self._storage.writer.narrow,
+                trouble=self.trouble,
+                takes_rows=self._storage.writer.takes_rows,
+                news=self._followers.news,
+                rate_hz=self._rate_hz,
+                sync_s=self._sync_s,
+                saturated=self._storage.log.times.saturated_lately(now),
                 crossing=self._crossing,
                 crowded=now < self._crowded_until,
                 members=members,
                 pattern_frames=self._pattern_frames,
-                changed=changed,
+                **tickets,
             )
         )
 
 
-def _gather(waiting: list[_Waiting]) -> list[list[_Waiting]]:
+def _receipts(batch: list[_Waiting]) -> list[_Receipt]:
+    return [_Receipt(sender, it.ticket, len(it.records.rows), it.generation) for sender, it in batch]
+
+
+def _gather(
+    waiting: list[_Waiting], most_bytes: float, *, returning: bool
+) -> list[tuple[_Way, list[_Waiting]]]:
     """A batch holds one run."""
-    batches: list[list[_Waiting]] = []
-    run, size_bytes = None, 0
-    for sender, block in sorted(waiting, key=lambda one: one[1].records.run):
-        if block.records.run != run or size_bytes >= BATCH_BYTES:
-            batches.append([])
-            run, size_bytes = block.records.run, 0
-        batches[-1].append((sender, block))
-        size_bytes += len(block.records.bulk)
+
+    def key_of(one: _Waiting) -> tuple[_Way, int]:
+        if (block := one[1]).generation is None:
+            return _Way.ROWS if block.records.kind == Kind.ROWS else _Way.RECORD, block.records.run
+        return _Way.RETURNED if returning and block.may_return else _Way.RAW, block.records.run
+
+    batches: list[tuple[_Way, list[_Waiting]]] = []
+    for (way, _), alike in groupby(sorted(waiting, key=key_of), key_of):
+        size_bytes = math.inf
+        for one in alike:
+            if size_bytes > most_bytes:
+                batches.append((way, []))
+                size_bytes = 0
+            batches[-1][1].append(one)
+            size_bytes += len(one[1].records.bulk) * (way >= _Way.RAW)
     return batches
 
 
@@ -266,6 +353,7 @@ async def run(
     if len(nodes) < 2:
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
+    storage.log.space.keeps_room_for_rows = True
     if reducer is not None:
         files = DetectorFiles(host, cluster, lambda _: reducer)
     elif load:
@@ -274,8 +362,12 @@ async def run(
         files = DetectorFiles(host, cluster, _load_reducer, try_reading)
     live = LiveReducer(host, cluster, files)
     storage.settings_generation = lambda: live.in_force.reduction.generation
+    # Second copies that fill the network show that it carries large packets.
+    paths = LargePacketWatch(
+        host, node, nodes, lambda: not (edge.copies.deferring and storage.writer.copied.per_s(host.now()))
+    )
     edge = Edge(host, storage, live, cluster)
-    answer_health(storage.router, lambda: edge.health(live.alarms()))
+    answer_health(storage.router, lambda: edge.health(live.alarms() + paths.alarms()))
     storage.router.call(LoadReduction, live.answer)
     storage.router.call(AskInForce, live.in_force.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)
@@ -291,10 +383,12 @@ async def run(
         tasks.create_task(storage.run())
         tasks.create_task(live.run())
         tasks.create_task(hand_over.run())
+        tasks.create_task(paths.run())
         await live.started.wait()
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())
+            tasks.create_task(edge.copies.run())
             await edge.save_forever()
 
 

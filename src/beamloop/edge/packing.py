@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, TypeAlias, cast, get_args
 
 import numpy as np
 import numpy.typing as npt
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from beamloop.edge.protocol import (
     MAX_BLOCK_BYTES,
@@ -111,6 +111,20 @@ def pack_records(ticket: int, digest: int, pieces: Sequence[Records]) -> Packed:
     return Packed(block, [memoryview(table), *(as_bytes(it.bulk) for it in pieces if len(it.bulk))])
 
 
+def rows_alone(record: Packed) -> Packed:
+    """What `pack_records` gave, without its pixels."""
+    return Packed(record.message, record.payload[:1])
+
+
+def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes) -> Packed:
+    """One block with `rows_only`, from what `rows_alone` gave for blocks of one run and reducer."""
+    tables = [(as_bytes(it.payload[0]), it.message.count * ROW.itemsize) for it in parts]
+    joined = b"".join([table[:end] for table, end in tables] + [table[end:] for table, end in tables])
+    count = sum(it.message.count for it in parts)
+    block = replace(parts[0].message, ticket=ticket, count=count, lane=lane, tags=tags, rows_only=True)
+    return Packed(block, [memoryview(joined)])
+
+
 def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
     """They do not point into `payload`."""
     _check_run(block.run)
@@ -119,15 +133,18 @@ def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
         raise InputError(f"{len(data)} bytes cannot hold the rows of {block.count} frames.")
     rows = np.frombuffer(data, ROW, block.count)
     pixels_start = peaks_start + sum(rows["n_peaks"].tolist()) * PEAK.itemsize
-    if len(data) != (expected := pixels_start + sum(rows["pixel_bytes"].tolist())):
+    pixel_bytes = 0 if block.rows_only else sum(rows["pixel_bytes"].tolist())
+    if len(data) != (expected := pixels_start + pixel_bytes):
         raise InputError(f"The rows of {block.count} frames describe {expected} bytes, but {len(data)} came.")
-    if set(rows["reduction"].tolist()) != {reduction_version(block.digest)}:
+    if not block.finished and set(rows["reduction"].tolist()) != {reduction_version(block.digest)}:
         raise InputError("These rows were not made by the reducer that their block names.")
     _check_numbers(rows)
     details = np.frombuffer(data[peaks_start:pixels_start], PEAK)
     if not (np.isfinite(details["fs"]).all() and np.isfinite(details["ss"]).all()):
         raise InputError("The position of a peak is not a number.")
-    return Records(Kind.FRAMES, block.run, rows, details, data[pixels_start:].data)
+    return Records(
+        Kind.ROWS if block.rows_only else Kind.FRAMES, block.run, rows, details, data[pixels_start:].data
+    )
 
 
 def pack_tags(tags: npt.ArrayLike, count: int) -> bytes:

@@ -13,6 +13,8 @@ from beamloop.science.energies import KnobEnergies
 
 HEARTBEAT_S = 0.25
 BEHIND_TOLD_EVERY_S = 0.1
+ROWS_AHEAD_AFTER_S = 0.1  # A record that is not saved by then is late, and rows go ahead of their pixels.
+SYNCS_AN_ANSWER = 4  # A block waits for the sync under way and then for its own, on two disks.
 MAX_FRAMES_A_BLOCK = 4096
 MAX_RUN = (1 << 31) - 1
 REDUCER_FAILED = "The reducer failed"  # Begins the reason for a block that may have only one bad frame.
@@ -48,6 +50,8 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     saturation: float | None = None  # Of compressed frames.
     lane: LaneNumber = 0  # For rows that leave their own `lane` at 0.
     tags: bytes = b""  # None, or one for each frame.
+    # A node that has no room for the pixels may save the rows alone, and answer with a `finished` record.
+    may_return: bool = False
 
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
@@ -76,6 +80,8 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     overloaded: bool = False
     lane: LaneNumber = 0
     tags: bytes = b""
+    rows_only: bool = False  # The payload ends before the pixels. The answer is `counted`, never `saved`.
+    finished: bool = False  # A node has made it, and has given the rows their version. `digest` is 0.
 
 
 class SetupNews(msgspec.Struct, frozen=True, array_like=True):
@@ -93,7 +99,7 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
 
 
 class LaneState(Message, frozen=True):
-    """Sent by a lane that can reduce frames: whenever it changes, and every `BEHIND_TOLD_EVERY_S` while `behind`."""
+    """Sent by a lane whenever it changes, and every `BEHIND_TOLD_EVERY_S` while `behind`."""
 
     followed: int  # The `serial` of the latest news that it has acted on.
     alarms: tuple[str, ...] = ()
@@ -110,15 +116,13 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     saved: tuple[int, ...] = ()  # Durable on two nodes.
     refused: tuple[int, ...] = ()  # Not known to be saved. Send them again, to any node.
     rejected: tuple[tuple[int, str], ...] = ()  # Wrong in themselves, and why.
-    trouble: str = ""  # Why the node takes nothing for now.
+    trouble: str = ""  # Why the node takes no pixels for now.
     news: SetupNews = SetupNews()
     # The detector's, by which lanes that are behind choose the same frames. 0: not told.
     rate_hz: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     # What the slower of a block's two disks takes to sync, however little is written. 0: too little to matter.
     sync_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-    saturated: bool = (
-        False  # Its disk or network has lately been short of bandwidth, so more blocks would only wait.
-    )
+    saturated: bool = False  # Its disk has lately been short of bandwidth.
     crossing: bool = (
         False  # Its second copies are late but on their way, so it would not help to send blocks again.
     )
@@ -126,6 +130,11 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
     pattern_frames: Count = 0  # After so many frames the pattern of tags repeats. 0: there is none.
     changed: tuple[int, ...] = ()  # Those of `refused` that failed their checksum.
+    takes_rows: bool = False  # It saves rows, whatever its `trouble`.
+    counted: tuple[int, ...] = ()  # Blocks with `rows_only` that are durable on two nodes.
+    kept: tuple[
+        int, ...
+    ] = ()  # Records that are durable here. `saved` or `refused` follows, perhaps much later.
 
 
 class AskSetup(Message, frozen=True):

@@ -86,6 +86,11 @@ class Log:
         return self.refusal or self.space.trouble
 
     @property
+    def takes_rows(self) -> bool:
+        """Whether it takes rows without their pixels. It may do so in spite of `trouble`."""
+        return not self.refusal and self.space.takes_rows
+
+    @property
     def refusal(self) -> str:
         """Why it takes no batch of any size. Empty if it does."""
         return self.closed or self.hung or self.disk_error
@@ -140,8 +145,8 @@ class Log:
         if not new:
             return
         size_bytes = sum(batch.header.size_bytes for batch in new)
-        frames = any(batch.header.kind == Kind.FRAMES for batch in new)
-        if reason := self.refusal or self.space.refusal(self._waiting_bytes + size_bytes, frames=frames):
+        kinds = {batch.header.kind if batch.header.whole else Kind.ROWS for batch in new}
+        if reason := self.refusal or self.space.refusal(self._waiting_bytes + size_bytes, kinds):
             raise Refused(reason)
         if self._waiting_bytes > MAX_WAITING_BYTES:
             raise Refused("The disk is too slow for what it is given.")

@@ -38,6 +38,7 @@ class Peer:
         self.node, self._host = node, host
         self.copies = Caller(host, node.address)  # Carries only second copies that have just been taken in.
         self.prompt = Caller(host, node.address)  # Carries what is small and must not wait behind pixels.
+        self.rows = Caller(host, node.address)  # Carries only rows that go ahead of their pixels.
         self.holdings: Holdings | None = None  # Its last answer.
         self.asked_at = host.now()  # When that was asked for.
         self.reachable = False
@@ -61,8 +62,15 @@ class Peer:
 
     @property
     def accepting(self) -> bool:
-        willing = self.reachable and self.holdings is not None and self.holdings.accepting
-        return willing and self._host.membership.members.known.stage(self.node.name) == Stage.ACTIVE
+        return self._in_service and self.holdings is not None and self.holdings.accepting
+
+    @property
+    def takes_rows(self) -> bool:
+        return self._in_service and self.holdings is not None and self.holdings.takes_rows
+
+    @property
+    def _in_service(self) -> bool:
+        return self.reachable and self._host.membership.members.known.stage(self.node.name) == Stage.ACTIVE
 
     @property
     def stopped(self) -> bool:
@@ -88,7 +96,7 @@ class Peer:
                 self._transfers.remove(caller)
 
     def hang_up(self) -> None:
-        for caller in (self.copies, self.prompt, *self._transfers):
+        for caller in (self.copies, self.prompt, self.rows, *self._transfers):
             caller.close()
 
 
@@ -125,8 +133,14 @@ class Peers:
         """
         now = self._host.now()
 
-        def merit(peer: Peer) -> tuple[bool, bool, tuple[bool, ...], bool]:
-            return peer.accepting, not peer.stopped, self.separation(peer), now >= peer.shunned_until
+        def merit(peer: Peer) -> tuple[bool, bool, bool, tuple[bool, ...], bool]:
+            return (
+                peer.accepting,
+                peer.takes_rows,
+                not peer.stopped,
+                self.separation(peer),
+                now >= peer.shunned_until,
+            )
 
         return [peer.node.name for peer in sorted(self.by_name.values(), key=merit, reverse=True)]
 
@@ -214,6 +228,7 @@ class Peers:
             if peer.reachable:
                 peer.copies.close()
                 peer.prompt.close()
+                peer.rows.close()
             peer.reachable = False
             if not peer.believed:
                 peer.hang_up()

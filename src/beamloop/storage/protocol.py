@@ -185,7 +185,7 @@ class Holdings(Message, frozen=True):
     whole: BatchSet  # Those of `batches` that it holds with their pixels, or that have none.
     # Batches of any node that the archive has lately said it holds twice. Empty for one who just said so.
     archived: BatchSet
-    accepting: bool  # Whether it can store more.
+    accepting: bool  # Whether it can store more pixels.
     pulling: bool = False  # It is an archive node that reaches the edge.
     busy: bool = False  # Fresh frames need its processor or its disk, so the archive should ask for little.
     sync_s: float = 0.0  # What a commit takes however small it is, if that is long enough to matter.
@@ -197,6 +197,7 @@ class Holdings(Message, frozen=True):
     # The digest of its `EarlierStock`. Unset until it has one, and from an older release.
     earlier: str | msgspec.UnsetType = msgspec.UNSET
     failed: bool = False  # Its disk has. It gives what it can still read, but counts as no copy.
+    takes_rows: bool = False  # It can store more rows, whether or not it is `accepting`.
 
 
 class AskEarlier(Message, frozen=True):

@@ -7,7 +7,8 @@ LEAST_SPAN_S = 0.1
 
 
 class RateMeter:
-    def __init__(self) -> None:
+    def __init__(self, over_s: float = PACE_OVER_S) -> None:
+        self._over_s = over_s
         self._notes: deque[tuple[float, int]] = deque()
         self._total = 0
 
@@ -18,7 +19,7 @@ class RateMeter:
 
     def per_s(self, now: float) -> float:
         self._forget(now)
-        return self._total / PACE_OVER_S
+        return self._total / self._over_s
 
     def since_start_per_s(self, now: float) -> float:
         """The same, but already right in the first second after a rest."""
@@ -26,5 +27,5 @@ class RateMeter:
         return self._total / max(now - self._notes[0][0], LEAST_SPAN_S) if self._notes else 0.0
 
     def _forget(self, now: float) -> None:
-        while self._notes and self._notes[0][0] < now - PACE_OVER_S:
+        while self._notes and self._notes[0][0] < now - self._over_s:
             self._total -= self._notes.popleft()[1]

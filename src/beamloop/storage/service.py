@@ -209,7 +209,11 @@ class Storage:
     async def _pull(self, request: PullBatches, _: memoryview) -> Answer:
         async with self._pulls_turn:  # The archive hears of a full network only after it has asked for much.
             until = self._host.now() + PULL_WAITS_S
-            while self.writer.late and self.log.precedence.archive_can_wait and self._host.now() < until:
+            while (
+                (self.writer.late or self.writer.deferred)
+                and self.log.precedence.archive_can_wait
+                and self._host.now() < until
+            ):
                 await asyncio.sleep(ASK_EVERY_S)
         batches = await self.log.read(BatchSet.of(request.batches), pixels=True, max_bytes=MAX_FETCH_BYTES)
         return Pulled(), [part for batch in batches for part in batch.parts()]
@@ -244,6 +248,7 @@ class Storage:
             copied_per_s=self.writer.copied.per_s(self._host.now()),
             earlier=(self.earlier.digest if self.earlier else "") or UNSET,
             failed=self.log.failed,
+            takes_rows=self.log.takes_rows,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

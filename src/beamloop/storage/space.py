@@ -1,15 +1,20 @@
 """How much more a log may store. No I/O.
 
-Frames stop at a level that does not depend on the size of the batch at hand, so a full disk turns away hits
-and blanks alike. The reserve above that level is for batches already under way, outcomes and trimming.
+A filling disk refuses whole records first, then rows without their pixels, and outcomes last. Neither of the first
+two levels depends on the size of the batch at hand, so hits and blanks are turned away alike. The last reserve is for
+batches already under way, outcomes and trimming.
 """
 
 from collections import deque
+from collections.abc import Container
 
+from beamloop.model.records import Kind
 from beamloop.storage.segments.catalog import Catalog
 
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
+# The room that only rows may use. It is this share of the disk, but no less than those bytes or a quarter of the disk.
+ROWS_SHARE, LEAST_ROWS_BYTES = 1 / 32, 64 << 20
 MAX_UNTRIMMED_BYTES = 64 << 30  # Of pixels that the archive holds twice.
 TREND_S = 10.0
 MOST_TIME_LEFT_S = 30 * 86400.0
@@ -20,6 +25,7 @@ class Space:
         self.quota_bytes = quota_bytes
         self._catalog = catalog
         self.free_bytes = 0  # Of the file system, less what was written since it was asked.
+        self.keeps_room_for_rows = False  # Only a log that takes frames from lanes needs to.
         self.device = ""  # Names that file system.
         self.segment_bytes = min(MAX_SEGMENT_BYTES, (quota_bytes or 1 << 62) // 32)
         self._pinned: deque[tuple[float, float]] = deque()  # (time, bytes that trimming cannot free)
@@ -36,6 +42,26 @@ class Space:
 
     @property
     def reserve_bytes(self) -> int:
+        """The room that whole records leave free."""
+        return self._rows_bytes + self._last_reserve_bytes
+
+    @property
+    def takes_rows(self) -> bool:
+        return self.room_bytes > self._last_reserve_bytes
+
+    @property
+    def _rows_bytes(self) -> int:
+        if not self.keeps_room_for_rows:
+            return 0
+        all_bytes = self.used_bytes + self.room_bytes
+        return max(int(ROWS_SHARE * all_bytes), min(LEAST_ROWS_BYTES, all_bytes // 4))
+
+    @property
+    def _pixels_bytes(self) -> int:
+        return self.used_bytes + self.room_bytes - self._rows_bytes
+
+    @property
+    def _last_reserve_bytes(self) -> int:
         return min(MAX_RESERVE_BYTES, (self.used_bytes + self.room_bytes) // 16)
 
     @property
@@ -45,16 +71,16 @@ class Space:
     @property
     def excess_bytes(self) -> int:
         """What should be trimmed, if it can be. Up to half of the space, archived pixels stay as spare copies."""
-        return self.used_bytes - min((self.used_bytes + self.room_bytes) // 2, MAX_UNTRIMMED_BYTES)
+        return self.used_bytes - min(self._pixels_bytes // 2, MAX_UNTRIMMED_BYTES)
 
     @property
     def pinned_share(self) -> float:
-        """Of all the space, what trimming could not free."""
-        return self._pinned[-1][1] / max(self.used_bytes + self.room_bytes, 1) if self._pinned else 0.0
+        """Of the space for pixels, what trimming could not free."""
+        return self._pinned[-1][1] / max(self._pixels_bytes, 1) if self._pinned else 0.0
 
     @property
     def time_left_s(self) -> float:
-        """Until frames are turned away, if what cannot be trimmed goes on growing as it has lately."""
+        """Until pixels are turned away, if what cannot be trimmed goes on growing as it has lately."""
         if len(self._pinned) < 2:
             return MOST_TIME_LEFT_S
         (began, before), (now, pinned) = self._pinned[0], self._pinned[-1]
@@ -75,9 +101,15 @@ class Space:
         ):
             self._pinned.popleft()
 
-    def refusal(self, size_bytes: int, *, frames: bool) -> str:
-        floor_bytes = max(size_bytes, self.reserve_bytes // 2 if frames else 0)
-        return self._full() if self.room_bytes < floor_bytes else ""
+    def refusal(self, size_bytes: int, kinds: Container[Kind]) -> str:
+        """Why batches of these kinds that are already under way cannot be stored. Empty if they can."""
+        floor_bytes = 0
+        if Kind.FRAMES in kinds:
+            floor_bytes = self._rows_bytes + self._last_reserve_bytes // 2
+        elif Kind.ROWS in kinds:
+            floor_bytes = self._last_reserve_bytes // 2
+        return self._full() if self.room_bytes < max(size_bytes, floor_bytes) else ""
 
     def _full(self) -> str:
-        return "The disk is full. Restore the link to the archive, free some space or raise `disk_gib`."
+        advice = "The disk is full. Restore the link to the archive, free some space or raise `disk_gib`."
+        return advice + " It still takes rows, so frames are counted, but no pixels." * self.takes_rows

@@ -1,6 +1,6 @@
 """Saving on two nodes. `store` returns only when this node and one other have both synced the batch.
 
-There is no falling back to one copy. A batch that fails may still lie on one or more disks, which does no
+Nothing is confirmed on one copy. A batch that fails may still lie on one or more disks, which does no
 harm.
 
 A late copy goes to another node as well only if the partner is to blame. One that is still on its way shows that the
@@ -10,13 +10,14 @@ network is full, and more copies would only make that last.
 import asyncio
 import itertools
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.records import BatchId, Kind, Records
+from beamloop.net.calls import Caller
 from beamloop.net.wire import Buffer
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
@@ -63,23 +64,30 @@ class Writer:
         self._log, self._host = log, log.host
         self._peers = peers
         self.under_way = BatchSet()
+        self.deferred = (
+            BatchSet()
+        )  # Synced here alone by `keep`. Whoever asked for that makes the second copy.
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._late_at = -math.inf  # The same, on the first sign of it.
         self._narrow_since = -math.inf
         self.copied = RateMeter()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
-        self._streams = {
-            kind: marked(log.host.membership, new_stream(log.host.random, kind, place)) for kind in Kind
-        }
-        self._sequences = {kind: itertools.count() for kind in Kind}
+        self._place = place
+        self._names = {kind: self._new_names(kind) for kind in Kind}
+        self._names_apart: Iterator[BatchId] | None = None
 
     @property
     def trouble(self) -> str:
-        """Why nothing can be saved for now. Empty if nothing is wrong."""
+        """Why no whole records can be saved for now. Empty if nothing is wrong."""
         if self._log.trouble or any(peer.accepting for peer in self._peers.by_name.values()):
             return self._log.trouble
         return "No other node can take a second copy. At least two must be running, with room on their disks."
+
+    @property
+    def takes_rows(self) -> bool:
+        """Whether rows can be saved without their pixels. They may be in spite of `trouble`."""
+        return self._log.takes_rows and any(peer.takes_rows for peer in self._peers.by_name.values())
 
     @property
     def narrow(self) -> bool:
@@ -100,19 +108,40 @@ class Writer:
 
     async def save(self, pieces: Sequence[Records], *, pixels: bool = True) -> BatchId:
         """Join pieces of one kind and run into a new batch, and store it. Without `pixels`, as if it were trimmed."""
+        batch = await self._new_batch(self._names[pieces[0].kind], pieces)
+        await self.store([batch if pixels else batch.trimmed()])
+        return batch.header.id
+
+    async def keep(self, pieces: Sequence[Records], *, apart: bool) -> BatchId:
+        """Join whole records into a new batch, sync it here alone, and add it to `deferred`.
+
+        `apart`: it goes into a stream of its own.
+        """
+        self._names_apart = self._names_apart or self._new_names(Kind.FRAMES)
+        batch = await self._new_batch(self._names_apart if apart else self._names[Kind.FRAMES], pieces)
+        self.deferred.add(batch.header.id)
+        try:
+            await self._log.append([batch])
+        except BeamloopError:
+            self.deferred.discard(batch.header.id)
+            raise
+        return batch.header.id
+
+    def _new_names(self, kind: Kind) -> Iterator[BatchId]:
+        stream = marked(self._host.membership, new_stream(self._host.random, kind, self._place))
+        return (BatchId(stream, sequence) for sequence in itertools.count())
+
+    async def _new_batch(self, names: Iterator[BatchId], pieces: Sequence[Records]) -> Batch:
         if self._log.refusal:
             raise Refused(self._log.refusal)
-        name = BatchId(self._streams[pieces[0].kind], next(self._sequences[pieces[0].kind]))
+        name = next(names)
         if pieces[0].kind == Kind.WITNESS:
             (whole,) = pieces
             pieces = [signed(self._host.membership, name, whole)]
         sign = partial(short_signature, self._host.membership)
         if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
-            batch = await self._host.offload(Batch.of, name, pieces, sign)
-        else:
-            batch = Batch.of(name, pieces, sign)
-        await self.store([batch if pixels else batch.trimmed()])
-        return name
+            return await self._host.offload(Batch.of, name, pieces, sign)
+        return Batch.of(name, pieces, sign)
 
     async def store(self, batches: Sequence[Batch], *, patient: bool = False) -> None:
         """Raises a `BeamloopError` unless there are two synced copies.
@@ -121,10 +150,12 @@ class Writer:
         """
         parts = [part for batch in batches for part in batch.parts()]
         prompt = all(batch.header.urgent for batch in batches)
+        rows_only = all(batch.header.kind == Kind.ROWS for batch in batches)
         copies: _Copies = {}
 
         def copy_to(partner: Peer) -> None:
-            copies[partner] = asyncio.create_task(self._copy_to(partner, parts, prompt, patient))
+            caller = partner.rows if rows_only else partner.prompt if prompt else partner.copies
+            copies[partner] = asyncio.create_task(self._copy_to(partner, parts, caller, patient))
 
         if not (partner := self._next_partner(copies)):
             raise Refused(self.trouble)
@@ -220,8 +251,8 @@ class Writer:
             self._pulses[partner] = asyncio.create_task(ask())
         return self._pulses[partner]
 
-    async def _copy_to(self, partner: Peer, parts: Sequence[Buffer], prompt: bool, patient: bool) -> None:
-        began, caller = self._host.now(), partner.prompt if prompt else partner.copies
+    async def _copy_to(self, partner: Peer, parts: Sequence[Buffer], caller: Caller, patient: bool) -> None:
+        began = self._host.now()
         try:
             await partner.take(caller, parts, TRANSFER_TIMEOUT_S if patient else COPY_TIMEOUT_S)
         except BeamloopError:
@@ -230,5 +261,5 @@ class Writer:
             raise
         partner.copied_at = self._host.now()
         self.copied.note(partner.copied_at, sum(map(len, parts)))
-        if not prompt:
+        if caller is partner.copies:
             self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)

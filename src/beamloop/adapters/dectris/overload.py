@@ -9,7 +9,7 @@ _RELIEVED_AFTER_S = 2.0
 
 class Overload:
     """It begins once a full receiver has fallen `MOST_BEHIND_S` further behind the detector, though frames were
-    being saved all the time. It ends once the receiver has had room for a while.
+    being saved all the time, or their rows could have been. It ends once the receiver has had room for a while.
     """
 
     def __init__(self) -> None:
@@ -21,7 +21,10 @@ class Overload:
     def lasting(self) -> bool:
         return self._behind_s >= MOST_BEHIND_S
 
-    def on_full(self, now: float) -> None:
+    def on_full(self, now: float, *, only_rows: bool = False) -> None:
+        """`only_rows`: the edge takes no pixels, so nothing is read, and all of this time is lost."""
+        if only_rows:
+            self._behind_s += min(now - self._full_at, _OUTAGE_S)
         self._full_at = now
 
     def on_saved(self, now: float) -> None:

@@ -1,8 +1,9 @@
 """One share of the stream: it tells the book what it sees, and offers each image to its lane once the run is known.
 
-The detector cannot send an image again. So the receiver does not drop one to make room: with `buffer_bytes` unsaved it
-stops reading, and the detector's own buffer takes up the rest. Only in a lasting overload, which that buffer could not
-cover either, does it read on and drop images, so that results are fresh again.
+The detector cannot send an image again. So an image is kept until it is reduced, and its record until it is saved. With
+`buffer_bytes` unsaved the receiver stops reading, and the detector's own buffer takes up the rest. That cannot cover a
+lasting overload, or disks that stay full. The receiver then reads on, so that results are fresh again, and drops some
+of what it holds.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from beamloop.adapters.dectris.socket_queue import SocketQueue
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
+from beamloop.edge.sending.losses import KEPT_ONCE
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
@@ -63,7 +65,8 @@ class _Held:
 
 class _Offered(NamedTuple):
     series_id: str
-    images: list[Image]
+    first_number: int
+    images: list[Image]  # Empty once the lane has reduced them.
     saturation: float
 
 
@@ -77,7 +80,7 @@ class Receiver:
         report: Report,
         shares: Shares,
     ) -> None:
-        self.received = self.saved = self.lost = self.unsaved_bytes = 0
+        self.received = self.saved = self.lost = self._image_bytes = 0
         self.backlog = SocketQueue(host.now())
         self._host = host
         self._number = number
@@ -95,11 +98,16 @@ class Receiver:
             threads=shares.threads,
             on_saved=self._on_saved,
             on_lost=self._on_lost,
+            on_reduced=self._on_reduced,
         )
         self._held: list[_Held] = []
         self._counted: dict[str, int] = {}
         self._offered: dict[int, _Offered] = {}  # By the identity of the block's info, oldest first.
         self._trouble, self._troubled_at = "", -math.inf
+
+    @property
+    def unsaved_bytes(self) -> int:
+        return self._image_bytes + self._lane.record_bytes
 
     @property
     def full(self) -> bool:
@@ -144,7 +152,10 @@ class Receiver:
                 await self._take(batch, drained=not batch)
 
     def _made_room(self) -> bool:
-        self._overload.on_full(self._host.now())
+        while self.full and self._may_shed and self._lane.release():
+            pass
+        if self.full:
+            self._overload.on_full(self._host.now(), only_rows=self._lane.saves_only_rows)
         while self.full and self._may_shed and self._overload.lasting and self._lane.shed():
             pass
         return not self.full
@@ -180,17 +191,16 @@ class Receiver:
             elif it.series_id in known.ready:
                 run, saturation = known.ready[it.series_id]
                 for block in _blocks(it.images):
-                    self._offer(run, _Offered(it.series_id, block, saturation))
+                    self._offer(run, _Offered(it.series_id, block[0].number, block, saturation))
             elif it.series_id in known.waiting:
                 self._held.append(it)
             elif it.images:
                 self._give_up(it.images, "Their series was over before the agent had given it a run.")
 
     def _oldest_unsaved(self) -> tuple[str, int] | None:
-        unsaved = chain[_Offered | _Held](self._offered.values(), self._held)
-        return next(
-            ((it.series_id, it.images[0].number) for it in unsaved if it.series_id and it.images), None
-        )
+        offered = ((it.series_id, it.first_number) for it in self._offered.values())
+        held = ((it.series_id, it.images[0].number) for it in self._held if it.series_id and it.images)
+        return next(chain(offered, held), None)
 
     def _parsed(self, batch: Sequence[Buffer]) -> Iterator[Start | Image | End]:
         for raw in batch:
@@ -237,14 +247,14 @@ class Receiver:
     def _readable(self, group: list[Start | Image | End]) -> list[Image]:
         images = [it for it in group if isinstance(it, Image)]
         self.received += len(images)
-        self.unsaved_bytes += sum(map(_size, images))
+        self._image_bytes += sum(map(_size, images))
         if images and isinstance(error := images[0].pixels, InputError):
             self._give_up(images, str(error))
             return []
         return images
 
     def _offer(self, run: int, block: _Offered) -> None:
-        _, images, saturation = block
+        images, saturation = block.images, block.saturation
         info = np.array(
             [(it.number, it.time_s, np.nan, np.nan, 0, self._number) for it in images], FRAME_INFO
         )
@@ -255,23 +265,29 @@ class Receiver:
         except InputError as error:
             self._on_lost(run, info, str(error))
 
+    def _on_reduced(self, _: int, info: Table) -> None:
+        block = self._offered[id(info)]
+        self._image_bytes -= sum(map(_size, block.images))
+        self._offered[id(info)] = block._replace(images=[])
+
     def _on_saved(self, _: int, info: Table) -> None:
         self.saved += len(info)
         self._overload.on_saved(self._host.now())
-        self.unsaved_bytes -= sum(map(_size, self._offered.pop(id(info)).images))
+        self._image_bytes -= sum(map(_size, self._offered.pop(id(info)).images))
 
     def _on_lost(self, run: int, info: Table, reason: str) -> None:
         images = (block := self._offered.pop(id(info))).images
         if len(images) > 1 and not self._closed and reason != SHED:
             # One bad image must not take its neighbours with it.
             for image in images:
-                self._offer(run, block._replace(images=[image]))
-        else:
+                self._offer(run, block._replace(first_number=image.number, images=[image]))
+        elif reason != KEPT_ONCE:
+            self.lost += len(info) - len(images)
             self._give_up(images, reason)
 
     def _give_up(self, images: list[Image], reason: str) -> None:
         self.lost += len(images)
-        self.unsaved_bytes -= sum(map(_size, images))
+        self._image_bytes -= sum(map(_size, images))
         self._complain(f"Frames were lost. {reason}")
 
     def _complain(self, trouble: str) -> None:

@@ -6,18 +6,22 @@ from dataclasses import dataclass
 from beamloop.edge.packing import Packed, Pixels
 from beamloop.model.records import Table
 
+OVERHEAD_BYTES = 1024  # What a block takes in memory, besides its payload.
+
 
 @dataclass(eq=False, slots=True)
 class Block:
     ticket: int
     run: int
     info: Table
-    content: Pixels | Callable[[], Pixels] | Packed  # `Packed` once it is reduced.
+    content: Pixels | Callable[[], Pixels] | Packed | None  # `Packed` once reduced. None: a node keeps it.
     size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
     offered_at: float
     fingerprint: bytes = b""  # Of the pixels when they were offered.
     tags: bytes = b""  # None, or one for each frame.
     queued_at: float = 0.0  # Since when it could have been sent.
+    record_bytes: int = 0  # 0 while it is raw.
+    kept_once: bool = False  # A node has said that it has synced the record.
     rejections: int = 0
     deaths: int = 0  # How many nodes ended their connection just after it was sent to them raw.
     last_death: tuple[int, float] = -1, 0.0  # The node's place, and the time.

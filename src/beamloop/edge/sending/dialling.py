@@ -7,7 +7,7 @@ one for each of its threads. A few healthy stand-ins get one each, and the full 
 import math
 from collections.abc import Collection, Sequence
 
-from beamloop.edge.sending.outbox import HOME
+from beamloop.edge.sending.channel import HOME
 
 NODES_KEPT_READY = 3
 LINGER_S = 3.0

@@ -18,7 +18,7 @@ import math
 from bisect import insort
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
-from itertools import accumulate, chain, islice, pairwise, takewhile
+from itertools import accumulate, pairwise
 
 from beamloop.edge.sending.block import Block
 from beamloop.model.entries import SLICE_S
@@ -30,19 +30,16 @@ PERIOD_S = 0.3618
 # These step well through such trains too. They serve a pattern of tags that would keep in step with the first.
 OTHER_PERIODS_S = 0.3382, 0.3724, 0.3276, 0.3586, 0.3414, 0.3732, 0.3268
 OPENING_S = 0.8 * SLICE_S
-# Where frames go to the lanes in runs, the opening may fall on one lane, which could not save it in time alone.
-RECORDS_OPENING_S = 1.5 * SLICE_S
-# A stretch shorter than this does nothing for freshness. So one that has got this share of the way is finished first.
-FRESH_STRETCH_S, NEARLY_SHARE = 0.56 * SLICE_S, 0.5
+FRESH_STRETCH_S = 0.56 * SLICE_S  # A shorter stretch does nothing for freshness, so it is finished first.
 # A lane that saves more than the openings keeps a stretch of each such part of a period, so that its frames wait less.
 PARTS, LATER_PART_SLOPE = 3, 0.25
 LIVE_S = 0.3  # A lane that is less behind than this takes blocks as they came.
 URGENT_SHARE, LAST_MOMENT_SHARE = 0.5, 0.8  # Of the resend window.
 # While blocks are being lost, one this close to the end of its window goes last, since the work may be in vain.
 TOO_LATE_S, TOO_LATE_SHARE = 0.25, 0.1
-ENOUGH_S = 0.05  # Of work at hand, so that the next stage never waits for the one before.
 HOPELESS_FACTOR = 1.25  # A backlog is beyond saving if even so many times the present pace would not do.
 OVERLOADED_AFTER_S = 1.0
+USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
 QUIET_S = 1.0
 RECENT_S = 1.0  # With capacity to spare, blocks that are younger go before the oldest.
 
@@ -69,26 +66,25 @@ def _work_of(block: Block) -> int:
 class SendOrder:
     """Blocks that wait for one kind of work, each for at most `window_s`. `rate_hz` is the detector's."""
 
-    def __init__(
-        self, window_s: float, rate_hz: float, period_s: float = PERIOD_S, opening_s: float = OPENING_S
-    ) -> None:
+    def __init__(self, window_s: float, rate_hz: float = USUAL_RATE_HZ, period_s: float = PERIOD_S) -> None:
         self.window_s = window_s
-        self._period_frames, self._opening_frames = period_s * rate_hz, OPENING_S * rate_hz
-        self._ahead_frames = opening_s * rate_hz  # So much of each period goes ahead of the oldest blocks.
-        self._enough_frames = FRESH_STRETCH_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}
         self._parts: dict[tuple[Period, int], OrderedDict[int, Block]] = {}  # The same blocks.
         # By ticket: the period, and how many frames into it the block ends.
         self._places: dict[int, tuple[Period, float]] = {}
-        self._added, self._added_work, self._taken_work = RateMeter(), RateMeter(), RateMeter()
+        self._added_work, self._taken_work = RateMeter(), RateMeter()
         self._work: dict[Period, int] = {}  # Of those that wait.
         self._arriving: Period = (0, 0)  # Of the block that was added last.
         self._taken: deque[tuple[float, int]] = deque()  # When lately, and how many blocks were left.
         self._done_at = self._lost_at = self._losing_since = -math.inf
+        self.set_pace(rate_hz, period_s)
 
     def __len__(self) -> int:
         return len(self._places)
+
+    def __contains__(self, ticket: int) -> bool:
+        return ticket in self._places
 
     def __iter__(self) -> Iterator[Block]:
         return (block for period in self._periods for block in self._blocks[period].values())
@@ -96,6 +92,21 @@ class SendOrder:
     @property
     def oldest(self) -> Block:
         return self._first_of(self._periods[0])
+
+    def set_pace(self, rate_hz: float, period_s: float) -> None:
+        waiting = sorted(self, key=lambda block: block.ticket)
+        for block in waiting:
+            self.discard(block.ticket)
+        self._period_frames, self._opening_frames = period_s * rate_hz, OPENING_S * rate_hz
+        self._enough_frames = FRESH_STRETCH_S * rate_hz
+        self._arriving, self._added_work = (0, 0), RateMeter()
+        for block in waiting:
+            self.add(block)
+
+    def in_opening(self, block: Block) -> bool:
+        """Whether it has frames of the first `OPENING_S` of a period."""
+        first, last = (int(block.info["frame"][end]) % self._period_frames for end in (0, -1))
+        return first < self._opening_frames or last < first
 
     def least_useful(self, now: float) -> Block:
         """The furthest into its period. If the backlog is shrinking, into the oldest period."""
@@ -112,8 +123,7 @@ class SendOrder:
         self._blocks[period][block.ticket] = block
         self._places[block.ticket] = period, int(block.info["frame"][-1]) - period[1] * self._period_frames
         self._parts.setdefault(self._part_of(block.ticket), OrderedDict())[block.ticket] = block
-        self._added.note(at := max(block.queued_at, block.offered_at))
-        self._added_work.note(at, _work_of(block))
+        self._added_work.note(max(block.queued_at, block.offered_at), _work_of(block))
         self._work[period] += _work_of(block)
 
     def discard(self, ticket: int) -> None:
@@ -127,9 +137,8 @@ class SendOrder:
                 del self._blocks[period], self._work[period]
                 self._periods.remove(period)
 
-    def take(self, now: float, *, overloaded: bool = False) -> Block:
-        """`overloaded`: a later stage is, so this one is as well."""
-        return self._take(self.next(now, overloaded=overloaded), now)
+    def take(self, now: float) -> Block:
+        return self._take(self._next(now), now)
 
     def take_unless_it_can_wait(self, now: float) -> Block | None:
         """Only what has just been queued, or is near the end of its window."""
@@ -139,13 +148,10 @@ class SendOrder:
         urgent = now - self.oldest.offered_at > LAST_MOMENT_SHARE * self.window_s
         return self._take(self.oldest, now) if urgent else None
 
-    def next(self, now: float, *, overloaded: bool = False) -> Block:
-        overloaded = overloaded or self.overloaded(now) or self._beyond_saving(now)
-        if not self.gaining(now):
-            if block := self._nearly_enough():
-                return block
-            if overloaded:
-                return self._shallowest(now)
+    def _next(self, now: float) -> Block:
+        overloaded = self.overloaded(now) or self._beyond_saving(now)
+        if overloaded and not self.gaining(now):
+            return self._too_short() or self._shallowest(now)
         if overloaded and (block := self._first_live(now)):
             return block
         if not (overloaded or self._newest_first(now)):
@@ -159,18 +165,6 @@ class SendOrder:
     def gaining(self, now: float) -> bool:
         """Whether work has lately been taken as fast as it came."""
         return self._taken_work.per_s(now) >= self._added_work.per_s(now)
-
-    def has_enough_before(self, earlier_stage: "SendOrder", now: float) -> bool:
-        """Whether what that stage would pass on next could only wait here."""
-        taken_per_s = self._taken_per_s(now)
-        if not self.moving(now) or taken_per_s >= earlier_stage._added.per_s(now):
-            return False
-        depth = earlier_stage._depth(earlier_stage.next(now, overloaded=True))
-        ahead = (
-            takewhile(lambda block: self._depth(block) <= depth, blocks.values())
-            for blocks in self._parts.values()
-        )
-        return any(islice(chain.from_iterable(ahead), 1 + int(taken_per_s * ENOUGH_S), None))
 
     def done(self, now: float) -> None:
         """The work on a block that was taken has ended well."""
@@ -219,13 +213,14 @@ class SendOrder:
         gaining = len(self) <= left_then + 1 and not self.losing(now)
         if gaining and oldest_s > LAST_MOMENT_SHARE * self.window_s:
             return False
-        opening_end = self._periods[-1][1] * self._period_frames + self._ahead_frames
+        opening_end = self._periods[-1][1] * self._period_frames + self._opening_frames
         return bool(self._first_of(self._periods[-1]).info["frame"][0] < opening_end)
 
     def _take(self, block: Block, now: float) -> Block:
         self.discard(block.ticket)
         self._taken.append((now, len(self)))
-        self._forget_old_takes(now)
+        while self._taken[0][0] < now - PACE_OVER_S:
+            self._taken.popleft()
         self._taken_work.note(now, _work_of(block))
         return block
 
@@ -239,13 +234,13 @@ class SendOrder:
             first = block
         return first
 
-    def _nearly_enough(self) -> Block | None:
-        """The next block of the period that has just ended, if a few more would make its stretch count as fresh."""
+    def _too_short(self) -> Block | None:
+        """The next block of the period that has just ended, if its stretch is still too short to count as fresh."""
         run, number = self._arriving
         if (run, number - 1) not in self._blocks:
             return None
         block = self._first_of((run, number - 1))
-        return block if NEARLY_SHARE < self._depth(block) / self._enough_frames < 1 else None
+        return block if self._depth(block) < self._enough_frames else None
 
     def _in_time(self, block: Block, now: float) -> bool:
         latest_s = self.window_s - min(TOO_LATE_S, TOO_LATE_SHARE * self.window_s)
@@ -272,14 +267,6 @@ class SendOrder:
     def _part_of(self, ticket: int) -> tuple[Period, int]:
         period, depth = self._places[ticket]
         return period, min(max(int(depth * PARTS / self._period_frames), 0), PARTS - 1)
-
-    def _taken_per_s(self, now: float) -> float:
-        self._forget_old_takes(now)
-        return len(self._taken) / PACE_OVER_S
-
-    def _forget_old_takes(self, now: float) -> None:
-        while self._taken and self._taken[0][0] < now - PACE_OVER_S:
-            self._taken.popleft()
 
     def _last_of(self, period: Period) -> Block:
         return next(reversed(self._blocks[period].values()))

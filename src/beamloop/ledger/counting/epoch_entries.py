@@ -71,6 +71,9 @@ class EpochEntries:
         self.grid = grid
         self.captured = 0  # Frames that belong to the epoch for good.
         self.expired = 0  # Its first frames, whose resend window has passed.
+        self.hits_on_one_node = (
+            0  # As `single_copies` last found. It also counts those that screening takes for none.
+        )
         self._pixels_expired = 0  # Its first frames, whose pixels no sender holds any more.
         # Slices that are not finished, though they have frames and no hit without an outcome.
         self.answered: set[int] = set()
@@ -232,10 +235,16 @@ class EpochEntries:
     @property
     def pixels(self) -> PixelCopies:
         """Its hits, by what has become of their pixels."""
-        totals = self.totals
-        pending = totals["rows_alone"] and int(self.slices["rows_alone"][self.pixels_expired_slices :].sum())
-        without = totals["without_pixels"]
-        return PixelCopies(totals["hits"] - without, pending=pending, lost=without - pending)
+        totals, awaited = self.totals, self.awaited_pixels
+        one, without = min(self.hits_on_one_node, awaited), totals["without_pixels"]
+        return PixelCopies(totals["hits"] - without, one, awaited - one, without - awaited)
+
+    @property
+    def awaited_pixels(self) -> int:
+        """The hits whose pixels may yet be saved twice."""
+        if not self._totals[_FIELDS.index("rows_alone")]:
+            return 0
+        return int(self.slices["rows_alone"][self.pixels_expired_slices :].sum())
 
     @property
     def pixels_expired_slices(self) -> int:
@@ -251,7 +260,7 @@ class EpochEntries:
     def final(self) -> bool:
         """Closed, with every frame covered or missing, no pixels pending, and nothing left to index given a cell."""
         totals = self.totals
-        if totals["rows_alone"] and self.pixels.pending:
+        if self.awaited_pixels:
             return False
         if not self.epoch.has_cell:
             return self.epoch.end_frame is not None and totals["included"] + self.missing == self.captured

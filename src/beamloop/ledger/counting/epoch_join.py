@@ -7,6 +7,7 @@ Rows that the map does not hold never keep out those that it does: see `aside`.
 
 import sys
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -157,6 +158,18 @@ class EpochJoin:
             if book.expire_pixels(place.frame - epoch.first_frame if within else sys.maxsize):
                 self._touched.add(epoch.number)
         self._first_awaiting_pixels = max(last, 0)
+
+    def awaits_pixels(self) -> bool:
+        """Whether any hit is counted whose pixels may yet come."""
+        young = self.books[self._first_awaiting_pixels :]
+        return any(book.awaited_pixels for book in young)
+
+    def by_epoch(self, run: int, frames: Table) -> Counter[int] | None:
+        """How many of these frames lie in each epoch. None while the map has not reached them all."""
+        if len(frames) and Place(run, int(frames.max())) >= self._frontier:
+            return None
+        numbers = (self._index_at(run, frame) for frame in frames.tolist())
+        return Counter(it for it in numbers if it >= 0 and self.books[it].epoch.run == run)
 
     def young_books(self, place: Place) -> Iterator[tuple[EpochEntries, int]]:
         """The books that have not expired as a whole, each with the number of its frames before this place.

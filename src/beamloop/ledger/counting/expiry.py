@@ -36,7 +36,6 @@ async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Call
         await asyncio.sleep(LOOK_EVERY_S)
         if (place := accounts.past_resending()) is None:
             continue
-        accounts.tally.expire_pixels(accounts.past_sending_pixels() or accounts.tally.pixels_expired)
         if not leaves_frames_missing(accounts.tally, place):
             accounts.tally.expire(place)
         if active() and pledge_due(accounts.tally, place):

@@ -23,7 +23,7 @@ from beamloop.ledger.publishing.published import (
     windows_key,
 )
 from beamloop.ledger.publishing.tag_results import tags_above
-from beamloop.ledger.publishing.warnings import lost_warning
+from beamloop.ledger.publishing.warnings import lost_warning, with_pixels_lost
 from beamloop.model.results import Coverage, PixelCopies, Result, Window
 from beamloop.storage.batchset import BatchSet
 
@@ -80,8 +80,9 @@ def after_disputes(result: Result, disputed: int) -> Result:
 def _pixels_of(hits: int, counted: PixelCopies) -> PixelCopies:
     """These counts, made to add up to `hits`. Hits beyond them have vanished with their records, so they are lost."""
     two = min(counted.two, hits)
-    pending = min(counted.pending, hits - two)
-    return PixelCopies(two, pending=pending, lost=hits - two - pending)
+    one = min(counted.one, hits - two)
+    pending = min(counted.pending, hits - two - one)
+    return PixelCopies(two, one, pending, hits - two - one - pending)
 
 
 def _window_after_disputes(window: Window, disputed: int) -> Window:
@@ -120,7 +121,10 @@ def _counts_above(new: Result, old: Result) -> Result:
     # An epoch that a release before 0.3 opened gets an indexer's name without a new version.
     done &= replace(new.indexing, indexer=old.indexing.indexer, options=old.indexing.options) == old.indexing
     state = "final" if done and edge.missing == old.edge.missing else new.state
-    pixels = replace(edge.pixels, pending=0) if state == "final" else edge.pixels
+    pixels = edge.pixels
+    if state == "final" and pixels.pending:  # They were saved once, so no sender holds them any more.
+        warnings = with_pixels_lost(warnings, pixels.pending + pixels.lost)
+        pixels = replace(pixels, pending=0)
     edge = replace(edge, pixels=_pixels_of(edge.hits, pixels))
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 

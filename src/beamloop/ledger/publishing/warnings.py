@@ -15,6 +15,8 @@ from beamloop.verdicts.comparability import Screened
 
 RECENT_WINDOWS = 4
 OTHER_RATE = 1.25  # A frame rate that is off by this factor is pointed out.
+PIXELS_LATE_S = 5.0
+_PIXELS_ADVICE = "`beamloop status` names the bottleneck."
 LEAST_LOST_S = 0.25
 LEAST_FOREIGN = 4
 LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
@@ -53,18 +55,37 @@ def lost_warning(frames: int) -> str:
     )
 
 
+def with_pixels_lost(warnings: tuple[str, ...], hits: int) -> tuple[str, ...]:
+    """These warnings, with those on pixels replaced by one which says that so many hits have lost theirs."""
+    others = (it for it in warnings if not it.startswith(("pixels:", "lost pixels:")))
+    return (_lost_pixels_warning(hits), *others)
+
+
+def _lost_pixels_warning(hits: int) -> str:
+    return (
+        f"lost pixels: {hits:,} hits are counted, but their pixels are on no node, so they cannot be exported "
+        f"or merged. The epoch's list of frames without pixels names them. {_PIXELS_ADVICE}"
+    )
+
+
 def _on_pixels(book: EpochEntries) -> Iterator[str]:
     """Pixels that are a moment behind their rows are normal. Those that have outlasted the resend window are not."""
     if not (rows_alone := book.totals["rows_alone"]):
         return
-    cause = "Check the edge nodes' disks and network with `beamloop status`."
-    if lost := rows_alone - book.pixels.pending:
+    if lost := rows_alone - book.awaited_pixels:
+        yield _lost_pixels_warning(lost)
+    if one := book.pixels.one:
         yield (
-            f"lost pixels: {lost:,} hits are counted, but their pixels were never saved, so they cannot be exported "
-            f"or merged. The epoch's list of frames without pixels names them. {cause}"
+            f"pixels: Those of {one:,} hits are on one edge node, until the network between the edge nodes has room "
+            "for their second copies. They can be exported."
         )
-    if (late := int(book.slices["rows_alone"][: book.expired_slices].sum()) - lost) > 0:
-        yield f"pixels: {late:,} hits are counted, but their pixels are not saved yet, and may be lost. {cause}"
+    # A gateway that still holds pixels keeps their slices from expiring.
+    overdue = max(book.expired_slices, book.slice_count - round(PIXELS_LATE_S / book.slice_s))
+    if (late := int(book.slices["rows_alone"][:overdue].sum()) - lost - one) > 0:
+        yield (
+            f"pixels: {late:,} hits are counted, but their pixels are not saved yet, and may be lost. "
+            f"{_PIXELS_ADVICE}"
+        )
 
 
 def _on_screening(book: EpochEntries) -> Iterator[str]:

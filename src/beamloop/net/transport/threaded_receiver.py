@@ -1,10 +1,12 @@
 """A `Connection` that receives gigabytes a second, and digests them on a thread of its own.
 
-What it sends is small, and goes straight into the socket. A peer that lets the socket fill up is disconnected.
+What it sends is mostly small, and goes straight into the socket. A peer that lets the socket fill up with that is
+disconnected. Packets with a payload go through a second thread, and so does what follows them.
 """
 
 import asyncio
 import logging
+import queue
 import socket
 import threading
 from collections.abc import Iterator
@@ -36,10 +38,15 @@ class DigestingConnection:
         self._loop = asyncio.get_running_loop()
         self._inbox = Inbox()
         self._room = threading.Semaphore(MAX_WAITING_PACKETS)
+        self._outbox: queue.SimpleQueue[bytes | None] | None = None
+        self._unsent_bytes = 0
         threading.Thread(target=self._read, name=f"read {peer}", daemon=True).start()
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
         data = b"".join(wire.encode(message, payload, call))
+        if payload or self._unsent_bytes:
+            self._send_later(data)
+            return
         with suppress(OSError):
             if self._socket.send(data, socket.MSG_DONTWAIT) == len(data):
                 return
@@ -58,6 +65,34 @@ class DigestingConnection:
         with suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
         self._room.release()
+        if self._outbox:
+            self._outbox.put(None)
+
+    def _send_later(self, data: bytes) -> None:
+        if self._unsent_bytes > wire.MAX_UNSENT_BYTES:
+            self.close()
+        if self._inbox.ended:
+            return
+        if self._outbox is None:
+            self._outbox = queue.SimpleQueue()
+            arguments = self._socket.dup(), self._outbox
+            threading.Thread(
+                target=self._write, args=arguments, name=f"write {self._peer}", daemon=True
+            ).start()
+        self._count_unsent(len(data))
+        self._outbox.put(data)
+
+    def _count_unsent(self, size_bytes: int) -> None:
+        self._unsent_bytes += size_bytes
+
+    def _write(self, sock: socket.socket, outbox: queue.SimpleQueue[bytes | None]) -> None:
+        with (
+            sock,
+            suppress(OSError, RuntimeError),
+        ):  # The reader finds a broken socket, and the loop may have ended.
+            while data := outbox.get():
+                sock.sendall(data)
+                self._loop.call_soon_threadsafe(self._count_unsent, -len(data))
 
     def _read(self) -> None:
         with suppress(RuntimeError):  # The loop has ended.

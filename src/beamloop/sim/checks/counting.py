@@ -126,8 +126,10 @@ def _miscounted_pixels(scenario: Scenario, record: Record, result: Json) -> Iter
         return
     if pixels["two"] > (twice := int((copies >= 2).sum())):
         yield f"{said} that {pixels['two']} hits have two copies of their pixels, but {twice} have"
-    if pixels["lost"] > len(copies) - twice:
-        yield f"{said} that {pixels['lost']} hits have lost their pixels, but {len(copies) - twice} have"
+    if pixels["two"] + pixels["one"] > (once := int((copies >= 1).sum())):
+        yield f"{said} that {pixels['two'] + pixels['one']} hits have a copy of their pixels, but {once} have"
+    if pixels["lost"] > len(copies) - once:
+        yield f"{said} that {pixels['lost']} hits have lost their pixels, but {len(copies) - once} have"
 
 
 def _miscounted_tags(scenario: Scenario, record: Record, result: Json) -> Iterator[str]:

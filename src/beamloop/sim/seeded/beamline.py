@@ -12,6 +12,7 @@ import numpy as np
 from beamloop.config.cluster import Cluster
 from beamloop.control.instrument import KnobReading, Series, Setting, serve_counter, serve_knobs
 from beamloop.edge.lane import Lane
+from beamloop.edge.protocol import ROWS_AHEAD_AFTER_S
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import Router
 from beamloop.sim import scenario
@@ -125,7 +126,13 @@ class _Arming:
 class Detector:
     """It never waits. Blocks may be dropped, doubled or held back on their way to a lane."""
 
-    def __init__(self, world: World, cluster: Cluster, traffic: scenario.Traffic) -> None:
+    def __init__(
+        self,
+        world: World,
+        cluster: Cluster,
+        traffic: scenario.Traffic,
+        rows_after_s: float = ROWS_AHEAD_AFTER_S,
+    ) -> None:
         self.knobs = Knobs(world, cluster)
         self.began = asyncio.Event()
         self.dead_lanes: set[int] = set()  # The blocks that are dealt to them are never sent.
@@ -144,6 +151,7 @@ class Detector:
                 threads=number % 3,  # The first lane sends raw frames.
                 on_saved=self._saved,
                 on_lost=lambda *_: None,
+                rows_after_s=rows_after_s,
                 build=build,
             )
             for number in range(len(edges))

@@ -11,6 +11,7 @@ from beamloop.config.cluster import Cluster, Node, Role
 from beamloop.sim.checks.record import Json
 from beamloop.sim.virtual import World
 
+ROWS_FROM = 10_000_000  # Seeds from here on may also fill every edge disk with pixels.
 _STOPPING = ("kill", "power_loss", "pause", "wipe", "rollback", "corrupt", "blackout")
 DESTROYING = ("wipe", "rollback", "corrupt")
 _OTHERS = (
@@ -46,6 +47,8 @@ class Faults:
         self.destroyed: set[Role] = set()
         # Each run allows a part of the kinds, so that rare combinations are not drowned by the others.
         self._kinds = focus.kinds or self._random.sample(_STOPPING + _OTHERS, self._random.randint(2, 10))
+        if not focus.kinds and world.seed >= ROWS_FROM:
+            self._kinds = [*self._kinds, "disks_full_of_pixels"]
         self._targets = [node for node in cluster.node if node.role in focus.roles or not focus.roles]
         for node in self._targets:
             world.disks[node.name].sync_s = focus.sync_s or world.disks[node.name].sync_s
@@ -147,6 +150,7 @@ class Faults:
         world, disk, name = self._world, self._world.disks[node.name], node.name
         others = [it.name for it in self._cluster.node if it is not node]
         cuts: set[tuple[str, str]] = set()
+        filled = []
         match kind:
             case "partition" | "cut_out":
                 cuts = world.partition([name], others, one_way=kind == "cut_out")
@@ -159,6 +163,9 @@ class Faults:
                 world.network.extra_delay_s[name] = self._random.choice((0.02, 0.2, 1.0))
             case "disk_full":
                 disk.capacity_bytes = sum(disk.sizes().values())
+            case "disks_full_of_pixels":  # Every edge disk is left with room for rows alone.
+                for its in (filled := [world.disks[it.name] for it in self._cluster.nodes("edge")]):
+                    its.capacity_bytes = round(1.35 * sum(its.sizes().values()))
             case "disk_error":
                 disk.failing = True
             case "disk_slow":
@@ -170,6 +177,8 @@ class Faults:
         world.set_link_down(False)
         world.network.extra_delay_s.pop(name, None)
         healthy = type(disk)()
+        for its in filled:
+            its.capacity_bytes = healthy.capacity_bytes
         disk.capacity_bytes, disk.failing, disk.sync_s = (
             healthy.capacity_bytes,
             healthy.failing,

@@ -18,6 +18,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control.store import Writes
 from beamloop.deploy.roles import program_of
+from beamloop.edge.protocol import ROWS_AHEAD_AFTER_S
 from beamloop.errors import Unreachable
 from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.model.records import FRAME_KINDS, Kind, RowFlag, Table
@@ -30,7 +31,7 @@ from beamloop.sim.seeded.beamline import Detector
 from beamloop.sim.seeded.blindness import Blindness
 from beamloop.sim.seeded.changes import CHANGES_FROM, Changes
 from beamloop.sim.seeded.clients import Clients
-from beamloop.sim.seeded.faults import Faults, Focus
+from beamloop.sim.seeded.faults import ROWS_FROM, Faults, Focus
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
@@ -122,7 +123,9 @@ class _Run:
             )
         self._changes = changes = Changes(world, cluster)
         world.link.remote = {node.name for node in changes.everyone.node if node.role in REMOTE_ROLES}
-        self._detector = Detector(world, cluster, self._traffic)
+        # With no delay, the rows of nearly every block go ahead of its pixels.
+        rows_after_s = 0.0 if seed >= ROWS_FROM and seed % 3 == 0 else ROWS_AHEAD_AFTER_S
+        self._detector = Detector(world, cluster, self._traffic, rows_after_s)
         self._clients = Clients(world, cluster)
         self._historian = Historian(world, self._clients.feeds)
         self._faults = Faults(world, changes.everyone, focus)

@@ -180,7 +180,7 @@ class FrameIndex:
         self._last = _Stored(last.known | new.known, last.spans + new.spans, last.reaches + new.reaches)
         self._new = BatchSet()
         self._blocks.clear()
-        if self._log.trouble:
+        if not self._log.takes_rows:
             return
         with suppress(OSError):  # It is tried again with the next batches.
             await self._host.offload(_write, self._host.disk, self._number, self._last)

@@ -65,7 +65,7 @@ class Repair:
         keepers = (peer for peer in self._peers.keepers() if peer.answering)
         elsewhere = self._answered.take({it.node.name: it.holdings.batches for it in keepers if it.holdings})
         doubtful = (self._settled & self._log.batches) - elsewhere.once
-        return len(doubtful | (self._inherited or BatchSet()))
+        return len(doubtful | self._writer.deferred | (self._inherited or BatchSet()))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -76,7 +76,7 @@ class Repair:
                 await self._compare()
 
     async def _compare(self) -> None:
-        held, self._copied = self._log.batches - self._writer.under_way, BatchSet()
+        held, self._copied = self._log.batches - self._writer.under_way - self._writer.deferred, BatchSet()
         await asyncio.sleep(SETTLE_S)
         await self._peers.asked_again()
         if (elsewhere := self._peers.vouched_for(self._peers.keepers())) is not None:

@@ -62,7 +62,8 @@ export function showAnswer({ result, headline }, before, news) {
   for (const [id, { included, captured }] of [["counted", edge.coverage], ["refined", remote.coverage]]) {
     setText(id, `${count(included)} of ${count(captured)}`);
   }
-  const pixels = ["pending", "lost"].filter((state) => edge.pixels[state]).map((state) => ` · pixels of ${count(edge.pixels[state])} ${state}`);
+  const states = { one: "on one node", pending: "pending", lost: "lost" };
+  const pixels = Object.entries(states).filter(([state]) => edge.pixels[state]).map(([state, words]) => ` · pixels of ${count(edge.pixels[state])} ${words}`);
   setText("counted-note", `${count(edge.hits)} hits${pixels.join("")} · ${count(edge.missing)} frames missing`);
   setText("refined-note", `${count(remote.indexed)} of ${count(remote.hits_refined)} hits indexed · ${count(remote.hits_pending)} pending · ${count(remote.hits_shed)} shed`);
 }

@@ -1,0 +1,113 @@
+"""The blocks that a lane holds, where they wait, and which it gives up when time or memory runs out. No I/O."""
+
+from collections import OrderedDict
+
+from beamloop.config.detector import RECORDS_KEPT_S
+from beamloop.edge.packing import Packed
+from beamloop.edge.sending.block import OVERHEAD_BYTES, Block
+from beamloop.edge.sending.send_order import SendOrder
+
+ROOMY_SHARE = 0.8  # Of the lane's memory.
+
+
+class Holdings:
+    """A block is raw for at most `window_s`, and is then a record for up to `records_kept_s` in all.
+
+    It waits in at most one of `raw`, `records` and `again`. In none, it is being reduced, or a node has it.
+    """
+
+    def __init__(self, window_s: float, max_bytes: int) -> None:
+        self.blocks: OrderedDict[int, Block] = OrderedDict()  # By ticket, oldest first.
+        self.unreduced: OrderedDict[int, Block] = OrderedDict()  # All that still need the sender's pixels.
+        self.window_s, self.records_kept_s = window_s, max(window_s, RECORDS_KEPT_S)
+        self.raw = SendOrder(window_s)
+        self.records = SendOrder(self.records_kept_s)
+        self.again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
+        self.raw_bytes = self.record_bytes = 0
+        self._kept: OrderedDict[int, Block] = OrderedDict()  # Records that a node has synced once.
+        self._max_bytes = max_bytes
+
+    @property
+    def roomy(self) -> bool:
+        return self.raw_bytes + self.record_bytes < ROOMY_SHARE * self._max_bytes
+
+    def add(self, block: Block) -> None:
+        self.blocks[block.ticket] = self.unreduced[block.ticket] = block
+        self.raw_bytes += block.size_bytes
+        block.queued_at = block.offered_at
+        self.raw.add(block)
+
+    def add_record(self, block: Block, record: Packed, now: float) -> None:
+        """The record takes the place of the block's pixels."""
+        self._empty(block)
+        block.content, block.size_bytes = record, record.size_bytes + OVERHEAD_BYTES
+        block.record_bytes = record.size_bytes
+        self.record_bytes += block.size_bytes
+        self.queue_record(block, now)
+
+    def queue_record(self, block: Block, now: float) -> None:
+        self._dequeue(block.ticket)
+        block.queued_at = now
+        self.records.add(block)
+
+    def note_kept(self, block: Block) -> None:
+        """A node has one copy. The record is held in case that node fails, until its memory is needed."""
+        self._dequeue(block.ticket)
+        block.kept_once = True
+        if block.content is not None:
+            self._kept[block.ticket] = block
+
+    def release_a_kept(self) -> bool:
+        """Free the memory of a record that a node has synced. Its block still waits for the answer."""
+        while self._kept:
+            ticket, block = self._kept.popitem(last=False)
+            if ticket not in self.records and ticket not in self.again:
+                self.record_bytes -= block.size_bytes - OVERHEAD_BYTES
+                block.content, block.size_bytes = None, OVERHEAD_BYTES
+                return True
+        return False
+
+    def remove(self, ticket: int) -> Block | None:
+        if block := self.blocks.get(ticket):
+            self._empty(block)
+            self._kept.pop(ticket, None)
+        return self.blocks.pop(ticket, None)
+
+    def drop(self, block: Block, now: float) -> None:
+        if not block.kept_once:
+            (self.raw if block.ticket in self.unreduced else self.records).lost(now)
+        self.remove(block.ticket)
+
+    def next_to_drop(self, now: float) -> Block | None:
+        """None once all fit their time and the memory."""
+        for blocks, kept_s in (self.unreduced, self.window_s), (self.blocks, self.records_kept_s):
+            if blocks and now - (oldest := next(iter(blocks.values()))).offered_at > kept_s:
+                return oldest
+        while self.raw_bytes + self.record_bytes > self._max_bytes:
+            if not self.release_a_kept():
+                order, blocks = self._fuller()
+                return order.least_useful(now) if order and order.moving(now) else next(iter(blocks.values()))
+        return None
+
+    def least_useful(self, now: float) -> Block | None:
+        """Of those that nobody has begun."""
+        order = self._fuller()[0] or max(self.raw, self.records, key=len)
+        return order.least_useful(now) if order else None
+
+    def _fuller(self) -> tuple[SendOrder, OrderedDict[int, Block]]:
+        """Neither raw blocks nor records may push the others out beyond half of the memory."""
+        return (
+            (self.raw, self.unreduced) if self.raw_bytes > self.record_bytes else (self.records, self.blocks)
+        )
+
+    def _empty(self, block: Block) -> None:
+        self._dequeue(block.ticket)
+        if self.unreduced.pop(block.ticket, None):
+            self.raw_bytes -= block.size_bytes
+        else:
+            self.record_bytes -= block.size_bytes
+
+    def _dequeue(self, ticket: int) -> None:
+        self.raw.discard(ticket)
+        self.records.discard(ticket)
+        self.again.pop(ticket, None)
