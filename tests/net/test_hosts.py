@@ -211,6 +211,29 @@ def test_a_peer_without_the_secret_is_never_heard(tmp_path, client_has):
     assert heard == []
 
 
+def test_answers_that_do_not_fit_the_socket_arrive_whole_and_in_order(run):
+    if run.kind == "tls":
+        pytest.skip("frames never cross the link")
+
+    async def handler(connection):
+        await connection.receive()
+        for number in range(8):
+            connection.send(EchoForTest(number), np.full(number % 2 << 20, number))
+        await connection.receive()
+
+    async def story(server, client, address):
+        async with (
+            server.listen(address, handler, digest=lambda packet: packet),
+            session(client, address, Done(), threaded=True) as connection,
+        ):
+            for number in range(8):
+                packet = await connection.receive()
+                assert packet.message.number == number
+                assert packet.payload == np.full(number % 2 << 20, number).tobytes()
+
+    run(story)
+
+
 def test_a_lane_that_stops_reading_its_answers_is_disconnected():
     async def story():
         near, far = socket.socketpair()

@@ -1,13 +1,14 @@
 """A `Connection` that receives gigabytes a second, and digests them on a thread of its own.
 
-What it sends is mostly small, and goes straight into the socket. A peer that lets the socket fill up with that is
-disconnected. Packets with a payload go through a second thread, and so does what follows them.
+What it sends is mostly small, and goes straight into the socket. What does not fit goes through a second thread. A peer
+that leaves the socket full for `STALLED_S` is disconnected.
 """
 
 import asyncio
 import logging
 import queue
 import socket
+import struct
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -25,6 +26,7 @@ from beamloop.net.transport.inbox import Inbox
 log = logging.getLogger(__name__)
 
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
+STALLED_S = 2
 CHUNK_BYTES = 512 << 10  # It is hashed while it is still in the core's own cache.
 
 # The buffers that no connection is using, latest last. Fresh memory is slow, and most connections are idle.
@@ -44,13 +46,11 @@ class DigestingConnection:
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
         data = b"".join(wire.encode(message, payload, call))
-        if payload or self._unsent_bytes:
+        if not self._unsent_bytes:
+            with suppress(OSError):
+                data = data[self._socket.send(data, socket.MSG_DONTWAIT) :]
+        if data:
             self._send_later(data)
-            return
-        with suppress(OSError):
-            if self._socket.send(data, socket.MSG_DONTWAIT) == len(data):
-                return
-        self.close()
 
     async def drain(self) -> None:
         self._inbox.check_open()
@@ -86,13 +86,13 @@ class DigestingConnection:
         self._unsent_bytes += size_bytes
 
     def _write(self, sock: socket.socket, outbox: queue.SimpleQueue[bytes | None]) -> None:
-        with (
-            sock,
-            suppress(OSError, RuntimeError),
-        ):  # The reader finds a broken socket, and the loop may have ended.
-            while data := outbox.get():
-                sock.sendall(data)
-                self._loop.call_soon_threadsafe(self._count_unsent, -len(data))
+        with sock, suppress(RuntimeError):  # The loop has ended.
+            with suppress(OSError):
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", STALLED_S, 0))
+                while data := outbox.get():
+                    sock.sendall(data)
+                    self._loop.call_soon_threadsafe(self._count_unsent, -len(data))
+            self._loop.call_soon_threadsafe(self.close)
 
     def _read(self) -> None:
         with suppress(RuntimeError):  # The loop has ended.
