@@ -1,4 +1,4 @@
-"""False verdicts and time to verdict of `beamloop try`, in virtual time: python -m benchmarks.trials
+"""False verdicts and time to verdict of `beamloop try`, in virtual time: python -m benchmarks.trials [--quick]
 
 The turns and the verdicts are the product's. The jet is that of `benchmarks.verdicts`, and both settings see the same
 swings of it. The way from a frame to a stay's counts is modelled, and the verdict is looked at after every stay.
@@ -14,6 +14,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from random import Random
+from typing import NamedTuple
 
 import numpy as np
 
@@ -45,6 +46,8 @@ class Row:
     after_a_move: float = 1.0  # A factor on the first stay after any move.
     halves_in_s: float = math.inf
     richer: float = 1.0  # A factor on the new setting's hits while its jet runs.
+    salt: float = 0.0  # The share of the new setting's frames that become hits, and never index.
+    lost: float = 0.0  # The share of frames that either setting loses one by one, whatever is in them.
 
 
 def running_share(setting: Setting) -> float:
@@ -71,43 +74,76 @@ class Beam:
         decline = 0.5 ** (np.arange(steps) * STEP_S / row.halves_in_s)
         self._paths = []
         for setting in self._settings:
-            factor, runs, _ = Jet(np.random.default_rng([seed, number]), row.rate_hz).history(setting, steps)
+            jet = Jet(np.random.default_rng([seed, number]), row.rate_hz)
+            factor, runs, _ = jet.history(setting, steps)
+            factor = factor * jet._habits(setting, steps)
             self._paths.append((np.minimum(setting.hit_prob * factor * decline, MAX_HIT_PROB), runs))
         self._trace = np.load(old.trace)["hit"] if old.trace else None
         self._trace_start = int(self._random.integers(1 << 30))
+        self._upsets = Jet(np.random.default_rng([seed, number, 2]), row.rate_hz)
+        self._upset, self._moved_at = np.ones(steps), 0
+        self._are_alike = not row.new and self.factor == 1
+
+    def gave_more(self, until_s: float) -> str | None:
+        """The setting that would have given more, had it been kept from the start. None if they are alike."""
+        old, new = ((chances * runs)[: int(until_s / STEP_S)].sum() for chances, runs in self._paths)
+        return None if self._are_alike or old == new else "new" if new > old else "old"
 
     def stay(self, is_new: bool, from_s: float, stay_s: float, moved: bool) -> Stay:
         row, random, setting = self._row, self._random, self._settings[is_new]
         span = slice(int(from_s / STEP_S), int((from_s + stay_s) / STEP_S))
         chances, runs = (each[span] for each in self._paths[is_new])
+        if setting.upset or setting.upset_sigma:
+            if moved:
+                self._upset, self._moved_at = self._upsets._upset(setting, len(self._upset)), span.start
+            upset = self._upset[span.start - self._moved_at :][: len(chances)]
+            chances = np.minimum(chances * upset, MAX_HIT_PROB)
+        if setting.train_hz:  # Its frames see the jet only at the instants of their trains.
+            gap = round(1 / setting.train_hz / STEP_S)
+            chances, runs = (each[-span.start % gap :: gap] for each in (chances, runs))
         captured = round(stay_s * row.rate_hz)
         usable = crystals = round(captured * runs.mean())
         if self._trace is not None:
             first = self._trace_start + int(from_s * row.rate_hz)
             crystals = int(self._trace.take(first + np.arange(usable), mode="wrap").sum())
         chance = chances[runs].mean() * (row.after_a_move if moved else 1) if usable else 0
-        hits = random.binomial(crystals, chance)
-        lost = random.binomial(hits, setting.lost_hits)
+        repeats = round(setting.repeat_frames)  # The frames for which one crystal stays in the beam.
+        hits = repeats * random.binomial(crystals // repeats, chance)
+        salt = random.binomial(usable - hits, row.salt * is_new)
+        index_prob, hits = setting.index_prob * (hits / (hits + salt) if salt else 1), hits + salt
+        lost = random.binomial(hits, setting.lost_hits + row.lost)
+        gone = lost + random.binomial(usable - hits, row.lost)
         sampled = min(hits - lost, row.sampled)
-        indexed = random.binomial(sampled, setting.index_prob)
+        indexed = random.binomial(sampled, index_prob)
         answered = sampled - random.binomial(sampled - indexed, row.failures_unanswered * is_new)
         median_a = setting.resolution_a * math.exp(0.125 * random.normal() / math.sqrt(max(indexed, 1)))
-        arrived = captured - lost, lost, usable - lost, hits - lost
+        arrived = captured - gone, gone, usable - gone, hits - lost
         outcomes = sampled, answered, indexed, median_a if indexed else None
         return Stay(captured, *arrived, *outcomes, no_jet=captured - usable)
 
 
-def run_trial(
-    design: Callable, row: Row, seed: int, number: int
-) -> tuple[bool, bool, bool, bool, float, int]:
-    """Whether it was ever false, ended right, said "same" and held the truth; then its seconds and moves."""
+class Outcome(NamedTuple):
+    """Of one trial. In a quick one, `right` and `seconds` are those of "gave more"."""
+
+    false: bool  # It ever had a false verdict.
+    right: bool
+    same: bool
+    covered: bool
+    seconds: float
+    moves: int
+    untrue: bool  # It ever said that a setting gave more, which had not up to then.
+
+
+def run_trial(design: Callable, row: Row, seed: int, number: int, *, quick: bool = False) -> Outcome:
     beam, move_s = Beam(row, number, seed), row.jet.move_s + COMMAND_S
-    trial = design(TrialRequest("benchmark", 0), VerdictConfig(), Random(seed * 1_000_003 + number))
+    trial = design(
+        TrialRequest("benchmark", 0, quick=quick), VerdictConfig(), Random(seed * 1_000_003 + number)
+    )
     truth = "same" if beam.factor == 1 else "better" if beam.factor > 1 else "worse"
     untrue = {"better", "worse"} - {truth}
     unread = deque()
-    now_s, read_s, moves, at_new, false = 0.0, 0.0, 0, False, False
-    while not trial.is_sure:
+    now_s, read_s, moves, at_new, false, misnamed = 0.0, 0.0, 0, False, False, False
+    while not trial.ending:
         turn = trial.next_turn(now_s, moves, move_s)
         if turn:
             moved, at_new = turn.is_new != at_new, turn.is_new
@@ -115,15 +151,18 @@ def run_trial(
             stay = beam.stay(at_new, now_s, turn.stay_s, moved)
             now_s, moves = now_s + turn.stay_s, moves + moved
             unread.append((now_s + row.read_s, turn, stay))
-        while unread and not trial.is_sure and (turn is None or unread[0][0] <= now_s):
+        while unread and not trial.ending and (turn is None or unread[0][0] <= now_s):
             read_s, *read = unread.popleft()
             trial.record(*read)
             false |= trial.verdict.yield_ in untrue or trial.verdict.resolution in ("better", "worse")
+            if trial.gave_more:
+                misnamed |= trial.gave_more != beam.gave_more(read_s - row.read_s)
         if turn is None:
             break
     call, ratio = trial.verdict.yield_, trial.verdict.change.get("yield")
     covered = ratio is None or ratio.low <= beam.factor <= ratio.high
-    return false, call == truth, call == "same", covered, read_s if call == truth else math.inf, moves
+    right = {"new": "better", "old": "worse"}.get(trial.gave_more, call) == truth if quick else call == truth
+    return Outcome(false, right, call == "same", covered, read_s if right else math.inf, moves, misnamed)
 
 
 def rows(traces: list[Path]) -> list[Row]:
@@ -131,6 +170,8 @@ def rows(traces: list[Path]) -> list[Row]:
     drifting, usual = jets["16% over 29 s"], Setting(0.0, move_s=0.4)
     jets["10% over 0.5 s"] = usual
     rough = {"sigma": 0.3, "tau_s": 3.0}
+    extruder = replace(usual, sigma=0.5, tau_s=2.0, repeat_frames=4, dropout_gap_s=20, dropout_s=2.0)
+    slowly = {"rate_hz": 200, "hit_probs": (0.05, 0.15, 0.3)}
     found = [Row(name, jet) for name, jet in jets.items()]
     for path in traces:
         jet = replace(usual, sigma=0.0, trace=str(path), index_prob=1.0)
@@ -167,6 +208,22 @@ def rows(traces: list[Path]) -> list[Row]:
         Row("both drop out briefly: 50%", replace(drifting, dropout_gap_s=2.0), factor=1.5),
         Row("new loses half its hits", drifting, {"lost_hits": 0.5}),
         Row("new leaves its failures unanswered", drifting, failures_unanswered=0.8),
+        Row("both lose 5% of their frames", drifting, lost=0.05),
+        Row("new adds salt to 30% of frames", usual, salt=0.3),
+        Row("new adds salt, overloaded centre", usual, salt=0.3, read_s=3.0, sampled=200),
+        Row("extruder at 200 Hz, 4 frames a crystal", extruder, **slowly),
+        Row("extruder at 200 Hz, new has 12 frames a crystal", extruder, {"repeat_frames": 12}, **slowly),
+        Row("extruder at 200 Hz: twofold", extruder, factor=2, **slowly),
+        Row("trains at 10 Hz, 80% over 26 ms", replace(jets["80% over 26 ms"], train_hz=10), rate_hz=3520),
+        Row("moves halve it, back over 1 s", replace(usual, upset=-0.69)),
+        Row("moves upset it either way, and it rings", replace(usual, upset_sigma=0.7, upset_shape="rings")),
+        Row("a pump, clogs and bursts", replace(usual, pump=0.3, clog=0.05, burst_gap_s=2)),
+        Row("a raster in step with the pairs", replace(usual, raster_s=1.8)),
+        *(
+            Row(f"calm, moves of {move_s} s: {factor - 1:.0%}", replace(usual, move_s=move_s), factor=factor)
+            for move_s in (0.1, 0.5)
+            for factor in (1, 1.1, 1.2, 1.3)
+        ),
         Row("16% over 29 s: 20%", drifting, factor=1.2),
         Row("16% over 29 s: 20%, at 2% hits", drifting, factor=1.2, hit_probs=(0.02,)),
         Row("16% over 29 s and 10% over 0.5 s: 20%", jets["16% over 29 s and 10% over 0.5 s"], factor=1.2),
@@ -184,18 +241,23 @@ def main(designs: dict[str, Callable]) -> None:
     parser.add_argument("--trace", type=Path, action="append", default=[], help="An .npz file of real hits.")
     parser.add_argument("--only", action="append", help="Only the rows whose name holds this.")
     parser.add_argument("--design", action="append", choices=designs)
+    parser.add_argument("--quick", action="store_true", help="End when a setting has given more.")
     options = parser.parse_args()
-    print("| Row | Design | False | Right | Same | Covered | Median s | p95 s | Median moves |")
+    print(
+        "| Row | Design | False | Right | Same | Covered | Median s | p95 s | Median moves | Untrue 'gave more' |"
+    )
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for row in rows(options.trace):
             if options.only and not any(part in row.name for part in options.only):
                 continue
             for name in options.design or designs:
-                run = partial(run_trial, designs[name], row, options.seed)
+                run = partial(run_trial, designs[name], row, options.seed, quick=options.quick)
                 table = np.array(list(pool.map(run, range(options.trials), chunksize=20)))
                 shares = " | ".join(f"{share:.1%}" for share in table[:, :4].mean(axis=0))
                 median_s, late_s = np.quantile(table[:, 4], [0.5, 0.95], method="higher")
-                times = f"{median_s:.1f} | {late_s:.1f} | {np.median(table[:, 5]):.0f}"
+                times = (
+                    f"{median_s:.1f} | {late_s:.1f} | {np.median(table[:, 5]):.0f} | {table[:, 6].mean():.1%}"
+                )
                 print(f"| {row.name} | {name} | {shares} | {times} |", flush=True)
 
 

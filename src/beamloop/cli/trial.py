@@ -22,6 +22,12 @@ def trial(
     ] = None,
     url: Url = None,
     as_json: Json = False,
+    quick: Annotated[
+        bool,
+        typer.Option(
+            "--quick", help="End once a setting has surely given more, and keep it. That is no verdict."
+        ),
+    ] = False,
     max_seconds: Annotated[
         float, typer.Option(min=5, max=3600, help="Its time limit. A move under way is still finished.")
     ] = DEFAULT_SECONDS,
@@ -75,6 +81,7 @@ def trial(
                     targets,
                     step=steps,
                     epoch=epoch,
+                    quick=quick,
                     max_seconds=max_seconds,
                     max_moves=max_moves,
                     progress=show,
@@ -83,7 +90,8 @@ def trial(
             if not reported:
                 console.print(plain(f"Its end was not seen. {ENDS_BY_ITSELF}"))
             raise typer.Exit(INTERRUPTED) from None
-    raise typer.Exit(0 if ended.ending in ("sure", "limit") and ended.kept in ("old", "new") else CUT_SHORT)
+    ran_its_course = ended.ending in ("sure", "gave_more", "limit")
+    raise typer.Exit(0 if ran_its_course and ended.kept in ("old", "new") else CUT_SHORT)
 
 
 def _print(state: Trial, as_json: bool) -> None:

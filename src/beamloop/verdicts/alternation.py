@@ -6,6 +6,8 @@ still waits for as long as a move takes.
 Yield is tested twice: on the frames with jet, and on all frames with beam. The coins make both tests valid whatever the
 jet does. If drop-outs recur, the second decides once it has a direction or their shares surely differ. Otherwise the
 first does, with limits that reach to what the recurring drop-outs would make of it.
+
+Which setting gave more during the trial is a statement of its own, with a risk of its own. It rests on the second test.
 """
 
 from operator import add
@@ -18,12 +20,13 @@ from msgspec.structs import astuple, replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.entries import SLICE
 from beamloop.model.results import Call, Interval, Verdict
-from beamloop.model.trials import Stay, TrialRequest
+from beamloop.model.trials import Side, Stay, TrialRequest
 from beamloop.verdicts import dropouts
 from beamloop.verdicts.headline import headline
 from beamloop.verdicts.randomisation import RatioTest, Reading
 
 YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005
+GAVE_MORE_RISK = 0.05
 SHORTEST_STAY_S, LONGEST_STAY_S = 0.3, 10.0
 ENOUGH_INDEXED = 100  # A stay is lengthened until it is likely to have this many.
 FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
@@ -33,6 +36,7 @@ LEAST_USABLE_SHARE = 0.1  # A test leaves a pair out if it takes in less of a st
 NOTABLE_SHARE = 0.1
 COMPLETE_WITHIN_S = 2.0
 READ_WITHIN_S = 8.0  # After this, a stay is taken as it is, and what is unknown about it widens the interval.
+_SIDES: dict[int, Side | None] = {-1: "old", 0: None, 1: "new"}
 
 
 class Turn(NamedTuple):
@@ -54,6 +58,7 @@ class Alternation:
         self._in_order: list[tuple[Turn, Stay]] = []
         self.pairs = 0  # Those that the verdict rests on.
         self.verdict = Verdict(request.epoch)
+        self.gave_more: Side | None = None  # Withdrawn if later pairs no longer support it.
 
     def next_turn(self, elapsed_s: float, moves: int, move_s: float) -> Turn | None:
         """None once another pair and a last move, or any answer, may not fit in the limits.
@@ -99,6 +104,9 @@ class Alternation:
         (yields, on_dropouts), resolutions = self._yield_ratio(), self._resolutions.interval()
         yield_ = _call(yields, self._config.rate_margin, ("worse", "better"))
         resolution = _call(resolutions, self._config.resolution_margin, ("better", "worse"))
+        self.gave_more = _SIDES[self._yields_with_dropouts.direction(GAVE_MORE_RISK)]
+        if self.ending == "gave_more":
+            yield_ = resolution = "undecided"
         self.verdict = Verdict(
             self._request.epoch,
             yield_=yield_,
@@ -131,6 +139,18 @@ class Alternation:
         ]
         slices["captured"] = [it.captured for _, it in self._in_order]
         return dropouts.dropouts_in(slices, max(turn.stay_s for turn, _ in self._in_order))
+
+    @property
+    def measured_ratio(self) -> float | None:
+        """New over old, in indexed frames for each frame with beam."""
+        return self._yields_with_dropouts.measured
+
+    @property
+    def ending(self) -> Literal["sure", "gave_more"] | None:
+        """Why no more stays are needed, if that is so. A trial that ends with `gave_more` has no verdict."""
+        if self._request.quick and self.gave_more:
+            return "gave_more"
+        return "sure" if self.is_sure else None
 
     @property
     def is_sure(self) -> bool:
@@ -171,7 +191,7 @@ def least_time_s(move_s: float) -> float:
     return 2 * FEWEST_PAIRS * (move_s + SHORTEST_STAY_S)
 
 
-def winner_of(verdict: Verdict) -> Literal["old", "new"] | None:
+def winner_of(verdict: Verdict) -> Side | None:
     """By yield, or with the same yield by resolution. Where the two disagree, the choice is a person's."""
     calls = {verdict.yield_, verdict.resolution} & {"better", "worse"}
     if verdict.yield_ == "undecided" or len(calls) != 1:

@@ -18,6 +18,7 @@ from beamloop.model.results import Interval
 from beamloop.verdicts.mixture import Floats
 
 LOG_RATIOS = np.sinh(np.linspace(-6.0, 6.0, 481)) / 50  # From 1/56 to 56, and finest near 1.
+_EQUAL = len(LOG_RATIOS) // 2  # The place of the ratio 1.
 BOLDNESS = np.array([0.4, 1.0, 2.5])[:, None]  # A gambler's purses: the stake for each standard deviation.
 MOST_STAKED = 0.95  # So that one step of the jet cannot ruin a gambler.
 # The ratio itself may swing about its mean, by this many usual errors and over one of these times.
@@ -68,6 +69,24 @@ class RatioTest:
         old, new = self._pairs.sum(axis=0).tolist()
         reached = np.r_[low, high, math.log(new / old), self._means_of_a_swing()]
         return Interval(new / old, math.exp(reached.min()), math.exp(reached.max()))
+
+    @property
+    def measured(self) -> float | None:
+        """The sum of the new setting's values over that of the old one's."""
+        old, new = self._pairs.sum(axis=0).tolist()
+        return new / old if old else None
+
+    def direction(self, risk: float) -> int:
+        """1 if the new setting has surely had the higher values in these pairs, -1 if the old one has, or else 0.
+
+        Between settings that are alike, it is ever other than 0 with at most `risk`. Unlike `interval`, it says nothing
+        of later pairs, and so need not rule out a swing. The bets favour the setting that leads more often, which
+        need not be the one with the larger sum. So the sums must agree.
+        """
+        if (ratio := self.measured) is None:
+            return 0
+        higher, lower = np.exp(np.minimum(self._log_wealth[:, :, _EQUAL], 50)).mean(axis=1) >= 2 / risk
+        return int(higher and ratio > 1) - int(lower and ratio < 1)
 
     def _bet(self, leads: np.ndarray) -> None:
         self._log_wealth += np.log1p(MOST_STAKED * np.tanh(BOLDNESS * leads[:, None]))

@@ -250,12 +250,16 @@ class Client:
         *,
         step: Mapping[str, float] | None = None,
         epoch: int | None = None,
+        quick: bool = False,
         max_seconds: float = DEFAULT_SECONDS,
         max_moves: int = DEFAULT_MOVES,
         progress: Callable[[Trial], object] = lambda _: None,
         **knobs: float | str,
     ) -> Trial:
         """Let the present setting and a new one take turns until the verdict is sure, and stay at the winner.
+
+        With `quick`, it ends as soon as one setting has surely given more during the trial, and keeps that one. It may
+        only have swung, so `gave_more` names it and the verdict stays undecided.
 
         `progress` is called a few times a second, and must return within one. After an exception, such as that of
         Ctrl-C, the trial goes back to the old setting, and `progress` is told so before the exception goes on.
@@ -269,6 +273,7 @@ class Client:
             "step": dict(step or {}),
             "max_seconds": max_seconds,
             "max_moves": max_moves,
+            "quick": quick,
             "by": self._name,
             "experiment": self._sender.experiment,
         }

@@ -16,6 +16,7 @@ from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.api.trials.trial_runner import TrialRunner
 from beamloop.api.trials.trial_store import EndRequest
+from beamloop.api.trials.trial_turns import Turns
 from beamloop.api.wording.trial_wording import with_report
 from beamloop.api.wording.wording import setting_text
 from beamloop.config.cluster import Cluster
@@ -103,7 +104,7 @@ class Trials:
         trial = with_report(replace(trial, busy_unix_s=host.unix_time()))
         if not (owner := await self._store.begin(trial)):
             raise InputError("Another trial has just begun. Wait for it, or end it with Stop.")
-        self._begun.put_nowait(TrialRunner(services, owner, trial, host.now()))
+        self._begun.put_nowait(TrialRunner(services, owner, trial, host.now(), Turns))
         return trial
 
     async def _next_counted(self, first: Result) -> Result:
@@ -127,7 +128,7 @@ class Trials:
         trial = replace(trial, ending=trial.ending or "failed", reason=f"{trial.reason} {lost}".lstrip())
         busy_s = store.busy_s
         owner = await store.take_over(with_report(trial))
-        return TrialRunner(self._services, owner, trial, busy_s) if owner else None
+        return TrialRunner(self._services, owner, trial, busy_s, Turns) if owner else None
 
 
 def _is_counting(earlier: Result, later: Result) -> bool:

@@ -22,6 +22,12 @@ def trial_headline(trial: Trial) -> Headline:
     new, old, verdict = setting_text(trial.new), setting_text(trial.old), trial.verdict
     if trial.state == "running":
         return Headline("moving", f"Trying {new}", f"against {old}", of_trial=True)
+    kept = {"old": f"; kept {old}", "new": f"; kept {new}"}.get(trial.kept or "", "")
+    if _ended_quickly(trial):
+        more, less = _more_and_less(trial)
+        return Headline(
+            "undecided", f"{more} gave more", f"than {less} during this trial{kept}", of_trial=True
+        )
     tone: Tone
     match verdict.yield_, verdict.resolution:
         case "better", "worse":
@@ -37,7 +43,6 @@ def trial_headline(trial: Trial) -> Headline:
             tone, words, link = "same", "is the same", "as"
         case _:
             tone, words, link = "undecided", "is undecided", "against"
-    kept = {"old": f"; kept {old}", "new": f"; kept {new}"}.get(trial.kept or "", "")
     return Headline(tone, f"{new} {words}", f"{link} {old}{kept}", of_trial=True)
 
 
@@ -48,7 +53,10 @@ def mark_of(trial: Trial | None) -> str:
     new, old = ("/".join(knob_value(each[knob]) for knob in trial.new) for each in (trial.new, trial.old))
     tone = trial_headline(trial).tone
     kept = {"old": f"; kept {old}", "new": "; kept it"}.get(trial.kept or "", "")
-    return f"{'/'.join(trial.new)} {new} was {'the same' if tone == 'same' else tone}{kept}"
+    words = f"was {'the same' if tone == 'same' else tone}"
+    if _ended_quickly(trial):
+        words = f"gave {'more' if trial.gave_more == 'new' else 'less'} during a quick trial"
+    return f"{'/'.join(trial.new)} {new} {words}{kept}"
 
 
 def with_report(trial: Trial, *, since_left: bool = False) -> Trial:
@@ -61,13 +69,41 @@ def with_report(trial: Trial, *, since_left: bool = False) -> Trial:
         last = f"{trial.reason} It used {spent}. {_where(trial, since_left)}"
     lines = [
         f"{words.title} {words.detail}",
-        _metric("Yield", verdict.yield_, verdict.change.get("yield")),
-        _metric("Resolution in Å", verdict.resolution, verdict.change.get("resolution")),
-        "Both rest on the sample that is indexed at the hutch." * (verdict.indexer == "hutch"),
+        *_findings(trial),
+        "The figures rest on the sample that is indexed at the hutch." * (verdict.indexer == "hutch"),
         verdict.detail,
         last,
     ]
     return replace(trial, report=tuple(filter(None, lines)))
+
+
+def _ended_quickly(trial: Trial) -> bool:
+    """A quick trial reads no further stay once a setting has given more, whatever then befalls its last move."""
+    return trial.request.quick and trial.gave_more is not None
+
+
+def _more_and_less(trial: Trial) -> tuple[str, str]:
+    new, old = setting_text(trial.new), setting_text(trial.old)
+    return (new, old) if trial.gave_more == "new" else (old, new)
+
+
+def _findings(trial: Trial) -> list[str]:
+    """What the stays have shown. Once yield has a verdict, it goes without saying which setting gave more."""
+    verdict, gave_more = trial.verdict, ""
+    if trial.gave_more and trial.measured_ratio and verdict.yield_ == "undecided":
+        gain = max(trial.measured_ratio, 1 / trial.measured_ratio) - 1
+        gave_more = (
+            f"During this trial, {_more_and_less(trial)[0]} gave more indexed frames, by about {gain:.0%}. "
+            "It may only have swung, so that is no verdict."
+        )
+    sharpness = verdict.change.get("resolution")
+    if not _ended_quickly(trial):
+        yield_ = _metric("Yield", verdict.yield_, verdict.change.get("yield"))
+        return [gave_more, yield_, _metric("Resolution in Å", verdict.resolution, sharpness)]
+    if sharpness is None:
+        return [gave_more]
+    change = f"Resolution in Å was about {sharpness.value - 1:+.1%} at {setting_text(trial.new)}"
+    return [gave_more, f"{change}, and had no part in the choice."]
 
 
 def _metric(name: str, call: Call, ratio: Interval | None) -> str:
