@@ -426,3 +426,39 @@ def test_turns_last_as_long_at_another_frame_rate(factor):
         return len(bench.positions)
 
     assert moves_in_a_minute(factor) == pytest.approx(moves_in_a_minute(1), rel=0.15)
+
+
+@pytest.mark.parametrize(("gain", "side"), [(2, "new"), (0, "old")])
+def test_a_quick_trial_keeps_what_gave_more_and_wins_nothing(bench, gain, side):
+    async def story():
+        bench.ledger.gain = gain
+        await bench.begin(quick=True)
+        assert await bench.ended(60) == ("gave_more", side)
+        assert (bench.trial.gave_more, bench.trial.verdict.yield_) == (side, "undecided")
+        assert not [epoch for epoch in bench.map.epochs if "won" in epoch.cause]
+
+    bench.run(story)
+
+
+def test_a_successor_makes_the_last_move_of_a_quick_trial_whose_process_has_died(bench):
+    async def story():
+        bench.ledger.gain = 2
+        await bench.begin(quick=True)
+        submit, dying = bench.services.steering.submit, []
+
+        async def until_the_end(command, sender):
+            if not command.withdraw:
+                return await submit(command, sender)
+            # The knobs are left at the setting that gave less.
+            back = replace(command, id="try-t-99", set={"jet_um": 0.0}, withdraw=False)
+            dying.append(await submit(back, sender))
+            return await asyncio.Event().wait()
+
+        bench.services.steering.submit = until_the_end
+        await bench.until(lambda: dying, 60)
+        bench.world.kill("api")
+        bench.world.start("api")
+        assert await bench.ended() == ("gave_more", "new")
+        assert (bench.positions[-2:], bench.map.current.cause) == ([0.0, 5.0], "try-t-kept")
+
+    bench.run(story)

@@ -219,3 +219,21 @@ def test_cancel_stop_or_closing_the_tab_ends_the_page_s_trial(demo, ana, page, b
     assert trial.ending == ending
     assert trial.setting == HOME or ending == "interrupted"
     assert_rests_as_reported(ana, trial)
+
+
+def test_a_quick_trial_goes_back_if_its_process_is_killed_and_the_next_keeps_what_gave_more(demo, ana):
+    (api,) = processes(demo, "api0")
+    with terminal(demo, "--quick", "jet_um=12") as process:
+        wait_until(lambda: at_the_new_setting(ana))
+        os.kill(api, signal.SIGKILL)
+        report = json.loads(process.stdout.read())
+        assert process.wait() == 1
+    assert (report["ending"], report["gave_more"], report["setting"]) == ("failed", None, HOME)
+    assert_rests_as_reported(ana, ended(ana))
+
+    with terminal(demo, "--quick", "jet_um=12") as process:
+        report = json.loads(process.stdout.read())
+        assert process.wait() == 0
+    assert (report["ending"], report["gave_more"], report["kept"]) == ("gave_more", "new", "new")
+    assert report["verdict"]["yield"] == "undecided"
+    assert_rests_as_reported(ana, ended(ana))

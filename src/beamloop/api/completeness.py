@@ -14,6 +14,23 @@ from beamloop.errors import InputError
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.model.completeness import Aim
 
+_REFUSALS = {
+    "space_group": "The name of a space group has at most 40 characters.",
+    "resolution_a": "The resolution must be from 0.3 to 100 Å, and cannot be {:g}.",
+    "completeness": "The completeness must be above 0% and below 100%, and cannot be {:.0%}. A share of 0.95 is 95%.",
+    "multiplicity": "The multiplicity must be from 0 to a million, and cannot be {:g}.",
+    "half_width": "The half width must be from 0.00001 to 0.02 in 1/Å, and cannot be {:g}.",
+}
+
+
+def _check(aim: Aim) -> None:
+    """Raises `InputError` for the first value that lies outside the limits of `Aim`."""
+    for name, refusal in _REFUSALS.items():
+        try:
+            msgspec.convert({name: aim[name]}, Aim)
+        except msgspec.ValidationError:
+            raise InputError(refusal.format(aim[name])) from None
+
 
 def add_completeness_routes(routes: Routes, services: Services) -> None:
     recent = Recent()
@@ -36,12 +53,7 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
 
         It answers at once with the last prediction and its age. Asking has a new one made, so ask again.
         """
-        given = Aim(tag, space_group, resolution_a, completeness, multiplicity, half_width)
-        try:
-            aim = msgspec.convert(msgspec.structs.asdict(given), Aim)
-        except msgspec.ValidationError as error:
-            raise InputError(
-                f"{error}. Give a resolution in angstrom, and a completeness as a share."
-            ) from None
+        aim = Aim(tag, space_group, resolution_a, completeness, multiplicity, half_width)
+        _check(aim)
         await known_epoch(services, n)
         return as_json(msgspec.Raw(await recent.get((n, aim), partial(encoded, n, aim))))

@@ -91,9 +91,10 @@ def _findings(trial: Trial) -> list[str]:
     """What the stays have shown. Once yield has a verdict, it goes without saying which setting gave more."""
     verdict, gave_more = trial.verdict, ""
     if trial.gave_more and trial.measured_ratio and verdict.yield_ == "undecided":
-        gain = max(trial.measured_ratio, 1 / trial.measured_ratio) - 1
+        factor = max(trial.measured_ratio, 1 / trial.measured_ratio)
+        gain = f"about {factor - 1:.0%}" if factor < WIDEST_SHOWN else f"over {WIDEST_SHOWN:g} times"
         gave_more = (
-            f"During this trial, {_more_and_less(trial)[0]} gave more indexed frames, by about {gain:.0%}. "
+            f"During this trial, {_more_and_less(trial)[0]} gave more indexed frames, by {gain}. "
             "It may only have swung, so that is no verdict."
         )
     sharpness = verdict.change.get("resolution")

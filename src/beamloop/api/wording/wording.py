@@ -47,7 +47,7 @@ def headline(result: Result) -> Headline:
         return Headline("moving", "Changing", "these frames are saved, but are part of no verdict")
     if is_of_a_trial(result):
         title = "Kept by a trial" if has_won(result.cause) else "Set by a trial"
-        return Headline("undecided", title, "the trial's report has the verdict", of_trial=True)
+        return Headline("undecided", title, "the trial's report says why", of_trial=True)
     if verdict.against is None:
         return Headline("undecided", "First setting", "change a knob to see whether it helps")
     tone: Tone = verdict.yield_ if result.indexing.has_cell else verdict.hit_rate

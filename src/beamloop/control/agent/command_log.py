@@ -16,7 +16,7 @@ from beamloop.config.detector import Thresholds
 from beamloop.config.instrument import RELOAD
 from beamloop.control.agent import rules
 from beamloop.control.agent.evidence import differing
-from beamloop.control.agent.recent_changes import command_words, with_change
+from beamloop.control.agent.recent_changes import command_words, who_sent, with_change
 from beamloop.control.agent.state import AgentState, LastStop, Order
 from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import Setting
@@ -104,7 +104,7 @@ class CommandLog:
             head.cell_asked = cell
         too_late = command.stop and head.retuning and not head.loading
         if head.move:
-            self._end_move_by(command, head.move)
+            self._end_move_by(command, sender, head.move)
         if command.confirm and targets:
             head.held = head.held | targets
         elif command.confirm:
@@ -203,9 +203,10 @@ class CommandLog:
                 f"If it is still wanted, send a new one{date}.",
             )
 
-    def _end_move_by(self, command: Command, move: Decision) -> None:
+    def _end_move_by(self, command: Command, sender: str, move: Decision) -> None:
         """`command` is a stop or a confirmation. Motors may have arrived already, or do so before they hear of it."""
-        failure = failure_of(move) or Failure("stopped", f"It was stopped by {command.id!r}.")
+        who = who_sent(command, sender, nameless="a client")
+        failure = failure_of(move) or Failure("stopped", f"It was stopped by {who}.")
         if command.stop and rules.moves_motors(self._config, move.targets) and not self._head.move_withheld:
             self._start(failure)
             self._head.stopped_move = self._head.move

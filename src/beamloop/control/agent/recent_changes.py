@@ -6,7 +6,7 @@ import msgspec
 
 from beamloop.config.instrument import RELOAD
 from beamloop.control.instrument import Setting
-from beamloop.model.commands import Decision
+from beamloop.model.commands import Command, Decision
 
 MAX_CHANGES = 4
 MAX_CHARS = 300
@@ -30,9 +30,15 @@ def told_since(changes: Sequence[RecentChange], epoch: int) -> str:
     return "".join(f"{change.words}. " for change in changes if change.epoch >= epoch)
 
 
+def who_sent(command: Command, sender: str, nameless: str = "A client") -> str:
+    """Such as "ben at 10.0.0.5". `sender` is what the server knew of the client."""
+    machine = sender.partition(" via ")[0]
+    return (command.by or nameless) + (f" at {machine}" if machine else "")
+
+
 def command_words(decision: Decision, before: Setting) -> str:
-    command, machine = decision.command, decision.sender.partition(" via ")[0]
-    who = (command.by or "A client") + (f" at {machine}" if machine else "")
+    command = decision.command
+    who = who_sent(command, decision.sender)
     if command.stop:
         return f"{who} stopped the motors"
     if command.reindex:

@@ -158,7 +158,7 @@ async function follow({ id, epoch, stop }, line) {
   }
   if (failed()) {
     const stopped = decision.failure_code === "stopped";
-    return ["worse", stopped ? `✕ The ${stop ? "stop was overtaken by another" : "move was accepted, and then stopped"}.` : `✕ The ${stop ? "stop" : "move"} failed. ${decision.failure}`];
+    return ["worse", stopped ? `✕ The ${stop ? "stop was overtaken by another." : `move was accepted. ${decision.failure}`}` : `✕ The ${stop ? "stop" : "move"} failed. ${decision.failure}`];
   }
   // The next move is sent against the new epoch, so the page should have that first.
   settledFrom = epoch;

@@ -33,7 +33,8 @@ byId("steer").addEventListener("submit", (event) => {
   event.preventDefault();
   move();
 });
-byId("try").addEventListener("click", tryIt);
+byId("try").addEventListener("click", () => tryIt({ quick: false }));
+byId("try-quickly").addEventListener("click", () => tryIt({ quick: true }));
 // The limits of a trial stand in the form, which Enter would send as a move.
 byId("trying").addEventListener("keydown", (event) => event.key === "Enter" && event.target.matches("input") && ignore(event));
 byId("reindex").addEventListener("submit", async (event) => {
@@ -131,11 +132,11 @@ async function move() {
   byId("move").disabled = false;
 }
 
-async function tryIt() {
+async function tryIt({ quick }) {
   const newest = shown?.epoch;
-  byId("try").disabled = true;
+  byId("try").disabled = byId("try-quickly").disabled = true;
   const fields = await formFields("Enter the value to try for at least one knob.");
-  const outcome = fields && (await beginTrial(fields));
+  const outcome = fields && (await beginTrial({ ...fields, quick }));
   if (outcome === "begun") {
     for (const [, { input }] of rows) input.value = "";
     seenEpoch = null;
@@ -143,7 +144,7 @@ async function tryIt() {
     seenEpoch = newest;
     await pause(READ_S);
   }
-  byId("try").disabled = false;
+  byId("try").disabled = byId("try-quickly").disabled = false;
 }
 
 async function confirm() {

@@ -2,7 +2,7 @@
 // closing the tab leads back to the old setting.
 
 import { say, sender, withdrawable } from "./commands.js";
-import { byId, element } from "./page.js";
+import { byId, element, setText } from "./page.js";
 import { askForToken, every, get, pause, post } from "./server.js";
 
 const ATTEMPTS = 20;
@@ -10,8 +10,13 @@ const LIMITS = { max_seconds: ["trial-seconds", 5, 3600, "seconds"], max_moves: 
 
 let shown = null;
 let attending = false;
+let cancelling = ""; // The id of the trial that this tab has asked to end.
 
-byId("cancel-trial").addEventListener("click", () => ask(`trials/${shown.request.id}/cancel`, {}).catch(refused));
+byId("cancel-trial").addEventListener("click", cancel);
+byId("dismiss-trial").addEventListener("click", () => {
+  sessionStorage.dismissedTrial = shown.request.id;
+  show(shown);
+});
 every(1, async () => {
   const newest = attending ? null : await get("trials/newest");
   if (newest && !attending) show(newest);
@@ -40,6 +45,18 @@ async function attend(trial) {
   for (; trial; trial = trial.state === "running" && (await ask(`trials/${trial.request.id}/hold`, {}))) show(trial);
 }
 
+async function cancel() {
+  cancelling = shown.request.id;
+  show(shown);
+  try {
+    await ask(`trials/${cancelling}/cancel`, {});
+  } catch (error) {
+    refused(error);
+    cancelling = "";
+    show(shown);
+  }
+}
+
 // Every request about a trial may be repeated.
 async function ask(path, body) {
   for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -62,7 +79,10 @@ function show(trial) {
   if (trial.report.join() !== shown?.report.join()) {
     byId("trial-report").replaceChildren(element("b", {}, headline), ...lines.map((line) => element("p", {}, line)));
   }
-  Object.assign(byId("trial"), { hidden: false, className: running ? "moving" : trial.verdict.yield });
-  byId("cancel-trial").hidden = !running;
+  Object.assign(byId("trial"), { hidden: sessionStorage.dismissedTrial === trial.request.id, className: running ? "moving" : trial.verdict.yield });
+  const disabled = cancelling === trial.request.id;
+  setText("cancel-trial", disabled ? "Cancelling…" : "Cancel, and go back to the old setting");
+  Object.assign(byId("cancel-trial"), { hidden: !running, disabled });
+  byId("dismiss-trial").hidden = running;
   shown = trial;
 }
