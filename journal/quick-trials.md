@@ -1,0 +1,49 @@
+# Quick trials: which setting gave more
+
+## The problem
+
+A trial of 20% on a calm jet took 52 s with moves of 0.1 s, and 83 s with moves of 0.5 s. Most of that goes to ruling out that the ratio is on a slow swing. The coins
+show far sooner that one setting gave more during the trial. The targets for that were medians of 14 s and 22 s, and at most 5% wrong.
+
+## The choice
+
+The statement reads the wealth that the gamblers of the existing test already have at the ratio 1, against a bar of its own. So it needs no new stays, bets or
+constants, and an ordinary trial takes the same turns as before.
+
+- **One test, on all frames with beam.** The verdict has two, with and without drop-outs, and rules for choosing. "Gave more" is plainly the first, so it gets the whole 5%.
+- **The sums must agree.** A bounded bet favours the setting that leads more often, and a jet that gives its crystals in rare bursts can lose most pairs and still give more. This only removes statements. Its gain was not measured by itself.
+- **It is not latched.** An ordinary trial goes on, and a swing that turns makes the statement untrue.
+- **The last move is `kept`, not `won`,** so the ledger bars nobody from being the best setting. The ending is `gave_more`, not `sure`, so a script that looks for a verdict finds none.
+
+## What was tried
+
+Median seconds for 20% on the calm jet, 360 trials a cell on a seed that was not used again. Each row changes one thing.
+
+| | Moves of 0.1 s | Of 0.5 s |
+|---|---|---|
+| The ordinary trial's stays and purses (kept) | 11.1 | 19.2 |
+| Stays for 50 indexed frames, not 100 | 9.9 | 19.2 |
+| Stays for 200 | 12.3 | 21.4 |
+| Shortest stay of 0.2 s, and of 0.5 s for the slower move | 10.4 | 19.5 |
+| Purses of 0.7 and 1.4, staking 98% | 10.1 | 18.7 |
+
+None gains more than a pair of stays, which does not pay for a second set of constants. The first guess was that the target would need a coin for every stay, with a forecast. It was not built, since the pairs meet it.
+
+## On fresh seeds
+
+`python -m benchmarks.trials --quick --seed 480113`, 1,000 trials a row, in virtual time. The medians for 20% are 11.1 s and 19.2 s, and the 95th percentiles 34 s and 53 s.
+Between settings that are alike, any statement counts as wrong. Otherwise it is wrong if the other setting would have given more from the trial's start up to then.
+
+| Jet | Wrong |
+|---|---|
+| Calm, moves of 0.1 s; of 0.5 s | 3.0%; 3.1% |
+| The new setting adds salt to 30% of frames; with an overloaded centre | 3.6%; 3.1% |
+| Extruder at 200 Hz; with three times the frames for each crystal at the new setting | 3.0%; 2.2% |
+| Trains at 10 Hz on a jet of 80% over 26 ms | 3.2% |
+| Every move halves the jet; upsets it either way; costs 30% for a stay | 0.0%; 2.1%; 0.2% |
+| A pump, clogs and bursts; a jet that halves every 20 s | 3.4%; 1.9% |
+| Both lose 5% of frames; the new one loses half its hits; leaves its failures unanswered | 0.4%; 0.0%; 0.9% |
+| The new setting swings by 30% over 3, 10 or 30 s | 0.0% |
+
+A setting that only swings over 30 s is mostly named, after a median of 13 moves. That is true of the trial's own time, and it is why the statement is no verdict.
+A twofold change on the extruder is named in only 62% of trials within the default 120 s.
