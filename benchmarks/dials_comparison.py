@@ -1,4 +1,4 @@
-"""Integration against DIALS's, on the same frames and the same core.
+"""Integration against DIALS's, on the same frames and the same machine.
 
     python -m benchmarks.dials_comparison real --dials ENV --data CHECKOUT --work FOLDER
     python -m benchmarks.dials_comparison simulated --dials ENV --work FOLDER [--stills 200]
@@ -36,6 +36,7 @@ from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth
 from beamloop.sim.scenario import parse_scenario
 
+NPROC = f"nproc={len(os.sched_getaffinity(0))}"
 PIXEL_MM = 0.172  # Of a PILATUS.
 REAL = {
     "thaumatin": ("thaumatin_grid", "thau_3_2_000[1-8].cbf.bz2", (57.8, 57.8, 150, 90, 90, 90), "P41212"),
@@ -79,15 +80,13 @@ class Dials:
         """The crystals, and the CPU seconds of integrating them."""
         if not (kept := self.folder / "result.json").exists():
             self.run("dials.import", *images, "convert_sequences_to_stills=True", *import_options)
-            self.run("dials.find_spots", "imported.expt", "nproc=1")
+            self.run("dials.find_spots", "imported.expt", NPROC)
             known = (
                 f"unit_cell={','.join(map(str, cell.parameters))}",
                 f"space_group={cell.space_group.replace(' ', '')}",
             )
-            self.run("dials.ssx_index", "imported.expt", "strong.refl", *known, "nproc=1")
-            cpu_s = self.run(
-                "dials.ssx_integrate", "indexed.expt", "indexed.refl", "nproc=1", "output.html=None"
-            )
+            self.run("dials.ssx_index", "imported.expt", "strong.refl", *known, NPROC)
+            cpu_s = self.run("dials.ssx_integrate", "indexed.expt", "indexed.refl", NPROC)
             cpu_s -= self.run("dials.ssx_integrate", "-h")
             kept.write_text(
                 json.dumps([self.crystals(*sorted(self.folder.resolve().glob("integrated_*.expt"))), cpu_s])

@@ -13,6 +13,7 @@ from beamloop.science.integration import INTEGRATED, REFLECTION, Intensities
 WAVELENGTH_A, WIDTH = 1.3, 5e-4
 CELLS = {"P4": (60, 60, 45, 90, 90, 90), "P6": (65, 65, 45, 90, 90, 120), "P3": (65, 65, 45, 90, 90, 120)}
 CELLS |= {"P422": CELLS["P4"], "P212121": (45, 55, 65, 90, 90, 90), "I23": (70, 70, 70, 90, 90, 90)}
+CELLS |= {"C222": (50, 86.6, 60, 90, 90, 90)}  # Its lattice is hexagonal by chance.
 
 
 class Sample:
@@ -28,7 +29,7 @@ class Sample:
         random = np.random.default_rng(7)
         self.factors = random.normal(size=(2, len(self.unique), 2)) @ [1, 1j] / np.sqrt(2)
         laws = gemmi.find_twin_laws(unit_cell, self.group, 0.1, False)
-        self.labellings = np.array([np.eye(3, dtype=int), *(np.array(law.rot) // 24 for law in laws)])
+        self.labellings = np.array([np.eye(3), *(np.array(law.rot) / 24 for law in laws)])
 
     def truth(self, change=0.0):
         """For each of `unique`, without the fall with resolution."""
@@ -70,11 +71,9 @@ class Sample:
 
     def share_right(self, merge, fits, labellings):
         """Of the crystals that end in the commonest labelling."""
-        ends = (
-            self.labellings[labellings] @ merge.reference.uniques.lookup.labellings[fits["labelling"]] // 24
-        )
+        ends = self.labellings[labellings] @ merge.reference.uniques.lookup.labellings[fits["labelling"]] / 24
         asu, operations = gemmi.ReciprocalAsu(self.group), self.group.operations()
-        images = [asu.to_asu(each, operations)[0] for each in ([1, 3, 7] @ ends).tolist()]
+        images = [asu.to_asu(each, operations)[0] for each in ([1, 3, 8] @ ends).astype(int).tolist()]
         return np.unique(images, axis=0, return_counts=True)[1].max() / len(ends)
 
 

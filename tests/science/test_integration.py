@@ -11,7 +11,7 @@ from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import CRYSTAL, PEAK
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
-from beamloop.science.integration import Integrator, Intensities
+from beamloop.science.integration import Integrator, Intensities, summation
 from beamloop.science.pixels import MASKED
 
 SIDE, PIXEL_MM, DISTANCE_MM, PHOTON_EV = 768, 0.2, 100.0, 9500.0
@@ -135,6 +135,15 @@ def test_a_crystal_that_fits_nothing_costs_only_itself(basis):
     assert np.array_equal(both.reflections, good.reflections)
 
 
+def test_warming_up_reaches_every_kernel(monkeypatch):
+    measured = []
+    monkeypatch.setattr(
+        summation, "measure", lambda counts, areas, spots, order: measured.extend(spots["state"])
+    )
+    INTEGRATOR.warm_up()
+    assert summation.MEASURED in measured
+
+
 def test_frames_without_anything_give_nothing():
     frame = drawn(5)
     assert not len(INTEGRATOR.integrate(frame.counts, frame.peaks, frame.crystals[:0]).crystals)
@@ -142,6 +151,8 @@ def test_frames_without_anything_give_nothing():
     assert not len(
         INTEGRATOR.integrate(np.full_like(frame.counts, MASKED), frame.peaks, frame.crystals).reflections
     )
+    with pytest.raises(InputError, match="impossible"):
+        integrated(frame, photon_ev=-9500.0)
     with pytest.raises(InputError, match="shape"):
         INTEGRATOR.integrate(frame.counts[1:], frame.peaks, frame.crystals)
 

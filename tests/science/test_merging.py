@@ -14,6 +14,7 @@ from beamloop.science.cell import Cell, read_cell
 from beamloop.science.indexing import Indexer
 from beamloop.science.integration import Integrator, Intensities
 from beamloop.science.merging import Merge, Reference, choose_seed, mtz_bytes, quality, reference_from
+from beamloop.science.merging import seed as seeds
 from beamloop.science.merging.merge import Merged
 from beamloop.science.pixels import MASKED
 from beamloop.science.reducer import Reducer
@@ -34,7 +35,7 @@ def first(intensities, count):
     return intensities.take(np.arange(count))
 
 
-@pytest.mark.parametrize("group", ["P4", "P6", "P3", "I23"])
+@pytest.mark.parametrize("group", ["P4", "P6", "P3", "I23", "C222"])
 def test_the_indexing_ambiguity_is_resolved_and_each_scale_and_b_found(group):
     sample = sample_of(group)
     stills, labellings, scales, b_a2 = sample.stills(600)
@@ -91,6 +92,14 @@ def test_merges_that_cannot_be_combined_are_refused_unchanged():
     with pytest.raises(Corrupt):
         Merge.from_bytes(before[:900] + bytes([before[900] ^ 1]) + before[901:], merge.reference)
     assert merge.to_bytes() == before
+
+
+def test_a_seed_of_large_crystals_is_cut_short_whatever_its_order(monkeypatch):
+    sample = sample_of("P4")
+    stills = sample.stills(200)[0]
+    monkeypatch.setattr(seeds, "MOST_OBSERVATIONS", len(stills.reflections) // 2)
+    one, other = (reference_from(stills.take(np.arange(200)[::step]), sample.cell) for step in (1, -1))
+    assert one == other and 90 < one.seed_crystals < 110 and one.ambiguity == "resolved"
 
 
 def test_the_seed_depends_only_on_the_set_and_changes_seldom():

@@ -9,6 +9,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import CRYSTAL, PEAK, Table
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
+from beamloop.science.geometry.layout import PHOTON_EV
 from beamloop.science.integration import summation
 from beamloop.science.integration.intensities import INTEGRATED, REFLECTION, Intensities
 from beamloop.science.integration.prediction import PLACE, Floats, Model, project
@@ -57,14 +58,18 @@ class Integrator:
 
         `counts` is as `pixels.decompress` gives it, with `MASKED` for masked and saturated pixels. `peaks` and
         `crystals` are PEAK and CRYSTAL rows. A `photon_ev` of NaN means the geometry's.
-        Raises `InputError` if `counts` has the wrong shape or type.
+        Raises `InputError` if `counts` has the wrong shape or type, or the energy is impossible.
         """
         if counts.shape != self._geometry.shape or counts.dtype != np.int32:
             raise InputError(
                 f"The frame holds {counts.dtype} in the shape {counts.shape}. "
                 f"Give photon counts as int32 in the geometry's shape, {self._geometry.shape}."
             )
-        photon_ev = photon_ev if 0 < photon_ev < math.inf else self._geometry.photon_ev or 0.0
+        photon_ev = (self._geometry.photon_ev or 0.0) if math.isnan(photon_ev) else photon_ev
+        if not PHOTON_EV[0] <= photon_ev <= PHOTON_EV[1]:
+            raise InputError(
+                f"A photon energy of {photon_ev:g} eV is impossible. Give NaN for the geometry's."
+            )
         rows = np.zeros(len(crystals), INTEGRATED)
         rows["run"], rows["frame"], rows["tag"], rows["photon_ev"] = run, frame, tag, photon_ev
         rows["lattice"] = np.arange(len(rows))

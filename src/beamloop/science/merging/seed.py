@@ -8,7 +8,7 @@ import numpy.typing as npt
 from beamloop.errors import InputError
 from beamloop.model.quality import Ambiguity
 from beamloop.model.records import Table
-from beamloop.science.cell import Cell
+from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.compile.jit import kernel
 from beamloop.science.completeness.reflections import Symmetry, symmetry_of
 from beamloop.science.integration.intensities import Intensities
@@ -20,6 +20,7 @@ from beamloop.science.merging.unique import DEN, Integers, Uniques, finest_limit
 
 SEED_FRAMES = 2000
 SEED_GROWTH = 8
+MOST_OBSERVATIONS = 2_000_000  # Of a seed. They bound the time and the memory that a reference takes.
 _NODES = 40  # Of the curve.
 _LEAST_AT_A_NODE = 10  # Observations.
 _ROUNDS = 4
@@ -52,13 +53,18 @@ def reference_from(
     most beamlines, and 0.5 if it is unpolarised. Raises `InputError` if the space group does not fit the cell, or if
     no crystal has a reflection.
     """
-    space_group, cell = space_group or cell.space_group, replace(cell, space_group="")
+    space_group, cell_text = space_group or cell.space_group, replace(cell, space_group="").text()
+    cell = parse_cell(cell_text)  # To the digit as the reference's users will see it.
     symmetry = symmetry_of(cell, space_group)
     if not 0 <= polarisation <= 1:
         raise InputError(f"The polarisation is a share of the beam, from 0 to 1, not {polarisation:g}.")
     identities = seed.crystals[["run", "frame", "lattice"]]
     places = np.unique(identities, return_index=True)[1]
-    seed = seed.take(places[seed.crystals["n_reflections"][places] > 0])
+    runs, frames, sizes = (seed.crystals[name][places] for name in ("run", "frame", "n_reflections"))
+    order = np.argsort(hashes(runs, frames), kind="stable")
+    seed = seed.take(
+        places[np.sort(order[(np.cumsum(sizes[order]) <= MOST_OBSERVATIONS) & (sizes[order] > 0)])]
+    )
     if not len(seed.crystals):
         raise InputError("No crystal has been integrated yet, so there is nothing to merge. Ask again later.")
     hkl = seed.reflections["hkl"].astype(np.int64)
@@ -94,7 +100,7 @@ def reference_from(
             f"{symmetry.name}. Give one with --space-group{_such_as(cell, symmetry.rotations)}."
         )
     return Reference(
-        cell.text(),
+        cell_text,
         space_group,
         len(seed.crystals),
         ambiguity,

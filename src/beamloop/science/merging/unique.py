@@ -37,7 +37,8 @@ class Uniques:
         shape = 2 * limits + 1
         strides, inverse = np.array([shape[1] * shape[2], shape[2], 1]), np.linalg.inv(metric)
         keys = np.ascontiguousarray(proper(symmetry.rotations) @ strides)
-        hkl = _highest_mates(limits, keys, strides, inverse, limit_a**-2)
+        # Round cells have reflections exactly at the limit, and all machines must agree on them.
+        hkl = _highest_mates(limits, keys, strides, inverse, limit_a**-2 * (1 - 1e-7))
         hkl = hkl[cell.allows(hkl)]
         if symmetry.group:
             hkl = hkl[~symmetry.group.operations().systematic_absences(hkl.astype(np.int32))]
