@@ -28,7 +28,7 @@ from beamloop.science.cell import Cell
 from beamloop.science.geometry import EV_ANGSTROM, Geometry, Panel
 from beamloop.science.indexing import Indexer
 from beamloop.science.integration import INTEGRATED, REFLECTION, Integrator, Intensities
-from beamloop.science.merging import Merge, quality, reference_from
+from beamloop.science.merging import Merge, reference_from
 from beamloop.science.merging.merge import Merged
 from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
@@ -37,6 +37,7 @@ from beamloop.sim.physics.truth import Truth
 from beamloop.sim.scenario import parse_scenario
 
 NPROC = f"nproc={len(os.sched_getaffinity(0))}"
+D_MIN_A = 1.8  # Of the simulated crystals.
 PIXEL_MM = 0.172  # Of a PILATUS.
 REAL = {
     "thaumatin": ("thaumatin_grid", "thau_3_2_000[1-8].cbf.bz2", (57.8, 57.8, 150, 90, 90, 90), "P41212"),
@@ -86,7 +87,7 @@ class Dials:
                 f"space_group={cell.space_group.replace(' ', '')}",
             )
             self.run("dials.ssx_index", "imported.expt", "strong.refl", *known, NPROC)
-            cpu_s = self.run("dials.ssx_integrate", "indexed.expt", "indexed.refl", NPROC)
+            cpu_s = self.run("dials.ssx_integrate", "indexed.expt", "indexed.refl", NPROC, "batch_size=500")
             cpu_s -= self.run("dials.ssx_integrate", "-h")
             kept.write_text(
                 json.dumps([self.crystals(*sorted(self.folder.resolve().glob("integrated_*.expt"))), cpu_s])
@@ -179,7 +180,7 @@ def stills(count, shape, distance_mm):
     scenario = parse_scenario(f"""
         detector = {{ shape = {list(shape)}, pixel_mm = {PIXEL_MM}, modules = [1, 1] }}
         instrument.distance_mm = {distance_mm}
-        sample = {{ hit_prob = 0.9, index_ok = [1, 1], all_reflections = true, d_min_a = 1.8 }}
+        sample = {{ hit_prob = 0.9, index_ok = [1, 1], all_reflections = true, d_min_a = {D_MIN_A} }}
         duration_s = 1000
     """)
     camera = Camera(Truth(scenario), 1 << 30)
@@ -216,16 +217,28 @@ def as_intensities(crystals, resolution_a):
     return Intensities(rows, np.concatenate(parts))
 
 
-def against_truth(name, intensities, camera, cell):
+def merged_values(intensities, cell):
+    """By hkl, without the fall with resolution."""
     merge = Merge(reference_from(intensities, cell))
     merge.add(intensities)
-    uniques, merged = merge.reference.uniques, Merged.of(merge.total()[0].sum(axis=0))
-    truth, shells = camera.intensities(uniques.hkl), (uniques.squares * 1.8**2) ** 1.5 * 10 // 1
-    spans = [(shells == shell) & (merged.counts > 0) for shell in range(10)]
-    figures = (
-        np.corrcoef(merged.relative[own], truth[own])[0, 1] if own.sum() > 20 else np.nan for own in spans
+    merged = Merged.of(merge.total()[0].sum(axis=0))
+    hkl = merge.reference.uniques.hkl[merged.counts > 0]
+    return dict(zip(map(tuple, hkl.tolist()), merged.relative[merged.counts > 0], strict=True))
+
+
+def against_truth(ours, theirs, camera, cell):
+    print("  d_min  common  CC beamloop  CC DIALS  only beamloop  only DIALS")
+    hkl = np.array(sorted(ours.keys() | theirs.keys()))
+    values = np.array(
+        [(ours.get(each, np.nan), theirs.get(each, np.nan)) for each in map(tuple, hkl.tolist())]
     )
-    print(f"  {name}, {quality(merge).crystals} crystals:", *(f"{cc:.3f}" for cc in figures))
+    has, truth = ~np.isnan(values), camera.intensities(hkl)
+    shells = (np.linalg.norm(hkl @ np.linalg.inv(cell.basis).T, axis=1) * D_MIN_A) ** 3 * 10 // 1
+    for shell in range(10):
+        both = (shells == shell) & has.all(axis=1)
+        cc = np.corrcoef(truth[both], values[both].T)[0, 1:] if both.sum() > 20 else [np.nan] * 2
+        only, d_min_a = has[(shells == shell) & ~both].sum(axis=0), D_MIN_A * (10 / (shell + 1)) ** (1 / 3)
+        print(f"  {d_min_a:5.2f} {both.sum():7} {cc[0]:12.3f} {cc[1]:9.3f} {only[0]:14} {only[1]:11}")
 
 
 def simulated(options):
@@ -246,12 +259,13 @@ def simulated(options):
     crystals, cpu_s = dials.process(images, cell)
     ours = Intensities.joined(parts)
     both = np.isin(ours.crystals["frame"], [int(crystal["image"][6:12]) - 1 for crystal in crystals])
-    print("CC with the truth in ten shells of equal volume, to 1.8 angstrom")
-    against_truth("DIALS", as_intensities(crystals, np.median(ours.crystals["resolution_a"])), camera, cell)
-    against_truth(
-        "beamloop, on the frames that DIALS integrated", ours.take(np.flatnonzero(both)), camera, cell
+    print(
+        f"Against the truth, on the {len(crystals)} crystals that DIALS integrated, of {len(ours.crystals)}"
     )
-    against_truth("beamloop", ours, camera, cell)
+    theirs = as_intensities(crystals, np.median(ours.crystals["resolution_a"]))
+    against_truth(
+        merged_values(ours.take(np.flatnonzero(both)), cell), merged_values(theirs, cell), camera, cell
+    )
     pipeline.report(cpu_s, len(crystals))
 
 
