@@ -156,7 +156,7 @@ def real(options):
     for name, (folder, pattern, parameters, group) in REAL.items():
         folder, cell = options.data.resolve() / folder, Cell.from_space_group(parameters, group)
         dials, published = Dials(options.dials, options.work / name), folder / "integrated.expt"
-        refined = [f"reference_geometry={published}"] if published.exists() else []
+        refined = [f"reference_geometry={folder / 'imported_with_ref_5.expt'}"] if published.exists() else []
         crystals, cpu_s = dials.process(sorted(folder.glob(pattern)), cell, *refined)
         n_frames = len({crystal["image"] for crystal in crystals})
         if published.exists():
