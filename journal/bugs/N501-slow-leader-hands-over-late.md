@@ -1,6 +1,6 @@
 # N501: a slow leader hands over too late
 
-**Open.**
+**Fixed** by a standby that takes the lease: see [the decision](../quick-takeovers.md).
 
 **Found by.** A model that ran the release checks.
 
@@ -24,4 +24,4 @@ The runs on quiet cores were not traced.
 Meeting the target probably takes a standby that judges the leader and takes the lease. That was not tried, since a standby always looks fitter on an overloaded machine,
 and ledgers have [deposed each other](N265-ledgers-deposed-each-other.md) before.
 
-**Test.** `tests/ledger/test_handover.py::test_results_are_fresh_again_two_seconds_after_the_leader_turns_slow`, an expected failure.
+**Test.** `tests/ledger/test_handover.py::test_results_are_fresh_again_two_seconds_after_the_leader_turns_slow`.

@@ -2,12 +2,14 @@
 
 import asyncio
 import operator
+from contextlib import suppress
 from unittest.mock import ANY
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.errors import Unreachable
 from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind
 from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.recovery.checkpoint_files import MANIFEST
@@ -320,7 +322,10 @@ def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives_that_is_as_goo
         hutch.world.wipe("edge1")
         for name in EDGES[1:]:
             hutch.world.start(name)
-        await hutch.log.save(frame_records(range(100, 150), hit=hit))
+        while True:  # The nodes may not be listening yet.
+            with suppress(Unreachable):
+                await hutch.log.save(frame_records(range(100, 150), hit=hit))
+                break
         await asyncio.sleep(0.5)
         hutch.world.wipe("edge0")
         hutch.world.start("edge0")

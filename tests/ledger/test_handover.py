@@ -52,9 +52,6 @@ def test_a_lag_that_comes_with_leading_is_not_handed_back_and_forth():
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It must find out itself, and each look takes it seven turns."
-)
 @pytest.mark.parametrize("turn_s", [0.1, 0.15])
 def test_results_are_fresh_again_two_seconds_after_the_leader_turns_slow(turn_s):
     """For 3 s, each turn of its event loop takes `turn_s`. That is quick enough to keep the lease."""
@@ -77,5 +74,24 @@ def test_results_are_fresh_again_two_seconds_after_the_leader_turns_slow(turn_s)
             if head.current.edge.age_s + after - before > STALE_AFTER_S
         ]
         assert max(stale_until, default=0) <= 2
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("turn_s", [0.1, 0.15])
+def test_the_lease_comes_to_rest_when_leading_is_what_slows_a_ledger(turn_s):
+    """The standby takes it once, and each stands down once."""
+    hutch = Hutch()
+
+    async def story():
+        await asyncio.sleep(2)
+        began = hutch.world.now()
+        while hutch.world.now() < began + 30:
+            hutch.world.pause(slow := hutch.active())
+            await asyncio.sleep(turn_s)
+            hutch.world.resume(slow)
+            await asyncio.sleep(0)
+        assert len(leaders(hutch)) - 1 <= 3
+        await hutch.finish()
 
     hutch.run(story)

@@ -27,7 +27,7 @@ def test_the_lease_moves_once_when_the_leader_loses_the_centre_and_stays_when_al
         assert (await holder()).term == first.term
 
         cuts = world.partition([first.node], world.link.remote)
-        await asyncio.sleep(3)
+        await asyncio.sleep(2.2)
         assert (await holder()).node != first.node
         before = await indexed()
         await asyncio.sleep(4)

@@ -3,13 +3,18 @@
 import asyncio
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.control.store import Store
+from beamloop.ledger.judging import best_setting
 from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.publishing import ledger_leader, publisher
 from beamloop.ledger.publishing.ledger_leader import LedgerLeader
 from beamloop.model.epochs import Epoch
 from beamloop.verdicts.shift_evidence import ShiftEvidence
+from tests.ledger import hutch as hutches
 from tests.ledger.hutch import Hutch
 
 
@@ -89,3 +94,57 @@ def test_the_work_that_a_takeover_does_at_once_does_not_grow_with_the_epochs(mon
 
     hutch.run(story)
     assert max(at_each_instant.values()) < 50
+
+
+def test_a_standby_that_has_followed_the_store_takes_over_without_reading_or_judging_every_epoch(monkeypatch):
+    hutch, scans, upheld = Hutch(), [], []
+    scan, uphold = Store.scan, Judge.uphold
+    monkeypatch.setattr(
+        Store, "scan", lambda store, *prefixes: scans.append(prefixes) or scan(store, *prefixes)
+    )
+    monkeypatch.setattr(
+        Judge, "uphold", lambda judge, it: upheld.append(hutch.world.now()) or uphold(judge, it)
+    )
+    monkeypatch.setattr(publisher, "UPHELD_AT_ONCE", 5)
+    monkeypatch.setattr(ledger_leader, "UPHELD_AT_ONCE", 5)
+
+    async def story():
+        for _ in range(30):
+            hutch.change()
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(1)
+        scans.clear(), upheld.clear()
+        hutch.world.kill(first := hutch.active())
+        await hutch.until(lambda: hutch.active() != first)
+        assert not scans and len(upheld) <= 12
+        await hutch.finish()
+        assert len(upheld) >= 31
+
+    hutch.run(story)
+
+
+def test_the_best_setting_of_a_long_shift_is_found_in_steps_and_is_the_same(monkeypatch):
+    def best_after(at_once_epochs):
+        hutch = Hutch(ledgers=1)
+        monkeypatch.setattr(best_setting, "AT_ONCE_EPOCHS", at_once_epochs)
+        monkeypatch.setattr(best_setting, "STEP_WORK", 50)
+        monkeypatch.setattr(
+            hutches, "is_indexable", lambda frames: np.asarray(frames) % np.where(richer(frames), 1, 5) == 0
+        )
+
+        def richer(frames):
+            epochs = hutch.epochs
+            return np.searchsorted([it.first_frame for it in epochs], frames, "right") == 2
+
+        async def story():
+            for _ in range(3):
+                await asyncio.sleep(3)
+                hutch.change()
+            await asyncio.sleep(3)
+            await hutch.finish()
+            await asyncio.sleep(2)
+
+        hutch.run(story)
+        return hutch.seen.results[3].best_epoch
+
+    assert best_after(1) == best_after(1500) == 1

@@ -16,7 +16,7 @@ The frame rate cuts frames into slices and gives them their durations, so it is 
 import asyncio
 import zlib
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import aclosing
 
 import msgspec
@@ -42,6 +42,8 @@ _REVISION_PREFIX = PREFIX + "revision/"  # It sorts after the epochs.
 # In place of a name: the geometry of the epochs that have no setup, because a release before 0.3 opened them.
 INHERITED = "inherited"
 MAX_GEOMETRY_BYTES = 96 << 10  # Compressed. So a commit of several changes stays within the store's limit.
+
+_FEW_EPOCHS = 32
 
 _EPOCH = msgspec.json.Decoder(Epoch)
 _WATERMARK = msgspec.json.Decoder(Watermark)
@@ -180,6 +182,19 @@ class EpochMap:
                 changed.add(epoch.number)
         self.changed.set()
         return [self.epochs[number] for number in sorted(changed)]
+
+    async def read_rest(self, store: Store, keys: Sequence[str]) -> dict[str, bytes] | None:
+        """What this copy may lack of the stored map, and these other keys, all of one instant.
+
+        None if it lacks many epochs. Unlike a scan, its cost does not grow with the shift.
+        """
+        first = max(len(self.epochs) - _FEW_EPOCHS // 2, 0)
+        epochs = [epoch_key(number) for number in range(first, first + _FEW_EPOCHS)]
+        entries = await store.read(
+            keys=[*keys, *epochs, WATERMARK_KEY, RATE_KEY, _INDEXER_KEY],
+            prefixes=[_GEOMETRY_PREFIX, _FILE_PREFIX, _REVISION_PREFIX],
+        )
+        return None if epochs[-1] in entries else entries
 
     def rate_writes(self) -> dict[str, bytes]:
         """What stores its own rate, if that is due."""

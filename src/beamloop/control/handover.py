@@ -32,6 +32,7 @@ HAND_OVER_AT_S = STALE_AFTER_S / 2
 # neither ledger therefore gives up the lease unless it is about to turn stale.
 PATIENT_FOR_S = 30.0
 PATIENT_HAND_OVER_AT_S = 0.8 * STALE_AFTER_S
+BOTH_SLOW_HAND_OVER_AT_S = 3 * STALE_AFTER_S  # Once both have stood down, it is leading that makes them slow.
 
 
 class AskFitness(Message, frozen=True):
@@ -141,7 +142,8 @@ def _fresher(own: Fitness, others: list[Fitness]) -> _Fitter | None:
     if own.age_s <= LAGGING_S or not fresher:
         return None
     other = min(fresher, key=lambda it: it.stood_down)
-    limit_s = PATIENT_HAND_OVER_AT_S if own.stood_down or other.stood_down else HAND_OVER_AT_S
+    limits_s = HAND_OVER_AT_S, PATIENT_HAND_OVER_AT_S, BOTH_SLOW_HAND_OVER_AT_S
+    limit_s = limits_s[own.stood_down + other.stood_down]
     return _Fitter(other.name, "has fresher counts", own.age_s > limit_s)
 
 

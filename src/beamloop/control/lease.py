@@ -144,9 +144,14 @@ class Lease:
 
 
 async def acquire(
-    host: Host, store: Store, name: str, rivals: Sequence[Node] = (), patience_s: float = EXPIRY_S
+    host: Host,
+    store: Store,
+    name: str,
+    rivals: Sequence[Node] = (),
+    patience_s: float = EXPIRY_S,
+    is_failing: Callable[[Holder], Awaitable[bool]] | None = None,
 ) -> Lease:
-    """Wait until the lease is free, silent for `EXPIRY_S`, or held by a process that has ended.
+    """Wait until the lease is free, silent for `EXPIRY_S`, or held by a process that has ended or `is_failing`.
 
     For the first minute, the silence must last for `patience_s`.
     """
@@ -164,6 +169,8 @@ async def acquire(
             holder = holder_in(entry) if entry else None
             expired = silent_s >= (patience_s if host.now() < patient_until else EXPIRY_S)
             free = holder is None or holder.node == host.name or expired
+            if holder and not free and is_failing:
+                free = await is_failing(holder)
             if holder and not free and silent_s >= SUSPECT_S and not looked:
                 looked = True
                 rival = next((it for it in rivals if it.name == holder.node), None)
@@ -194,6 +201,7 @@ async def lead(
     work: Callable[[Lease], Awaitable[None]],
     rivals: Sequence[Node] = (),
     most_patience_s: float = EXPIRY_S,
+    is_failing: Callable[[Holder], Awaitable[bool]] | None = None,
 ) -> NoReturn:
     """Run `work` whenever this node holds the lease, and cancel it when the lease is lost.
 
@@ -205,7 +213,7 @@ async def lead(
     """
     patience_s = EXPIRY_S
     while True:
-        lease = await acquire(host, store, name, rivals, patience_s)
+        lease = await acquire(host, store, name, rivals, patience_s, is_failing)
         log.info("active as %s, term %d", name, lease.term)
         try:
             async with asyncio.TaskGroup() as tasks:

@@ -236,7 +236,8 @@ class Ledger:
             while not accounts.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = True
-            await lead(host, self._store, LEASE, self._tenure.serve, self._ledgers, MOST_PATIENCE_S)
+            serve, is_failing = self._tenure.serve, self._tenure.watch.is_failing
+            await lead(host, self._store, LEASE, serve, self._ledgers, MOST_PATIENCE_S, is_failing)
 
     async def _keep_advising(self) -> None:
         accounts = self._accounts

@@ -8,7 +8,7 @@ and is not made again until something that it rests on has changed.
 """
 
 import math
-from collections.abc import Hashable, Mapping
+from collections.abc import Generator, Hashable, Mapping
 from itertools import chain
 from typing import Literal, NamedTuple, Protocol
 
@@ -27,7 +27,21 @@ _FIRST_TRIED = (
     24  # The rivals within so many epochs are the likeliest to win, since the jet has drifted least.
 )
 
+EVIDENCE_WORK = 100  # Of unpacking or comparing evidence, where a look at one rival is 1.
+
 _Outcome = Literal["wins", "undecided", "does not win"]
+Search = Generator[int, None, int | None]
+"""Yields the work of each step, and returns the best epoch. Between two steps, the shift may go on."""
+
+
+def finish(search: Search) -> int | None:
+    """Run a search to its end without a pause."""
+    while True:
+        try:
+            next(search)
+        except StopIteration as end:
+            best: int | None = end.value
+            return best
 
 
 class _End(NamedTuple):
@@ -95,7 +109,7 @@ class Ranking:
         self._outcomes: dict[tuple[int, int], tuple[Hashable, _Outcome]] = {}
         self._victors: dict[int, int] = {}  # Over each epoch, when it was last looked at.
 
-    def best(self, merits: Mapping[int, Merit], shift: Shift) -> int | None:
+    def search(self, merits: Mapping[int, Merit], shift: Shift) -> Search:
         """None if an undecided rival may be better. In a circle of comparisons, the highest certain yield decides."""
         ranked = sorted(merits, key=lambda n: -merits[n].certain_yield)
         for number in ranked:
@@ -103,17 +117,18 @@ class Ranking:
             for rival in chain([self._victors.get(number, number)], near, ranked):
                 if rival == number or rival not in merits:
                     continue
-                if (
-                    self._could_win(rival, number, merits, shift)
-                    and self._outcome(rival, number, shift) == "wins"
-                ):
+                yield 1
+                could_win = self._could_win(rival, number, merits, shift)
+                if could_win and (yield from self._outcome(rival, number, shift)) == "wins":
                     self._victors[number] = rival
                     break
             else:
-                ahead = (it for it in ranked if it != number and self._is_ahead(it, number, merits, shift))
-                return (
-                    None if any(self._outcome(it, number, shift) == "undecided" for it in ahead) else number
-                )
+                for rival in ranked:
+                    yield 1
+                    is_ahead = rival != number and self._is_ahead(rival, number, merits, shift)
+                    if is_ahead and (yield from self._outcome(rival, number, shift)) == "undecided":
+                        return None
+                return number
         return next(iter(ranked), None)
 
     def _is_ahead(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:
@@ -125,7 +140,7 @@ class Ranking:
         least = math.sqrt(before.variance + after.variance + variance) - math.log(self._least_yield)
         return lead > least and not shift.is_same_setting(rival, number)
 
-    def _outcome(self, rival: int, number: int, shift: Shift) -> _Outcome:
+    def _outcome(self, rival: int, number: int, shift: Shift) -> Generator[int, None, _Outcome]:
         """A rival wins by a higher yield, or by being sharper with about the same yield."""
         basis, known = shift.basis(*sorted((rival, number))), self._outcomes.get((rival, number))
         if known is None or known[0] != basis:
@@ -137,6 +152,7 @@ class Ranking:
             is_open = verdict.yield_ == "undecided" and yields is not None
             outcome: _Outcome = "wins" if wins else "undecided" if is_open else "does not win"
             known = self._outcomes[rival, number] = basis, outcome
+            yield EVIDENCE_WORK
         return known[1]
 
     def _could_win(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:

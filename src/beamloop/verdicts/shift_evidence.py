@@ -12,7 +12,7 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL
 from beamloop.model.results import Call, Interval, Verdict
-from beamloop.verdicts.best import Merit, Ranking, merit_of
+from beamloop.verdicts.best import EVIDENCE_WORK, Merit, Ranking, Search, finish, merit_of
 from beamloop.verdicts.between import NOTHING_BETWEEN, Between, Course
 from beamloop.verdicts.comparability import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.comparison import Pair, Terms, judge
@@ -236,6 +236,10 @@ class ShiftEvidence:
 
     def best(self, among: Iterable[int]) -> int | None:
         """Of those that were indexed like the newest."""
+        return finish(self.search_best(among))
+
+    def search_best(self, among: Iterable[int]) -> Search:
+        """`best` in steps."""
         merits, steady = (
             {},
             sorted(n for n in among if self.is_steady(n) and self.spans[n].indexed.cell != NO_CELL),
@@ -243,10 +247,15 @@ class ShiftEvidence:
         unlike = cache(lambda indexed: indexed.differences(self.spans[steady[-1]].indexed))
         for number in (n for n in steady if not unlike(self.spans[n].indexed)):
             if number not in self._merits:
+                yield EVIDENCE_WORK
                 self._merits[number] = merit_of(self.evidence(number))
             if merit := self._merits[number]:
                 merits[number] = merit
-        return self._ranking.best(merits, self)
+            if len(self._totals) <= number:  # While its evidence is unpacked, and not all in one later step.
+                self._total_before(number)
+                yield 5
+            yield 1
+        return (yield from self._ranking.search(merits, self))
 
     def is_same_setting(self, number: int, other: int) -> bool:
         """False if their knobs are not known."""

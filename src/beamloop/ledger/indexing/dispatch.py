@@ -48,6 +48,7 @@ WELL_STOCKED, TOP_UP_EVERY_S = 0.75, 0.04
 HOLD_COSTS, LONGEST_HOLD_S = 0.1, 0.5
 MAX_UNSAVED = 50_000  # Outcomes. Beyond it no more work is sent.
 MAX_ABSENT = 20_000  # Hits that cannot be done. Beyond it, the backfill of their epochs waits.
+BROKER_MISSED_AFTER_S = 0.6  # Six of its credits.
 HEALTHIER_S = 5.0  # A broker that has given real answers for this much longer than another is the sounder.
 
 
@@ -83,6 +84,7 @@ class _Broker:
         self.vector_bytes = dict.fromkeys(Priority, 0)
         self.fetching: set[_Lot] = set()  # They have room kept for them, and are not sent yet.
         self.served_at = self.answered_at = -math.inf  # The second is of an answer that was no mishap.
+        self.heard_at = -math.inf
         self.referred: list[Order] = []  # Hits that have failed at another broker, and come here next.
 
     @property
@@ -149,8 +151,8 @@ class Dispatcher:
 
     @property
     def has_broker(self) -> bool:
-        """Whether any broker has a session with this ledger."""
-        return bool(self._brokers)
+        """Whether any broker has been heard lately. A session outlasts a lost path by longer."""
+        return any(self._host.now() < it.heard_at + BROKER_MISSED_AFTER_S for it in self._brokers)
 
     def gauges(self) -> dict[str, float]:
         fetching = sum(lot.count for broker in self._brokers for lot in broker.fetching)
@@ -209,6 +211,7 @@ class Dispatcher:
     async def _listen(self, name: str, broker: _Broker) -> NoReturn:
         while True:
             message, payload, _ = await receive_within(broker.connection, SILENCE_S)
+            broker.heard_at = self._host.now()
             if isinstance(message, WorkCredit):
                 broker.credit = message
                 broker.connection.send(WorkCreditSeen(message.stamp))

@@ -21,6 +21,7 @@ from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
 from beamloop.model.records import Table
 from beamloop.model.results import HutchResult, Interval, JetStep, Verdict
+from beamloop.verdicts.best import Search, finish
 from beamloop.verdicts.tally import TALLY, with_screened
 
 # The share of the hutch's sample that the centre must have answered to take over, and then to stay.
@@ -171,13 +172,17 @@ class HutchReview:
 
     def best(self, among: Iterable[int]) -> int | None:
         """The centre's choice, unless the hutch prefers a setting for which the centre has no figures."""
+        return finish(self.search_best(among))
+
+    def search_best(self, among: Iterable[int]) -> Search:
+        """`best` in steps."""
         among, centre, own = list(among), self._centre, self._review
-        chosen = centre.best(among)
+        chosen = yield from centre.search_best(among)
         at_hutch = [n for n in among if n in self._shown and self._shown[n].indexer == "hutch"]
         unknown = [n for n in at_hutch if not centre.has_yield(n)]
         if not any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown):
             return chosen
-        ours = own.best(among)
+        ours = yield from own.search_best(among)
         if ours is None or chosen is None or own.has_yield(chosen):
             return chosen if ours is None else ours
         if centre.has_yield(ours):

@@ -20,6 +20,7 @@ from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
 from beamloop.model.results import Interval, JetStep, Verdict
+from beamloop.verdicts.best import Search, finish
 from beamloop.verdicts.comparability import Indexed
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
@@ -190,8 +191,11 @@ class VerdictState:
         return self._history.standing.get(number, Verdict())
 
     def best(self, among: Iterable[int]) -> int | None:
+        return finish(self.search_best(among))
+
+    def search_best(self, among: Iterable[int]) -> Search:
         self.evidence(self.newest)
-        return self._history.best(among)
+        return self._history.search_best(among)
 
     def is_steady(self, number: int) -> bool:
         return self._history.is_steady(number)

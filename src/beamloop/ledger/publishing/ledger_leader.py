@@ -9,6 +9,8 @@ from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
+import msgspec
+
 from beamloop.control import epoch_map
 from beamloop.control.lease import Lease, restored_between
 from beamloop.control.store import Store, Update
@@ -16,9 +18,10 @@ from beamloop.errors import Unreachable
 from beamloop.ledger.indexing.dispatch import Dispatcher
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import published
+from beamloop.ledger.publishing.leader_watch import LeaderWatch
 from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater, progress_in
-from beamloop.ledger.publishing.publisher import Publisher
+from beamloop.ledger.publishing.publisher import UPHELD_AT_ONCE, Publisher
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.saved_results import ResultSaver
 from beamloop.net.host import Host
@@ -32,6 +35,7 @@ COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, o
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
 UNREAD_AT_ONCE = 100  # Results of unread epochs that are renewed without a pause.
+HEARD_WITHIN_S = 0.2  # A watch brings a commit within this time, or all results are read instead.
 GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
 
 
@@ -49,6 +53,7 @@ class LedgerLeader:
         edge_log: LogClient,
     ) -> None:
         self.active = False  # It holds the lease, and has caught up.
+        self.watch = LeaderWatch(host, store, floor, rivals.fitness)  # For the time between its tenures.
         self._rivals = rivals
         self._host = host
         self._store = store
@@ -62,7 +67,10 @@ class LedgerLeader:
 
     async def serve(self, lease: Lease) -> None:
         """Returns only after handing the lease to a fitter ledger."""
-        await self._rivals.work_while_fittest(lease, self._work(lease))
+        try:
+            await self._rivals.work_while_fittest(lease, self._work(lease))
+        finally:
+            self.watch.note_leading()
 
     async def _work(self, lease: Lease) -> None:
         try:
@@ -71,7 +79,7 @@ class LedgerLeader:
                 recalled = await self._history.recall_final_results()
                 async for superseded in self._history.recount_superseded():
                     self._publisher.restore(superseded)
-            self._publisher.begin(lease.term)
+            self._publisher.begin(lease.term, gradually=not restored)
             self._accounts.on_change = self._publisher.note
             if restored:
                 await self._renew_results(recalled)
@@ -82,6 +90,8 @@ class LedgerLeader:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
+                tasks.create_task(self._take_over_old_epochs())
+                tasks.create_task(self._accounts.judge.best.keep_searching())
                 tasks.create_task(self._finals.run(self._publisher.note_saved))
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
@@ -94,10 +104,11 @@ class LedgerLeader:
         Returns whether the store may have lost some of it.
         """
         accounts, floor = self._accounts, self._floor
-        entries = await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
+        followed = await self._read_if_followed(term)
+        entries = followed or await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
         accounts.apply_map(accounts.map.apply(dict(charted), None))
-        floor.hear(stored := Update(dict(entries), whole=True))
+        floor.hear(stored := Update(dict(entries), whole=not followed))
         # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
         doubtful = PROGRESS_KEY not in entries or floor.progress.term != term - 1
         restored = PROGRESS_KEY not in entries or restored_between(floor.progress.term, term)
@@ -130,6 +141,30 @@ class LedgerLeader:
         accounts.tally.expire(progress.expired)
         accounts.tally.expire_pixels(progress.pixels_expired)
         return restored
+
+    async def _read_if_followed(self, term: int) -> dict[str, bytes] | None:
+        """The progress and the end of the map, if the floor has followed the store up to the predecessor's last commit.
+
+        That commit has a head, if the progress is of the term before this one. And a watch leaves out no commit.
+        """
+        entries = await self._accounts.map.read_rest(self._store, [published.HEAD_KEY, PROGRESS_KEY])
+        if not entries or published.HEAD_KEY not in entries or not (progress := progress_in(entries)):
+            return None
+        last = msgspec.msgpack.decode(entries[published.HEAD_KEY], type=published.Head).current
+        until = self._host.now() + HEARD_WITHIN_S
+        while progress.term == term - 1 and self._host.now() < until:
+            if self._floor.values.get(published.result_key(last.epoch)) == msgspec.msgpack.encode(last):
+                return entries
+            await asyncio.sleep(RETRY_S)
+        return None
+
+    async def _take_over_old_epochs(self) -> None:
+        """Newest first. A result that is worked out meanwhile does not wait for this."""
+        for end in range(len(self._accounts.tally.books), 0, -UPHELD_AT_ONCE):
+            self._publisher.uphold(range(max(end - UPHELD_AT_ONCE, 0), end))
+            await asyncio.sleep(RETRY_S)
+        while self._publisher.check_older():
+            await asyncio.sleep(RETRY_S)
 
     async def _renew_results(self, recalled: set[int]) -> None:
         """The floor has every final result that was ever shown of the `recalled` epochs."""

@@ -32,6 +32,7 @@ class LedgerPeers(Handover):
     ) -> None:
         super().__init__(host, addresses, fitness, edge_nodes)
         self._floor = floor
+        self.fitness = fitness
 
     def register(self, router: Router) -> None:
         async def floor(_: AskFloor, __: memoryview) -> Answer:

@@ -64,6 +64,7 @@ MAX_NEW_EPOCHS_A_COMMIT = 90
 NEW_BYTES_A_COMMIT = MAX_COMMIT_BYTES // 4
 MAX_BYTES_A_COMMIT = MAX_COMMIT_BYTES * 7 // 8  # The rest is for the lease, and for versions that grow.
 LONG_EPOCH_WINDOWS = 600
+UPHELD_AT_ONCE = 200  # Epochs. A few milliseconds.
 # Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
 VERSIONS_A_TERM = 10**6
 
@@ -88,21 +89,42 @@ class Publisher:
         self._upheld: set[int] = (
             set()
         )  # Epochs whose published calls the judge has taken over in this tenure.
+        self._first_checked = 0  # The epochs before it have not been made due in this tenure.
         self._address = address
         self._version = self._term = 0
         self._stored_epoch = -1  # The store has a result for every epoch up to this one.
         self._warned: tuple[object, tuple[str, ...]] = None, ()
         self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
 
-    def begin(self, term: int) -> None:
-        """Start of a tenure: anything may differ from what the store holds."""
+    def begin(self, term: int, *, gradually: bool = False) -> None:
+        """Start of a tenure: anything may differ from what the store holds.
+
+        With `gradually`, all but the newest epochs are left to `uphold` and `check_older`.
+        """
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
         self._carried.begin()
         self._upheld = set()
-        for number, book in enumerate(self._tally.books):
-            pages = self._due.setdefault(number, set())
-            if not self._tally.is_unread(number):
+        count = len(self._tally.books)
+        self._first_checked = max(count - UPHELD_AT_ONCE, 0) if gradually else 0
+        self._check(range(self._first_checked, count))
+
+    def check_older(self) -> bool:
+        """Go on with what `begin` has left, unless much is due already. Returns whether any epoch is left."""
+        if len(self._due) < UPHELD_AT_ONCE:
+            end, self._first_checked = self._first_checked, max(self._first_checked - UPHELD_AT_ONCE, 0)
+            self._check(range(self._first_checked, end))
+        return self._first_checked > 0
+
+    def uphold(self, numbers: range) -> None:
+        """Have the judge take over these epochs' published calls, if it has not in this tenure."""
+        for number in numbers:
+            if number not in self._upheld and not self._tally.is_unread(number):
                 self._uphold(number)
+
+    def _check(self, numbers: range) -> None:
+        self.uphold(numbers)
+        for number in numbers:
+            book, pages = self._tally.books[number], self._due.setdefault(number, set())
             if book.included or not self._tally.is_unread(number):
                 pages.update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
 
@@ -174,7 +196,7 @@ class Publisher:
                 floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
         head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
         shown = len(keys) == len(others) and not (
-            self._due or self._tally.unread or self._tally.waits_for_pages()
+            self._due or self._first_checked or self._tally.unread or self._tally.waits_for_pages()
         )
         return (
             {key: floor.values[key] for key in [*keys, current_key]}

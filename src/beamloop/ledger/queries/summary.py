@@ -39,7 +39,7 @@ def summary_of(
         multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
         cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)) if knows_its_setting(book) else {},
         second_form_share=plots.second_form_share(drawn) if knows_its_setting(book) else 0.0,
-        best_epoch=judge.best.among(each.epoch.number for each in books),
+        best_epoch=judge.best.up_to(book),
         indexed_so_far=indexed,
         indexed_expected=round(expected),
         target_indexed=target_indexed,

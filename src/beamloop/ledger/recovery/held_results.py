@@ -11,7 +11,13 @@ from msgspec.structs import replace
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.judging.assessment import Shown
-from beamloop.ledger.publishing.published import WINDOWS_A_KEY, decode_windows, windows_key
+from beamloop.ledger.publishing.published import (
+    WINDOWS_A_KEY,
+    decode_result,
+    decode_windows,
+    result_key,
+    windows_key,
+)
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater, coverage
 from beamloop.model.results import Interval, PixelCopies, RemoteResult, Result, Verdict
 
@@ -27,16 +33,18 @@ class HeldResults:
     def __init__(self, tally: EpochJoin, floor: PublishedHighWater) -> None:
         self._tally = tally
         self._floor = floor
-        self._as_found: dict[int, Result] = {}  # What was published of final or closed, unread epochs.
+        self._at_start: dict[str, bytes] = {}  # What was published when this tenure began.
+        self._found_unread: dict[
+            int, Result
+        ] = {}  # What was published of closed epochs while they were unread.
         self._shortfalls: dict[int, _Shortfall] = {}
 
     def begin(self) -> None:
         """Start a tenure. A ledger that has read a final epoch before now may have judged it by newer rules."""
-        self._shortfalls = {}
-        for number in range(len(self._tally.books)):
-            old = self._floor.result(number)
-            if old and old.end_frame is not None and (old.state == "final" or self._tally.is_unread(number)):
-                self._as_found[number] = old
+        self._shortfalls, self._at_start = {}, dict(self._floor.values)
+        for number in self._tally.unread or ():
+            if (old := self._floor.result(number)) and old.end_frame is not None:
+                self._found_unread[number] = old
 
     def note(self, changes: Changes) -> None:
         for number in changes.keys() & self._shortfalls.keys():
@@ -67,7 +75,12 @@ class HeldResults:
         return self._is_as_found(book) and (against is None or self._is_as_found(self._tally.books[against]))
 
     def _is_as_found(self, book: EpochEntries) -> bool:
-        if (found := self._as_found.get(book.epoch.number)) is None:
+        found = self._found_unread.get(number := book.epoch.number)
+        if (value := self._at_start.get(result_key(number))) and (
+            old := decode_result(value)
+        ).state == "final":
+            found = old
+        if found is None:
             return False
         own, counts = book.totals, zip(_COUNTS, _counts_of(found), strict=True)
         same_version = found.indexing.version == book.epoch.indexing.version
