@@ -14,7 +14,7 @@ slow, and viewers were [stale for 3 s](bugs/N501-slow-leader-hands-over-late.md)
 | Beyond 1,500 epochs the best setting is searched for in steps, in the background | Fed as fast as it counts, a ledger went from 100 to 55 epochs a second by epoch 20,000. Now it keeps about 100 up to 43,000. The two runs also differ in disk and frame rate |
 | A standby takes the lease from a leader whose results are old, unless it has led in the last 30 s | Fresh within 2 s with turns of 0.1 and 0.15 s, in virtual time. It was 3.2 and 3.1 s |
 | Two ledgers that have both stood down hand over only at an age of 3 s | If every leader has turns of 0.1 or 0.15 s, at most 3 handovers in 30 s. It was 2 and 7, and with the last change alone 7 and 8 |
-| A broker counts as lost after 0.6 s of silence, in place of the 1.5 s that ends its session | A ledger that loses the centre hands over within 2.2 s, in virtual time |
+| A broker counts as lost after 0.6 s of silence, in place of the 1.5 s that ends its session | A ledger that loses the centre hands over after 2.3 s on real processes at 500 frames/s. It was 3.1 s |
 
 A first rule wanted results over 0.8 s old for 0.4 s on end. A slow leader's dip below that at each commit, so it was stale until 2.9 s.
 
