@@ -24,6 +24,7 @@ from beamloop.errors import Refused, Unreachable
 from beamloop.ledger.publishing import published
 from beamloop.ledger.queries import messages
 from beamloop.model.commands import Decision, Reply
+from beamloop.model.glimpse import Glimpse
 from beamloop.model.results import Coverage, EdgeResult, Interval, RemoteResult, Result, Verdict
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, HealthRequest, answer_health
@@ -190,8 +191,12 @@ class Beamline:
         async def compare(query, _):
             return messages.CompareAnswer(make_verdict(query.against, yield_="worse"))
 
+        async def glimpse(*_):
+            return messages.GlimpseAnswer(Glimpse(1000, 0.42, 0.31, 100, 0.1))
+
         router = Router()
         router.call(messages.CompareQuery, compare)
+        router.call(messages.GlimpseQuery, glimpse)
         answer_health(router, lambda: Health(gauges={"rows_total": 7}, alarms=("disk: nearly full",)))
         written = self.first_published - 1
         with closing(open_store(host, cluster)) as store:

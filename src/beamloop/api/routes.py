@@ -21,6 +21,7 @@ from beamloop.errors import InputError, Unreachable
 from beamloop.ledger.queries import messages
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import WITHOUT_A_MOVE
+from beamloop.model.glimpse import Glimpse
 from beamloop.model.results import FrameList, FrameStory, Result, Window
 from beamloop.model.trials import trial_behind
 
@@ -106,6 +107,11 @@ def add_result_routes(routes: Routes, services: Services) -> None:
         return as_json(
             (await services.ask_ledger(messages.FrameQuery(run, frame), messages.FrameAnswer)).story
         )
+
+    @routes.get("/glimpse", Glimpse)
+    async def glimpse() -> Response:
+        """The newest second's frames, also while the control store has no quorum. It is no result, and of no epoch."""
+        return as_json(await services.glimpse())
 
     @routes.get("/nodes", list[NodeReport])
     async def nodes(every_worker: bool = False) -> Response:

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import closing
 from typing import NoReturn, TypeVar
 
+from beamloop.api.coalesce import Coalescer
 from beamloop.api.feed import Feed
 from beamloop.api.monitor import Monitor
 from beamloop.api.stream import Broadcast
@@ -12,14 +13,18 @@ from beamloop.config.cluster import Cluster
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
+from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
+from beamloop.model.glimpse import Glimpse
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
+from beamloop.storage.hedge import first_success
 
 M = TypeVar("M", bound=Message)
 
 LEDGER_ANSWERS_WITHIN_S = 3.0
+NEXT_LEDGER_AFTER_S = 0.4
 MAX_LEDGER_QUERIES = 8  # At once. Further ones wait, so that viewers cannot crowd out the ledger's own work.
 
 
@@ -34,6 +39,10 @@ class Services:
         self.steering = Steering(host, cluster)
         self.monitor = Monitor(host, cluster)
         self.metric_node = next((Caller(host, node.address) for node in cluster.nodes("metric")), None)
+        self.glimpse = Coalescer(self._ask_for_glimpse)
+        self._glimpsers = [
+            node.address for node in cluster.nodes("ledger")
+        ]  # The last that answered is first.
         self._ledgers: dict[str, Caller] = {}
         self._ledger_room = asyncio.Semaphore(MAX_LEDGER_QUERIES)
 
@@ -43,6 +52,7 @@ class Services:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self.broadcast.run())
                     tasks.create_task(self.monitor.run())
+                    tasks.create_task(self.glimpse.run())
                     tasks.create_task(self.trial_store.follow())
                     await self.feed.run()
         finally:
@@ -53,10 +63,26 @@ class Services:
         return Health(ready=self.feed.held() is not None, gauges={"viewers": self.broadcast.viewers})
 
     async def ask_ledger(self, query: Message, answer: type[M]) -> M:
-        address = self.feed.ledger_address
-        ledger = self._ledgers.setdefault(address, Caller(self.host, address))
+        ledger = self._ledger_at(self.feed.ledger_address)
         try:
             async with asyncio.timeout(LEDGER_ANSWERS_WITHIN_S), self._ledger_room:
                 return await ledger.call(query, answer, timeout_s=LEDGER_ANSWERS_WITHIN_S)
         except (TimeoutError, Unreachable):
             raise Unreachable("The ledger is busy or not answering. Try again.") from None
+
+    async def _ask_for_glimpse(self) -> Glimpse:
+        """From any ledger, since only the control store knows the active one."""
+
+        async def ask(address: str) -> GlimpseAnswer:
+            return await self._ledger_at(address).call(
+                GlimpseQuery(), GlimpseAnswer, timeout_s=LEDGER_ANSWERS_WITHIN_S
+            )
+
+        address, answer = await first_success(
+            self._glimpsers, ask, NEXT_LEDGER_AFTER_S, "No ledger gives a glimpse"
+        )
+        self._glimpsers.sort(key=lambda it: it != address)
+        return answer.glimpse
+
+    def _ledger_at(self, address: str) -> Caller:
+        return self._ledgers.setdefault(address, Caller(self.host, address))

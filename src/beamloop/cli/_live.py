@@ -1,5 +1,6 @@
 """The live view that `watch` and `demo` show."""
 
+import math
 import time
 from collections.abc import Iterable
 from contextlib import closing, suppress
@@ -12,7 +13,8 @@ from beamloop.api.client.client import Client
 from beamloop.api.wording.wording import headline, yield_is_stale
 from beamloop.cli._render import EpochTable, is_stale, plain, result_line, result_view
 from beamloop.cli._user_metrics import fetch, lines
-from beamloop.errors import Unreachable
+from beamloop.errors import BeamloopError, Unreachable
+from beamloop.model.glimpse import Glimpse
 from beamloop.model.results import Result
 from beamloop.model.user_metrics import UserMetric
 
@@ -20,6 +22,7 @@ REDRAW_S = 0.2
 PANEL_LINES = 24
 MAX_EARLIER_EPOCHS = 8
 LINE_EVERY_S = 5.0
+GLIMPSE_EVERY_S, GLIMPSE_SHOWN_FOR_S = 0.5, 2.5
 
 
 class LiveView:
@@ -30,6 +33,7 @@ class LiveView:
         self.done = Event()
         self._client = client
         self._console = console
+        self._glimpses = _Glimpses(client)
 
     def show(self, seconds: float) -> None:
         with closing(self._client.watch(seconds)) as results:
@@ -44,7 +48,14 @@ class LiveView:
                     result_view(result, epochs.get(result.verdict.against), earlier.own)
                 ]
                 parts += [plain(self.note, "italic")] * bool(self.note)
-                notes = len(result.warnings) + len(result.jet_steps) + len(lines(earlier.own, result, None))
+                if glimpse := self._glimpses.line(result):
+                    parts.insert(0, plain(glimpse, "italic"))
+                notes = (
+                    bool(glimpse)
+                    + len(result.warnings)
+                    + len(result.jet_steps)
+                    + len(lines(earlier.own, result, None))
+                )
                 room = min(MAX_EARLIER_EPOCHS, self._console.height - PANEL_LINES - notes)
                 if rows := list(epochs.values())[::-1][: max(room, 0)]:
                     parts.append(EpochTable(rows, earlier.own))
@@ -72,8 +83,46 @@ class LiveView:
             if news != said or time.monotonic() >= due_s:
                 self._console.print(result_line(result, earlier.own), soft_wrap=True)
                 said, due_s = news, time.monotonic() + LINE_EVERY_S
+            if glimpse := self._glimpses.line(result):
+                self._console.print(plain(glimpse), soft_wrap=True)
             if self.done.is_set():
                 return
+
+
+class _Glimpses:
+    """Fetched beside the view, and only while results are stale."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._latest: tuple[Glimpse, float] | None = None  # With when it was asked for.
+        self._fetching: Thread | None = None
+        self._due_s = -math.inf
+
+    def line(self, current: Result) -> str:
+        """Empty unless the result is stale and the glimpse is not."""
+        if not is_stale(current):
+            return ""
+        if (now_s := time.monotonic()) >= self._due_s and not (self._fetching and self._fetching.is_alive()):
+            self._due_s = now_s + GLIMPSE_EVERY_S
+            self._fetching = Thread(target=self._fetch, args=(now_s,), daemon=True)
+            self._fetching.start()
+        if self._latest is None:
+            return ""
+        glimpse, asked_s = self._latest
+        if not glimpse.frames or glimpse.age_s + now_s - asked_s > GLIMPSE_SHOWN_FOR_S:
+            return ""
+        return (
+            f"Glimpse, not a result: hit rate {_about(glimpse.hit_rate)}, yield {_about(glimpse.yield_)}, "
+            f"in the newest {glimpse.frames:,} frames, whatever their setting."
+        )
+
+    def _fetch(self, asked_s: float) -> None:
+        with suppress(BeamloopError):
+            self._latest = self._client.glimpse(), asked_s
+
+
+def _about(share: float | None) -> str:
+    return "unknown" if share is None else f"about {100 * share:.{int(share < 0.1)}f}%"
 
 
 class _EarlierEpochs:

@@ -26,7 +26,7 @@ from beamloop.control.log.restoring import Restorer
 from beamloop.control.members.membership_driver import MembershipDriver
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.readable import storable_cell
-from beamloop.control.steering import CommandDecided, SubmitCommand
+from beamloop.control.steering import AskSetting, CommandDecided, PresentSetting, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import BeamloopError, Refused, Unreachable
@@ -84,6 +84,7 @@ class Agent:
         router = Router()
         router.call(SubmitCommand, self._submit)
         router.call(AskUncommitted, self._answer_uncommitted)
+        router.call(AskSetting, self._answer_setting)
         answer_health(router, self._health)
         hear_members(router, self._host)
         self._steward.register(router)
@@ -186,6 +187,11 @@ class Agent:
         if self._tenure is None:
             raise Refused("It is standing by.")
         return CommandDecided(await self._tenure.submit(request))
+
+    async def _answer_setting(self, _: AskSetting, __: memoryview) -> PresentSetting:
+        if self._tenure is None or (epoch := self._tenure.sequencer.timeline.epoch) is None:
+            raise Refused("It has no epoch open.")
+        return PresentSetting(epoch.setting)
 
     def _fitness(self) -> Fitness:
         return Fitness(paths=self._paths.reached(holds_lease=self._tenure is not None))

@@ -27,6 +27,16 @@ class SubmitCommand(Message, frozen=True):
     sender: str
 
 
+class AskSetting(Message, frozen=True):
+    """A standby refuses it."""
+
+
+class PresentSetting(Message, frozen=True):
+    """That of the epoch which the agent has open. It may never be committed."""
+
+    setting: dict[str, float | str]
+
+
 class CommandDecided(Message, frozen=True):
     reply: Reply
 

@@ -28,6 +28,7 @@ from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
+from beamloop.model.glimpse import Glimpse
 from beamloop.model.indexing import EnergySource, Reindex
 from beamloop.model.results import Advice, Result
 from beamloop.model.trials import BEGIN, DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest, command_id
@@ -90,6 +91,13 @@ class Client:
     def current(self) -> Result:
         """The current epoch's result. While no API answers, it is the last one known, growing stale."""
         return self._shown(self._newest())
+
+    def glimpse(self) -> Glimpse:
+        """Figures of the newest second's frames, which come also while results are stale. Base no decision on them.
+
+        They are of no epoch and have no interval. Raises `Unreachable` if no API process can reach a ledger.
+        """
+        return self.get("glimpse", Glimpse, everywhere=True)
 
     def epoch(self, number: int) -> Result:
         return self.get(f"epochs/{number}", Result)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import NoReturn
 
@@ -54,6 +54,8 @@ class HutchIndexing:
         self._review = review
         self._backlog = backlog
         self._open_engine = open_engine
+        self._engine: Engine | None = None  # While it is ready.
+        self._turn = asyncio.Lock()  # It takes one hit at a time.
 
     async def run(self, ready: Callable[[], bool]) -> NoReturn:
         """No hit is indexed until the ledger is `ready`, since catching up with the logs comes first."""
@@ -63,21 +65,38 @@ class HutchIndexing:
                     # Each hit brings its own cell, so this machine can do without the file.
                     with suppress(InputError):
                         await engine.prepare()
+                    self._engine = engine
                     while not ready():
                         await asyncio.sleep(LOOK_EVERY_S)
                     await self._keep_indexing(engine)
             except InputError as error:
                 log.error("no hits are indexed at the hutch: %s", error)
                 self.trouble = f"hutch: yield has no verdict without the compute centre. {error}"
+            self._engine = None
             await asyncio.sleep(RESTART_AFTER_S)
+
+    async def try_hits(self, hits: Sequence[Hit], for_s: float) -> list[bool]:
+        """Whether each of the first hits has a lattice, for as many as fit in this time. No outcome is noted."""
+        lattices: list[bool] = []
+        async with self._turn:
+            until = self._host.now() + for_s
+            with suppress(InputError):
+                for hit in hits:
+                    if self._engine is None or self._host.now() > until:
+                        break
+                    resolution_a = await _resolution_a(self._engine, hit)
+                    lattices.append(resolution_a is not None and not math.isnan(resolution_a))
+        return lattices
 
     async def _keep_indexing(self, engine: Engine) -> NoReturn:
         while True:
             pause_s = LOOK_EVERY_S
             if chosen := self._review.choose(min(math.ceil(ROUND_S / self.cost_s), 2 * FIRST_HITS)):
-                hits, began = await self._vectors(*chosen), self._host.now()
+                hits = await self._vectors(*chosen)
                 # Noted together, so that the quick outcomes are not counted before the slow ones.
-                resolutions_a = [await _resolution_a(engine, hit) for hit in hits]
+                async with self._turn:
+                    began = self._host.now()
+                    resolutions_a = [await _resolution_a(engine, hit) for hit in hits]
                 if hits:
                     frames = [hit.frame for hit in hits]
                     self._review.note(chosen[0], frames, resolutions_a, hits[0].indexing.version)

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from beamloop.model.glimpse import Glimpse
 from beamloop.model.insights import LatestHit, Plots, Summary
 from beamloop.model.results import FrameList, FrameStory, Site, Verdict
 from beamloop.model.trials import Stay
@@ -72,6 +73,14 @@ class StayQuery(Message, frozen=True):
 
 class StayAnswer(Message, frozen=True):
     stay: Stay
+
+
+class GlimpseQuery(Message, frozen=True):
+    """A standby answers this one too."""
+
+
+class GlimpseAnswer(Message, frozen=True):
+    glimpse: Glimpse
 
 
 class LatestHitQuery(Message, frozen=True):

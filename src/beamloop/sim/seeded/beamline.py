@@ -172,10 +172,11 @@ class Detector:
     def stop(self) -> None:
         self._armings[-1].ended_t = self._world.now()
 
-    def restart(self) -> None:
+    def restart(self, *, at_once: bool = False) -> None:
+        """With `at_once`, it takes frames before it has a run, and holds them until then."""
         if self._armings[-1].run is not None:
             self.stop()
-            self._armings.append(_Arming())
+            self._armings.append(_Arming(began_t=self._world.now() if at_once else math.inf))
 
     @property
     def run_now(self) -> int:
@@ -217,12 +218,14 @@ class Detector:
 
     def _assign(self, series: str, run: int) -> None:
         arming = self._armings[int(series)]
-        arming.run, arming.began_t = run, self._world.now()
+        arming.run, arming.began_t = run, min(arming.began_t, self._world.now())
         self.began.set()
 
     def _read_out(self, arming: _Arming) -> None:
+        if arming.run is None:
+            return
         first, arming.offered = arming.offered, self._captured(arming, self._world.now())
-        if arming.run is None or first == arming.offered:
+        if first == arming.offered:
             return
         random, traffic = self._host.random, self._traffic
         info = np.zeros(arming.offered - first, FRAME_INFO)

@@ -32,6 +32,7 @@ from beamloop.sim.seeded.blindness import Blindness
 from beamloop.sim.seeded.changes import CHANGES_FROM, Changes
 from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import ROWS_FROM, Faults, Focus
+from beamloop.sim.seeded.control_outages import ControlOutages
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
@@ -135,6 +136,7 @@ class _Run:
         self._stranger = Stranger(world, cluster)
         self._blindness = Blindness(world, changes.everyone, self._faults.log)
         self._outages = Outages(world, cluster, self._detector, self._program, self._faults.log)
+        self._control_outages = ControlOutages(world, cluster, self._detector, self._faults)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -183,6 +185,10 @@ class _Run:
             ),
             breaches("A leader that has lost a path hands over", self._blindness.breaches),
             breaches("An outage is named in time", self._outages.breaches),
+            breaches(
+                "An outage of the store or the agents costs no frame and no setting",
+                self._control_outages.breaches,
+            ),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -224,6 +230,7 @@ class _Run:
                 trouble.create_task(self._geometries.change(clients, self._faults, TROUBLE_S))
                 trouble.create_task(self._blindness.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._outages.amid_other_faults(TROUBLE_S))
+                trouble.create_task(self._control_outages.amid_other_faults(TROUBLE_S))
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
         except TimeoutError:
@@ -232,6 +239,8 @@ class _Run:
         if not self._stuck:
             await self._blindness.alone(self._fresh)
             await self._outages.alone(self._changes.keepers())
+        if not self._stuck and world.seed < CHANGES_FROM:  # It goes by the nodes of the cluster file.
+            await self._control_outages.alone(clients.final)
         detector.stop()
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)

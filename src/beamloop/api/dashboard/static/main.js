@@ -8,6 +8,7 @@ import { setUpComparison } from "./compare.js";
 import { setUpDiffraction } from "./diffraction.js";
 import { setUpEnough } from "./enough.js";
 import { showBest, showEpochs } from "./epochs.js";
+import { refreshGlimpse, showGlimpse } from "./glimpse.js";
 import { showNodes } from "./nodes.js";
 import { byId, inView } from "./page.js";
 import { every, get, now } from "./server.js";
@@ -36,6 +37,7 @@ const refreshedAt = new Map(); // By the selector of a part that has a source of
 
 function redraw() {
   showFreshness(held, held && now() - held.sentAt, connection());
+  showGlimpse();
   for (const [selector, at] of refreshedAt) {
     for (const part of document.querySelectorAll(selector)) part.classList.toggle("behind", now() - at > BEHIND_AFTER_S);
   }
@@ -150,6 +152,7 @@ every(1, dated("#best, #use-best, #insight", refreshSummary));
 every(1, dated("#user-metrics", refreshUserMetrics));
 every(1, dated(".strip", refreshStrips));
 every(2, refreshNodes);
+every(0.5, refreshGlimpse);
 every(1, async () => held && instrument && inView(byId("timeline")) && refreshTimeline());
 whileInView("comparison", setUpComparison(cards));
 whileInView("enough", setUpEnough(() => [...cards.keys()].at(-1), cards));

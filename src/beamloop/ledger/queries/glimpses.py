@@ -1,0 +1,147 @@
+"""Glimpses of the newest frames. They need neither the control store nor the watermark, so every ledger gives them.
+
+Nothing here reaches a result. The last second's records are only kept, and worked on when somebody asks.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing, suppress
+from itertools import groupby
+from operator import itemgetter
+
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster
+from beamloop.control.steering import AskSetting, PresentSetting
+from beamloop.errors import Refused, Unreachable
+from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
+from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
+from beamloop.model.entries import Mark
+from beamloop.model.epochs import Epoch
+from beamloop.model.glimpse import Glimpse
+from beamloop.model.records import FRAME_KINDS, Records, RowFlag, Table
+from beamloop.net.calls import Caller, Router
+from beamloop.net.host import Host
+from beamloop.refine.protocol import Hit, Hits
+from beamloop.storage.batch import Lot, select_rows
+from beamloop.storage.hedge import first_success
+
+SPAN_S = 1.0
+MAX_KEPT_S = (
+    8.0  # Of frames at the declared rate. Beyond it, as while catching up, the earliest to arrive go.
+)
+REUSE_FOR_S = 0.3
+MAX_HITS_SAMPLED = 128
+INDEX_FOR_S = 0.1
+MAP_CURRENT_S = 0.5  # After so long without a watermark, the agents are asked for the setting.
+AGENT_WITHIN_S = 0.1
+
+Index = Callable[[Sequence[Hit], float], Awaitable[list[bool]]]
+"""Whether each of the first hits has a lattice, for as many as can be tried in this many seconds."""
+
+_FRAME = np.dtype([("run", "i8"), ("frame", "i8"), ("lot", "i4"), ("row", "i4"), ("hit", "?"), ("beam", "?")])
+
+
+class Glimpses:
+    """`index` is None if the hutch indexes nothing."""
+
+    def __init__(self, host: Host, cluster: Cluster, accounts: LedgerState, index: Index | None) -> None:
+        self._host, self._accounts, self._index = host, accounts, index
+        self._agents = [node.address for node in cluster.nodes("agent")]
+        self._arrived: deque[tuple[float, Records]] = deque()
+        self._rows = 0  # In those.
+        self._turn = asyncio.Lock()
+        self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
+
+    def register(self, router: Router) -> None:
+        router.call(GlimpseQuery, self._answer)
+
+    def note(self, lot: Lot) -> None:
+        if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
+            return
+        self._arrived.append((now := self._host.now(), lot.records))
+        self._rows += len(lot.records.rows)
+        most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
+        while len(self._arrived) > 1 and (self._arrived[0][0] < now - SPAN_S or self._rows > most_rows):
+            self._rows -= len(self._arrived.popleft()[1].rows)
+
+    async def _answer(self, _: GlimpseQuery, __: memoryview) -> GlimpseAnswer:
+        async with self._turn:
+            if self._latest is None or self._host.now() > self._latest[1] + REUSE_FOR_S:
+                self._latest = await self._glimpse(), self._host.now()
+        glimpse, made_at = self._latest
+        return GlimpseAnswer(replace(glimpse, age_s=round(glimpse.age_s + self._host.now() - made_at, 4)))
+
+    async def _glimpse(self) -> Glimpse:
+        epoch = await self._present_epoch()
+        if not self._accounts.following.caught_up():
+            raise Refused("It has not read all that the edge nodes hold.")
+        if not self._arrived:
+            return Glimpse(0, None, None, 0, UNKNOWN_AGE_S)
+        times, lots = zip(*self._arrived, strict=True)
+        rate_hz = (epoch and epoch.rate_hz) or self._accounts.tally.grid.rate_hz
+        frames = _distinct_frames(lots)[-math.ceil(SPAN_S * rate_hz) :]
+        hits = frames[frames["hit"] & frames["beam"]]
+        hit_rate = len(hits) / with_beam if (with_beam := int(frames["beam"].sum())) else None
+        lattices: list[bool] = []
+        if epoch and hit_rate:
+            sample = hits[
+                sorted(self._host.random.sample(range(len(hits)), min(len(hits), MAX_HITS_SAMPLED)))
+            ]
+            crystals = self._screened(lots, sample, epoch)
+            hit_rate *= len(crystals) / len(sample)
+            if self._index and epoch.has_cell:
+                self._host.random.shuffle(crystals)
+                lattices = await self._index(crystals, INDEX_FOR_S)
+        yield_ = (
+            (hit_rate or 0.0) * sum(lattices) / len(lattices) if lattices else None if hit_rate else hit_rate
+        )
+        age_s = self._age_s(int(frames["run"][-1]), int(frames["frame"][-1]), times[frames["lot"][-1]])
+        return Glimpse(len(frames), hit_rate, yield_, len(lattices), age_s)
+
+    def _screened(self, lots: Sequence[Records], sample: Table, epoch: Epoch) -> list[Hit]:
+        """The hits of the sample that are neither salt nor ice."""
+        reader, crystals = self._accounts.tally.reader, list[Hit]()
+        for lot, places in groupby(sorted(sample[["lot", "row"]].tolist()), itemgetter(0)):
+            records = select_rows(lots[lot], [row for _, row in places])
+            marks = reader.marks(records, epoch, q := reader.vectors(records, epoch))
+            frames, n_peaks = records.rows["frame"].tolist(), records.rows["n_peaks"].tolist()
+            hits = Hits(records.run, reader.cell_of(epoch), frames, n_peaks, q, epoch.indexing).each()
+            crystals += [hit for hit, its in zip(hits, marks, strict=True) if its & Mark.HIT.value]
+        return crystals
+
+    def _age_s(self, run: int, frame: int, arrived_at: float) -> float:
+        """By the counter, if the map has come that far."""
+        now, mark = self._host.now(), self._accounts.map.watermark
+        if mark and (run, frame) < (mark.run, mark.captured):
+            return min(self._accounts.clock.age_s(run, frame + 1, now), UNKNOWN_AGE_S)
+        return now - arrived_at
+
+    async def _present_epoch(self) -> Epoch | None:
+        """The newest, with the setting that an agent sees now. Hits cannot be indexed at an outdated distance."""
+        known = self._accounts.map
+
+        async def ask(address: str) -> PresentSetting:
+            with closing(Caller(self._host, address)) as caller:
+                return await caller.call(AskSetting(), PresentSetting, timeout_s=AGENT_WITHIN_S)
+
+        if known.current and self._host.now() > (known.heard_at or -math.inf) + MAP_CURRENT_S:
+            with suppress(Unreachable):
+                _, present = await first_success(self._agents, ask, 0.0, "No agent leads")
+                return replace(known.current, setting=present.setting)
+        return known.current
+
+
+def _distinct_frames(lots: Sequence[Records]) -> Table:
+    """Each frame of these records once, in order."""
+    counts = [len(it.rows) for it in lots]
+    rows, frames = np.concatenate([it.rows for it in lots]), np.zeros(sum(counts), _FRAME)
+    frames["run"], frames["frame"] = np.repeat([it.run for it in lots], counts), rows["frame"]
+    frames["lot"] = np.repeat(np.arange(len(lots)), counts)
+    frames["row"] = np.concatenate([np.arange(count) for count in counts])
+    frames["hit"], frames["beam"] = rows["flags"] & RowFlag.HIT.value != 0, ~(rows["monitor"] <= 0)
+    frames = frames[np.lexsort((frames["frame"], frames["run"]))]
+    return frames[np.r_[True, (np.diff(frames["run"]) != 0) | (np.diff(frames["frame"]) != 0)]]
