@@ -1,0 +1,35 @@
+# Who numbers a series when no agent can
+
+## The problem
+
+An agent gave a series its run only after it had committed that run. So a series that was armed while the store or the agents were away had no run, and none of its
+frames could be saved. With the counter's own assigning switched off, 30 of the 31 tests in `control/runs_without_agents` and
+`adapters/dectris_without_agents` fail.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The counter takes "last run plus one" after a wait | Not built. The agent may have committed another number for that series and died before saying so. A restarted counter would also use a number again |
+| The edge nodes give out runs | Not built. `serve_counter` has neither host nor cluster, so senders written for 0.4.0 would gain nothing |
+| A fixed block of 10,000 runs for each start of a counter | Not built. A hutch that is put back from a backup leaves out ten runs for each second that has passed, and a block can leap beyond that |
+| The counter always assigns at once | Not built. A new run would begin before the agent has seen whether the geometry was edited |
+| The counter reserves each number, and assigns it if no agent has within 0.5 s | Chosen. Agent and counter cannot disagree, since there is one source of numbers |
+
+A counter assigns at most ten runs a second by itself, which is the pace that a backup already allows for. When another counter answers, the agent leaves out what that pace allows.
+
+- The first version left runs out at every restart of a counter, and 12 existing tests failed on run numbers. Not counting the 0.5 s wait mended 5. Ending the time at
+  the first refused connection mended 2. The other 5 are failovers between DECTRIS gateways, where the old one may be only cut off. They now compare the order of runs.
+- A DECTRIS gateway assigns only while every other one has just said that it stands by, or has no process. Without that rule, the test in which a gateway is cut off loses counts.
+- Skipping series without frames looked harmless. But where only a PV counts, every series looks empty to the counter.
+
+## On real processes
+
+Three edge nodes, etcd, 1,000 frames a second, network namespaces on four shared cores of an AMD EPYC, one run each. The time is from arming until the first frame is saved.
+
+| Away | Time | Frames unsaved | Counted afterwards | Fresh again |
+|---|---|---|---|---|
+| The store's quorum, for 60 s | 0.7 s | 0 | 65,593 of 65,593 | 1.1 s after the quorum |
+| The machines of both agents, both ledgers and two store nodes, for 20 s | 0.6 s | 0 | 27,999 of 27,999 | 4.6 s after they were switched on |
+
+Not done: finding, on the edge nodes, the runs of a counter that restarted before any agent read it. They cannot be told from a stray sender's, and their first frame is unknown.
