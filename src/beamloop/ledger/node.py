@@ -44,6 +44,7 @@ from beamloop.ledger.publishing import published
 from beamloop.ledger.publishing.ledger_leader import LedgerLeader
 from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
+from beamloop.ledger.queries.glimpses import Glimpses
 from beamloop.ledger.queries.query_server import QueryServer
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.checkpoint_files import CheckpointFiles
@@ -187,6 +188,8 @@ class Ledger:
             edge_log,
         )
         self._desk = QueryServer(accounts, edge_log, lambda: tenure.active)
+        self._glimpses = Glimpses(host, cluster, accounts, self._hutch.try_hits if self._hutch else None)
+        accounts.for_glimpses = self._glimpses.note
         self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
         self._indexing = IndexingWatch()
         self._paths = LargePacketWatch(host, node, [it for it in cluster.node if it.role not in REMOTE_ROLES])
@@ -198,6 +201,7 @@ class Ledger:
         hear_members(router, host)
         CentreReports(host).register(router)
         self._desk.register(router)
+        self._glimpses.register(router)
         self._completeness.register(router)
         self._keeper.register(router)
         self._rivals.register(router)
