@@ -1,14 +1,19 @@
 """Every ledger gives a glimpse of the newest frames, with or without the control store."""
 
 import asyncio
+from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from beamloop.config.cluster import Node
+from beamloop.control.steering import AskSetting, PresentSetting
+from beamloop.ledger import node as ledger
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.model.records import CRYSTAL
-from beamloop.net.calls import Caller
-from tests.ledger.hutch import RATE_HZ, Hutch, frame_records, is_indexable
+from beamloop.net.calls import Caller, Router
+from tests.ledger.hutch import CELL, GEOMETRY, RATE_HZ, Hutch, frame_records, is_indexable
 
 
 class Engine:
@@ -22,24 +27,24 @@ class Engine:
         return crystals
 
 
-async def glimpse(hutch, ledger="ledger0"):
-    caller = Caller(hutch.world.host("asker"), f"{ledger}:1")
+async def glimpse(hutch, name="ledger0"):
+    caller = Caller(hutch.world.host("asker"), f"{name}:1")
     return (await caller.call(GlimpseQuery(), GlimpseAnswer, timeout_s=1)).glimpse
 
 
-@pytest.mark.parametrize("ledger", ["ledger0", "ledger1"])
-def test_a_glimpse_follows_the_frames_while_the_store_is_away(ledger):
+@pytest.mark.parametrize("name", ["ledger0", "ledger1"])
+def test_a_glimpse_follows_the_frames_while_the_store_is_away(name):
     hutch = Hutch(engine=Engine())
 
     async def story():
         hutch.world.power_loss("store0")
         await asyncio.sleep(5)
-        seen = await glimpse(hutch, ledger)
+        seen = await glimpse(hutch, name)
         assert seen.frames == pytest.approx(RATE_HZ, rel=0.1) and seen.age_s < 0.3 and seen.hits_tried > 100
         assert (seen.hit_rate, seen.yield_) == pytest.approx((0.3, 0.2), abs=0.02)
         hutch.beam_on = False
         await asyncio.sleep(3)
-        assert (await glimpse(hutch, ledger)).age_s == pytest.approx(3, abs=0.2)
+        assert (await glimpse(hutch, name)).age_s == pytest.approx(3, abs=0.2)
 
     hutch.run(story)
 
@@ -70,4 +75,41 @@ def test_old_frames_that_come_late_do_not_pass_for_fresh():
         await asyncio.sleep(0.2)
         assert (await glimpse(hutch)).age_s > 3
 
+    hutch.run(story)
+
+
+def test_hits_are_indexed_at_the_distance_that_the_agent_sees():
+    hutch, lengths = Hutch(engine=(engine := Engine())), []
+    index, start = engine.index, hutch._start
+
+    async def noting(hit):
+        lengths.append(np.linalg.norm(hit.q, axis=1).mean())
+        return await index(hit)
+
+    async def agent(host):
+        async def answer(*_):
+            return PresentSetting({"distance_mm": 200.0})
+
+        (router := Router()).call(AskSetting, answer)
+        async with host.listen("agent0:1", router):
+            await asyncio.Future()
+
+    def start_with_an_agent():
+        start()
+        for node in hutch.cluster.nodes("ledger"):
+            hutch.world.kill(node.name)
+            cluster = replace(hutch.cluster, node=(*hutch.cluster.node, Node("agent0", "agent", "agent0:1")))
+            options = {"geometry": GEOMETRY, "cell": CELL, "engine": engine}
+            hutch.world.start(node.name, partial(ledger.run, cluster=cluster, node=node, **options))
+        hutch.world.start("agent0", agent)
+
+    async def story():
+        await asyncio.sleep(1)
+        hutch.world.power_loss("store0")
+        await asyncio.sleep(3)
+        at_100_mm, lengths[:] = np.mean(lengths), []
+        await glimpse(hutch)
+        assert np.mean(lengths) / at_100_mm == pytest.approx(0.5, abs=0.05)
+
+    engine.index, hutch._start = noting, start_with_an_agent
     hutch.run(story)

@@ -31,8 +31,8 @@ from beamloop.sim.seeded.beamline import Detector
 from beamloop.sim.seeded.blindness import Blindness
 from beamloop.sim.seeded.changes import CHANGES_FROM, Changes
 from beamloop.sim.seeded.clients import Clients
-from beamloop.sim.seeded.faults import ROWS_FROM, Faults, Focus
 from beamloop.sim.seeded.control_outages import ControlOutages
+from beamloop.sim.seeded.faults import ROWS_FROM, Faults, Focus
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
