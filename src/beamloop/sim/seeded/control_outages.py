@@ -68,14 +68,16 @@ class ControlOutages:
         truth = self._detector.truth()
         if not any(map(math.isfinite, truth["acked_t"][truth["run"] > run_before])):
             self.breaches.append(f"no frame of a series was saved without the {' and '.join(self._roles)}")
-        with closing(Caller(self._world.host("viewers"), self._cluster.nodes("ledger")[0].address)) as ledger:
-            with suppress(BeamloopError):
-                glimpse = (await ledger.call(GlimpseQuery(), GlimpseAnswer, timeout_s=1)).glimpse
-                if glimpse.frames and glimpse.age_s < 1:
-                    return
+        ledger = Caller(self._world.host("viewers"), self._cluster.nodes("ledger")[0].address)
+        with closing(ledger), suppress(BeamloopError):
+            glimpse = (await ledger.call(GlimpseQuery(), GlimpseAnswer, timeout_s=1)).glimpse
+            if glimpse.frames and glimpse.age_s < 1:
+                return
         self.breaches.append("there was no fresh glimpse")
 
-    async def _check_results(self, results: Callable[[], Awaitable[list[Json]]], run: int, jet_um: float) -> None:
+    async def _check_results(
+        self, results: Callable[[], Awaitable[list[Json]]], run: int, jet_um: float
+    ) -> None:
         try:
             shown = await results()
         except Unreachable as error:
