@@ -1,7 +1,7 @@
 """Whether two epochs were indexed alike. If not, what differs in their outcomes need not be the effect of a move."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -102,6 +102,14 @@ def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdic
     return (
         replace(verdict, detail=f"{verdict.detail} {_SCREENED_UNLIKE}".lstrip()) if hits_differ else verdict
     )
+
+
+def comparable(first: Indexed, second: Indexed, rates: Iterable[str]) -> list[str]:
+    """Those of these rates that mean the same in both epochs."""
+    unlike = {"hit_rate", "index_rate"} if first.screened.differs_from(second.screened) else set()
+    if NO_CELL in (first.cell, second.cell) or first.differences(second):
+        unlike |= {"index_rate", "yield"}
+    return [rate for rate in rates if rate not in unlike]
 
 
 def with_unscreened_ice(intervals: Sequence[Interval | None]) -> list[Interval | None]:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger.judging.long_epochs import KeptSlices, weigh_kept
 from beamloop.ledger.judging.sample import Book, Sample, compile_kernels, pending_hits
+from beamloop.ledger.judging.so_far_review import SoFarReview
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
@@ -29,6 +30,7 @@ from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.knob_memory import KnobMemory, Moves
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.shift_evidence import ShiftEvidence, Span
+from beamloop.verdicts.so_far import Stay, compile_so_far
 from beamloop.verdicts.tally import with_screened
 
 # An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
@@ -57,6 +59,7 @@ class _Checkpoint(msgspec.Struct, frozen=True):
     tallies: bytes = b""
     tags: bytes = b""
     moves: Moves = {}
+    shams: bytes = b""
 
 
 class _Weighed(NamedTuple):
@@ -91,6 +94,7 @@ class VerdictState:
         self.newest = -1
         self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory)
         self._tags = TagReview(self._history, self.samples, config)
+        self._so_far = SoFarReview(self._history, self.samples)
         self._outdated: set[int] = set()
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
@@ -166,7 +170,10 @@ class VerdictState:
 
     def verdict(self, number: int, against: int) -> Verdict:
         self.evidence(max(number, against))
-        return self._history.verdict(number, against)
+        verdict = self._history.verdict(number, against)
+        if self.is_steady(number) and against == self.reference_of(number):
+            return replace(verdict, so_far=self._so_far.statements(number, verdict))
+        return verdict
 
     def tags_of(self, number: int) -> TagReview:
         """The review of the tags, once it knows of all that this epoch holds."""
@@ -235,6 +242,7 @@ class VerdictState:
         if number in self.samples:
             self.catch_up(number)
             self.evidence(number)
+            self._so_far.retire(number)
             self._history.pack(number)
             self._tags.retire(number)
             del self.samples[number], self._weighed[number]
@@ -246,9 +254,8 @@ class VerdictState:
         )
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.saved_tallies())
-        return msgspec.msgpack.encode(
-            replace(saved, tags=self._tags.checkpoint(number), moves=self.memory.of_epoch(number))
-        )
+        tags, shams = self._tags.checkpoint(number), self._so_far.checkpoint(number)
+        return msgspec.msgpack.encode(replace(saved, tags=tags, moves=self.memory.of_epoch(number), shams=shams))
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
@@ -256,6 +263,7 @@ class VerdictState:
         self._history.record(number, saved.evidence)
         self._history.standing[number] = saved.verdict
         self._tags.restore(number, saved.tags)
+        self._so_far.restore(number, saved.shams)
         self.memory.learn(saved.moves)
         if saved.tallies:
             self._restored[number] = saved
@@ -325,4 +333,5 @@ def warm_up() -> None:
     evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
     tag_ratios(tallies, tallies)
     KeptSlices()
+    compile_so_far(Stay(evidence, tallies, 1.0))
     judge(Pair(evidence, evidence, 1.0), Terms(0), VerdictConfig())
