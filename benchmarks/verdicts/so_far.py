@@ -94,7 +94,10 @@ SPEED = {
     _case("twofold, 38% over 18 s", DRIFTING, twofold_hits): (0.9, 1.0),
     _case("1.5 times, calm", CALM, partial(scale_hits, 1.5)): (0.9, 1.5),
     _case("1.3 times, calm", CALM, partial(scale_hits, 1.3)): (0.85, 5.0),
-    _case("twofold, an extruder at 300 Hz", CALM, twofold_hits, rate_hz=300, hit_probs=(0.1, 0.2, 0.3)): (0, 3.0),
+    _case("twofold, an extruder at 300 Hz", CALM, twofold_hits, rate_hz=300, hit_probs=(0.1, 0.2, 0.3)): (
+        0,
+        3.0,
+    ),
     _case("twofold, steps", odd(step_gap_s=120), twofold_hits): (0, 1.0),
     _case("twofold indexing, calm", CALM, cases.twofold_indexing): (0, 1.0),
 }
@@ -141,7 +144,10 @@ TRUST = [
     _case("a raster, moves of 0.9 s", odd(raster_s=2, move_s=0.9), rate_hz=2000),
     _case("eight kinds of frame in turn", odd(slot_factors=(2.0, 1.6, 1.3, 1.0, 0.8, 0.6, 0.4, 0.3)), **_FEW),
     _case("calm, stays of 2 s", odd(seconds=2)),
-    *(_case(f"behind: {name}", CALM, partial(behind, odd(upset=-0.69, **it))) for name, it in _BEHIND.items()),
+    *(
+        _case(f"behind: {name}", CALM, partial(behind, odd(upset=-0.69, **it)))
+        for name, it in _BEHIND.items()
+    ),
 ]
 UPSETS = [
     _case(f"halved for {low} to {high} s", odd(upset=-0.69, upset_shape="holds", upset_s=(low, high)))
@@ -239,11 +245,17 @@ def observer(moves: list[Move], rate_hz: float, by_s: float) -> float:
     seen = int((by_s - WIRES_S) / bin_s + 1e-9) - ANSWER_SLICES
     times_s = np.r_[np.arange(-300, 0) * bin_s - jet.move_s - SETTLE_S, np.arange(seen) * bin_s]
     apart_s, is_new, powers = abs(times_s[:, None] - times_s), times_s >= 0, {}
-    wander = 1 + jet.sigma**2 * np.exp(-apart_s / jet.tau_s) + jet.slow_sigma**2 * np.exp(-apart_s / jet.slow_tau_s)
+    wander = (
+        1
+        + jet.sigma**2 * np.exp(-apart_s / jet.tau_s)
+        + jet.slow_sigma**2 * np.exp(-apart_s / jet.slow_tau_s)
+    )
     pairs = [tuple(round(it.hit_prob * it.index_prob, 6) for it in (m.before, m.after)) for m in moves]
     for old, new in set(pairs):
         yields = np.where(is_new, new, old)
-        sureness = is_new @ np.linalg.solve(wander + np.diag((1 - yields) / (yields * rate_hz * bin_s)), is_new)
+        sureness = is_new @ np.linalg.solve(
+            wander + np.diag((1 - yields) / (yields * rate_hz * bin_s)), is_new
+        )
         powers[old, new] = ndtr(abs(math.log(new / old)) * math.sqrt(sureness) - 1.96)
     return float(np.mean([powers[it] for it in pairs]))
 
@@ -277,9 +289,13 @@ def main() -> int:
     parser.add_argument("--moves", type=int, default=1000, help="for each case")
     parser.add_argument("--first", type=int, default=500, help="moves among the first five of a shift")
     parser.add_argument("--trace", type=Path, action="append", default=[], help="a run's hits, for `trust`")
-    parser.add_argument("--only", default="", help="the cases whose name has a match of this regular expression")
+    parser.add_argument(
+        "--only", default="", help="the cases whose name has a match of this regular expression"
+    )
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
-    parser.add_argument("--every-look", action="store_true", help="see 20 results a second after 1.3 s too, not 5")
+    parser.add_argument(
+        "--every-look", action="store_true", help="see 20 results a second after 1.3 s too, not 5"
+    )
     parser.add_argument("--whole", action="store_true", help="watch lasting changes for a false `gone_back`")
     options = parser.parse_args()
     for path in options.trace:

@@ -99,7 +99,8 @@ def test_a_move_without_effect_says_how_large_a_change_it_can_have_made():
     stay(review, 0, 0.1 * np.exp(wander[:240]))
     verdict = stay(review, 1, 0.1 * np.exp(wander[240:])).report().verdict
     assert verdict.yield_ == "undecided"
-    assert verdict.headline.startswith(("No change larger than", "Yield changed by between"))
+    assert verdict.headline == "Undecided: likely about as many"
+    assert verdict.detail.startswith("Yield changed by between")
     assert verdict.frames == 240_000
 
 

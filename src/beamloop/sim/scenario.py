@@ -222,6 +222,13 @@ class Sample(Part, frozen=True):
 class Expectation(Part, frozen=True):
     verdict: Literal["better", "worse", "none", "not_worse", "not_better", "unscored"] = "unscored"
     by_s: Positive | None = None  # None: before the drill ends.
+    so_far_by_s: Positive | None = None  # Of the quick statement, whose first direction must then be right.
+
+    def __post_init__(self) -> None:
+        _require(
+            self.so_far_by_s is None or self.verdict in ("better", "worse"),
+            f'so_far_by_s needs a direction, but the verdict is "{self.verdict}". Give "better" or "worse"',
+        )
 
 
 class Expect(Part, frozen=True):

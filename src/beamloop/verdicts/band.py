@@ -23,7 +23,9 @@ from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S
 
 # Each metric is a sum of the logs of these two factors: hits per frame, and indexed frames per hit.
 FACTORS = {"hit_rate": (0,), "index_rate": (1,), "yield": (0, 1)}
-EVENTS, TRIALS, SEEN = range(3)  # The rows of a factor's running sums. The last counts the slices with trials.
+EVENTS, TRIALS, SEEN = range(
+    3
+)  # The rows of a factor's running sums. The last counts the slices with trials.
 
 _MODELS = JET, CRYSTALS
 _TIMES_S = np.unique(np.concatenate([model.time_s for model in _MODELS]))
@@ -92,10 +94,18 @@ class Sums(NamedTuple):
 
 
 @kernel(inline="always")
-def contrast(counts: Floats, dispersion: float, old: tuple[int, int], new: tuple[int, int]) -> tuple[float, float]:
+def contrast(
+    counts: Floats, dispersion: float, old: tuple[int, int], new: tuple[int, int]
+) -> tuple[float, float]:
     """For one factor: the log of its ratio between two ranges of slices, and the counting variance of that."""
-    before, of_before = counts[EVENTS, old[1]] - counts[EVENTS, old[0]], counts[TRIALS, old[1]] - counts[TRIALS, old[0]]
-    after, of_after = counts[EVENTS, new[1]] - counts[EVENTS, new[0]], counts[TRIALS, new[1]] - counts[TRIALS, new[0]]
+    before, of_before = (
+        counts[EVENTS, old[1]] - counts[EVENTS, old[0]],
+        counts[TRIALS, old[1]] - counts[TRIALS, old[0]],
+    )
+    after, of_after = (
+        counts[EVENTS, new[1]] - counts[EVENTS, new[0]],
+        counts[TRIALS, new[1]] - counts[TRIALS, new[0]],
+    )
     if of_before < 1e-6 or of_after < 1e-6:
         return 0.0, np.inf
     pooled = (before + after + 0.5) / (of_before + of_after + 1)

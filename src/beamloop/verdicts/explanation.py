@@ -7,7 +7,7 @@ from beamloop.model.results import Call, Interval
 from beamloop.verdicts import dropouts
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
-from beamloop.verdicts.headline import TOO_EARLY, headline
+from beamloop.verdicts.headline import CANNOT_TELL, TOO_EARLY, headline
 from beamloop.verdicts.upset import UNSETTLED_S
 
 EARLY_S = 5.0  # Until then a move may have upset the jet or made it rough, and waiting always helps.
@@ -86,11 +86,10 @@ def _on_the_rates(question: Question) -> tuple[str, str]:
             short,
             f"This move may upset the jet, so no verdict comes in its first {question.later.wait_s:.1f} s.",
         )
-    if short == TOO_EARLY and (known or not helps):
-        short = known or "Cannot tell"
-        known = ""
+    if short == TOO_EARLY and not helps:
+        short = CANNOT_TELL
     if helps:
-        advice = "Waiting will help." if short == TOO_EARLY else "Waiting will narrow that."
+        advice = "Waiting will narrow that." if known else "Waiting will help."
     elif _may_yet_be_called(question):
         advice = f"Waiting may help if the jet holds steady. For now, {_cause(question)}"
     else:
@@ -115,14 +114,13 @@ def _zero_on_one_side(limits: Interval) -> str:
 
 def _known(limits: Interval) -> str:
     """Nothing, until a halving and a doubling are not both possible."""
-    fall, rise = math.ceil(100 * max(1 - limits.low, 0)), math.ceil(100 * min(max(limits.high - 1, 0), 10))
-    if limits.low > 0.5 and limits.high < 2:
-        if max(fall, rise) <= 2 * min(fall, rise):
-            return f"No change larger than {max(fall, rise)}%"
-        return f"Yield changed by between -{fall}% and +{rise}%"
-    if limits.low > 0.5:
-        return f"No loss larger than {fall}%"
-    return f"No gain larger than {rise}%" if limits.high < 2 else ""
+    if limits.low <= 0.5 and limits.high >= 2:
+        return ""
+    # Rounded outwards to tens, so that the words seldom change.
+    fall, rise = (10 * math.ceil(10 * min(max(it, 0), 10)) for it in (1 - limits.low, limits.high - 1))
+    return (
+        f"Yield changed by between -{fall}% and +{rise}%" if rise < 1000 else f"Yield fell by {fall}% at most"
+    )
 
 
 def _waiting_helps(question: Question) -> bool:

@@ -13,11 +13,12 @@ import numpy as np
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.band import EVENTS, FACTORS, SEEN, TRIALS, Motion, Sums, contrast
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.risk import SHAM_SHARES, SO_FAR_DEVIATIONS
+from beamloop.verdicts.risk import SHAM_SHARES, SO_FAR_DEVIATIONS, UNSEEN_STEP_SHARE
 
 SPANS_S = np.array(list(SHAM_SHARES))  # A sham has a score for each of these times after it.
 APART_S, GAP_S = 0.5, 0.4  # From one sham to the next, and the time that each is taken to last.
 LEAST_BEFORE_S = 0.5
+LEAST_SHAMS = 8  # A jet that is off for a quarter of all moments has shown that by then, nine times in ten.
 # While the shams are too few to have a quantile, their highest score counts, and what it has over 1 this many times.
 FEW_SHAMS_FACTOR = 1.5
 
@@ -29,7 +30,9 @@ class Shams(msgspec.Struct, frozen=True, array_like=True):
     """Those of one stay."""
 
     seconds: float  # With beam and jet.
-    scores: tuple[bytes, ...]  # For each span, float16. A sham has none for a span that the stay did not last for.
+    scores: tuple[
+        bytes, ...
+    ]  # For each span, float16. A sham has none for a span that the stay did not last for.
 
     @classmethod
     def of(cls, sums: Sums, first: int, motion: Motion, slice_s: float) -> "Shams":
@@ -68,9 +71,11 @@ class Record(NamedTuple):
             tuple(np.sort(np.frombuffer(it, "<f2").astype(np.float64)) for it in joined),
         )
 
-    def reaches(self, since_s: float) -> bool:
-        """Whether shams have been watched for as long as this time since the last frame before a move, or all they are."""
-        return len(self.scores[_span_of(since_s)]) > 0
+    def vouch_for(self, since_s: float) -> bool:
+        """Whether they are enough to say what the jet does in this time after the last frame before a move."""
+        return (
+            since_s <= UNSEEN_STEP_SHARE * self.seconds and len(self.scores[_span_of(since_s)]) >= LEAST_SHAMS
+        )
 
     def widening(self, since_s: float) -> float:
         """The factor on the band, this long after the last frame before a move. It is at least 1."""

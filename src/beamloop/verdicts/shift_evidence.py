@@ -300,11 +300,15 @@ class ShiftEvidence:
         changed_at = max(self._changed_at.get(n, 0) for n in (earlier, later))
         return changed_at, self.seconds_between(earlier, later), self.between(earlier, later), *calls
 
-    def _pair(self, earlier: int, later: int) -> Pair:
-        """The gap is the longer of what the frames and the clock say: a detector may pause, or a clock be wrong."""
+    def gap_s(self, earlier: int, later: int) -> float:
+        """The longer of what the frames and the clock say: a detector may pause, or a clock be wrong."""
         gap_s = self.seconds_between(earlier, later)
         if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
             gap_s = max(gap_s, after[0] - before[1])
+        return gap_s
+
+    def _pair(self, earlier: int, later: int) -> Pair:
+        gap_s = self.gap_s(earlier, later)
         return Pair(self.evidence(earlier), self.evidence(later), gap_s, self.between(earlier, later))
 
 

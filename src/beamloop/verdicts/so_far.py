@@ -13,25 +13,44 @@ import numpy as np
 from beamloop.model.records import Table
 from beamloop.model.results import SoFar, Statement
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.band import EVENTS, FACTORS, TRIALS, Sums, contrast, deviations, forecast_variances, motion_of
+from beamloop.verdicts.band import (
+    EVENTS,
+    FACTORS,
+    TRIALS,
+    Sums,
+    contrast,
+    deviations,
+    forecast_variances,
+    motion_of,
+)
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import ratios_between
-from beamloop.verdicts.risk import SO_FAR_DEVIATIONS, UNSEEN_STEP_SHARE
+from beamloop.verdicts.risk import SO_FAR_DEVIATIONS
 from beamloop.verdicts.shams import GAP_S, SPANS_S, Record, Shams
 from beamloop.verdicts.upset import UNSETTLED_S
 
 STATED_BY_S = float(SPANS_S[-1])  # No direction is stated later in a stay.
 FOLLOWED_S = 60.0  # What the jet does later than this is news of its own.
 ANY_STEP = math.log(2)  # Any jet may make a step of this size, before the shams have shown whether it does.
+# In a young shift, slow wander that starts afresh at a move looks like drift. So the move counts as longer: by this
+# over the steady seconds so far.
+FRESH_START_S2 = 20.0
 # A shorter stay may have ended during the upset that its own move made. So may one that is shorter than this many
 # times the age of the next, or than its verdict had to wait.
 UPSET_S, UPSET_AGES = 7.0, 3.0
-RETURN_DEVIATIONS = 3.7  # By which the newest frames must differ from those before, for a change to have gone back.
-LEANING_DEVIATIONS = 1.0  # By which the later half of the stay must lean a statement's way, for that to stand.
+RETURN_DEVIATIONS = (
+    3.4  # By which the newest frames must differ from those before, for a change to have gone back.
+)
+FADED_DEVIATIONS = 2.2  # That is enough once the statement could not stand anyway.
+LEANING_DEVIATIONS = (
+    1.0  # By which the later half of the stay must lean a statement's way, for that to stand.
+)
 
-_NEWEST_S = np.array([0.3, 0.4, 0.5, 0.65, 0.85, 1.2, 1.8, 2.7, 4.0, 6.0, 10.0])  # Stretches that may have gone back.
+_NEWEST_S = np.array(
+    [0.3, 0.4, 0.5, 0.65, 0.85, 1.2, 1.8, 2.7, 4.0, 6.0, 10.0]
+)  # Stretches that may have gone back.
 _AWAY_S = np.array([0.15, 0.3, 0.6, 1.2, 2.4, 4.8])  # Stretches that they are compared with.
 _SIGNS = {"higher": 1.0, "lower": -1.0}
 
@@ -55,7 +74,9 @@ class Stay(NamedTuple):
         return len(self.tallies) * self.slice_s
 
 
-def state(stay: Stay, befores: Iterable[Before], shams: Record, last: SoFar, metrics: Collection[str]) -> SoFar:
+def state(
+    stay: Stay, befores: Iterable[Before], shams: Record, last: SoFar, metrics: Collection[str]
+) -> SoFar:
     """The statements on these `metrics`, given the `last` ones. `befores` go back in time, and are read only as needed."""
     befores = iter(befores)
     earlier = [next(befores)]
@@ -69,7 +90,11 @@ def state(stay: Stay, befores: Iterable[Before], shams: Record, last: SoFar, met
     if open_ and (signs := _outside(stay, earlier[0], ratios, shams, open_, is_newest=True)):
         # The end of an earlier move's upset is not this move's doing. So the rate must also have left the levels that
         # it had before any such move.
-        while signs and _may_be_upset(earlier[-1], earlier[0].gap_s, stay.age_s) and (older := next(befores, None)):
+        while (
+            signs
+            and _may_be_upset(earlier[-1], earlier[0].gap_s, stay.age_s)
+            and (older := next(befores, None))
+        ):
             earlier.append(older)
             signs = dict(signs.items() & _outside(stay, older, _ratios(stay, older), shams, signs).items())
         for metric, sign in signs.items():
@@ -82,7 +107,9 @@ def state(stay: Stay, befores: Iterable[Before], shams: Record, last: SoFar, met
 def compile_so_far(stay: Stay) -> None:
     """Run the kernels of this module and of `shams` on any stay that has frames."""
     before = Before(evidence := stay.evidence, GAP_S)
-    shams = Record.of([Shams.of(Sums.of(stay.tallies, evidence.lessons), 0, motion_of(evidence), stay.slice_s)])
+    shams = Record.of(
+        [Shams.of(Sums.of(stay.tallies, evidence.lessons), 0, motion_of(evidence), stay.slice_s)]
+    )
     _followed(stay, before, _ratios(stay, before), shams, {"hit_rate": Statement("higher")})
 
 
@@ -107,20 +134,17 @@ def _outside(
 ) -> dict[str, float]:
     """The sign of each of these metrics that has left its band around the level at the end of the stay `before`."""
     since_s, seen_s = before.gap_s + stay.age_s, stay.evidence.seconds
-    variances = forecast_variances(motion_of(before.evidence), seen_s, since_s - seen_s)
-    widening, allowance = 1.0, 0.0
-    if is_newest:
-        is_known = since_s <= UNSEEN_STEP_SHARE * shams.seconds and shams.reaches(since_s)
-        widening, allowance = shams.widening(since_s), 0.0 if is_known else ANY_STEP
-    signs = {}
+    unseen_s = since_s - seen_s + FRESH_START_S2 / max(shams.seconds, 1.0)
+    variances = forecast_variances(motion_of(before.evidence), seen_s, unseen_s)
+    widening = shams.widening(since_s) if is_newest else 1.0
+    is_known, signs = shams.vouch_for(since_s) or not is_newest, {}
     for metric in (it for it in metrics if it in ratios):
+        ratio, bar = ratios[metric], SO_FAR_DEVIATIONS[metric]
         variance = variances[metric] + before.evidence.end.estimates[metric].errors.variance
-        bar = SO_FAR_DEVIATIONS[metric]
-        if (
-            abs(deviations(ratios[metric], variance)) > bar * widening
-            and abs(deviations(ratios[metric], variance, allowance)) > bar
-        ):
-            signs[metric] = math.copysign(1.0, ratios[metric].log_value)
+        # Without shams, allow for a step. A jet so rough that it may stop for a moment gets no statement at all.
+        is_sure = is_known or (abs(deviations(ratio, variance, ANY_STEP)) > bar and bar**2 * variance < 1)
+        if is_sure and abs(deviations(ratio, variance)) > bar * widening:
+            signs[metric] = math.copysign(1.0, ratio.log_value)
     return signs
 
 
@@ -128,8 +152,14 @@ def _followed(
     stay: Stay, before: Before, ratios: dict[str, Estimate], shams: Record, standing: dict[str, Statement]
 ) -> dict[str, Statement]:
     """What has become of these directions."""
-    sums, motion, size = Sums.of(stay.tallies, stay.evidence.lessons), motion_of(before.evidence), len(stay.tallies)
-    newest, away = (np.maximum(np.round(it / stay.slice_s), 1).astype(np.int64) for it in (_NEWEST_S, _AWAY_S))
+    sums, motion, size = (
+        Sums.of(stay.tallies, stay.evidence.lessons),
+        motion_of(before.evidence),
+        len(stay.tallies),
+    )
+    newest, away = (
+        np.maximum(np.round(it / stay.slice_s), 1).astype(np.int64) for it in (_NEWEST_S, _AWAY_S)
+    )
     variances = motion.variances(newest * stay.slice_s), motion.variances(away * stay.slice_s)
     half = np.array([max(size // 2, 1) * stay.slice_s])
     wander = motion.variances(half)[:, 0] - motion.walk * half / 3
@@ -140,9 +170,12 @@ def _followed(
         sureness, place, later, counting = _return(
             *sums, factors, sign, change, newest, away, *variances, motion.walk * stay.slice_s
         )
-        if sureness > bar:
+        has_faded = stay.age_s > STATED_BY_S and (
+            later < LEANING_DEVIATIONS * math.sqrt(counting + wander[factors].sum()) < math.inf
+        )
+        if sureness > (FADED_DEVIATIONS if has_faded else bar):
             found[metric] = Statement("gone_back", round(place * stay.slice_s, 2))
-        elif stay.age_s > STATED_BY_S and later < LEANING_DEVIATIONS * math.sqrt(counting + wander[factors].sum()) < math.inf:
+        elif has_faded:
             found[metric] = Statement()
         else:
             found[metric] = Statement(statement.call, round(stay.evidence.seconds, 2))
@@ -186,7 +219,9 @@ def _return(
             for first in (0, max(split - reach, 0)):
                 end, fall, variance = min(first + reach, split), 0.0, 0.0
                 for factor in factors:
-                    log_ratio, counting = contrast(counts[factor], dispersions[factor], (first, end), (split, size))
+                    log_ratio, counting = contrast(
+                        counts[factor], dispersions[factor], (first, end), (split, size)
+                    )
                     fall -= sign * log_ratio
                     variance += counting + walks[factor] * (split - end)
                     variance += newest_variances[factor, recent] + away_variances[factor, option]

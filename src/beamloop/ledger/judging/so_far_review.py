@@ -12,7 +12,7 @@ from beamloop.verdicts.band import FACTORS, Sums, motion_of
 from beamloop.verdicts.comparability import comparable
 from beamloop.verdicts.shams import Record, Shams
 from beamloop.verdicts.shift_evidence import ShiftEvidence
-from beamloop.verdicts.so_far import Before, Stay, state
+from beamloop.verdicts.so_far import STATED_BY_S, Before, Stay, state
 from beamloop.verdicts.upset import UNSETTLED_S
 
 REMEMBERED_S = 600.0  # Of steady time. That is about 100 independent shams of the longest span.
@@ -58,12 +58,17 @@ class SoFarReview:
             return
         self._scored_s[number] = evidence.seconds
         so_far = history.standing.get(number, Verdict()).so_far
-        returns_s = (so_far[it].held_s + SETTLING_S for it in FACTORS if so_far[it].call == "gone_back")
-        upset_s = max(returns_s, default=min(UNSETTLED_S, evidence.seconds / 4))
+        returns_s = [so_far[it].held_s for it in FACTORS if so_far[it].call == "gone_back"]
+        returns_s += [jump.held_s for jump in evidence.jumps if jump.held_s]
+        # An upset that is only feared must leave a short stay some shams.
+        feared_s = min(evidence.wait_s, max(evidence.seconds / 4, evidence.seconds - 2 * STATED_BY_S))
+        upset_s = max([feared_s, *(it + SETTLING_S for it in returns_s)])
         tallies = sample.tallies[-END_SLICES:]
         first = max(int(np.ceil(upset_s / slice_s)) - (len(sample.tallies) - len(tallies)), 0)
         if tallies["frames"].any():
-            self._keep(number, Shams.of(Sums.of(tallies, evidence.lessons), first, motion_of(evidence), slice_s))
+            self._keep(
+                number, Shams.of(Sums.of(tallies, evidence.lessons), first, motion_of(evidence), slice_s)
+            )
 
     def retire(self, number: int) -> None:
         self.score(number)
@@ -85,5 +90,5 @@ class SoFarReview:
     def _befores(self, number: int) -> Iterator[Before]:
         history, earlier = self._history, number
         while (reference := history.reference_of(earlier)) is not None:
-            yield Before(history.evidence(reference), history._pair(reference, number).gap_s)
+            yield Before(history.evidence(reference), history.gap_s(reference, number))
             earlier = reference

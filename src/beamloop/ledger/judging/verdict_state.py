@@ -27,6 +27,7 @@ from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
 from beamloop.verdicts.dropouts import dropouts_of_stay
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
+from beamloop.verdicts.headline import with_likely_change
 from beamloop.verdicts.knob_memory import KnobMemory, Moves
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.shift_evidence import ShiftEvidence, Span
@@ -171,9 +172,10 @@ class VerdictState:
     def verdict(self, number: int, against: int) -> Verdict:
         self.evidence(max(number, against))
         verdict = self._history.verdict(number, against)
-        if self.is_steady(number) and against == self.reference_of(number):
-            return replace(verdict, so_far=self._so_far.statements(number, verdict))
-        return verdict
+        if not self.is_steady(number) or against != self.reference_of(number):
+            return replace(verdict, headline=with_likely_change(verdict, ""))
+        headline = with_likely_change(verdict, self.last_verdict(number).headline)
+        return replace(verdict, headline=headline, so_far=self._so_far.statements(number, verdict))
 
     def tags_of(self, number: int) -> TagReview:
         """The review of the tags, once it knows of all that this epoch holds."""
@@ -255,7 +257,9 @@ class VerdictState:
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.saved_tallies())
         tags, shams = self._tags.checkpoint(number), self._so_far.checkpoint(number)
-        return msgspec.msgpack.encode(replace(saved, tags=tags, moves=self.memory.of_epoch(number), shams=shams))
+        return msgspec.msgpack.encode(
+            replace(saved, tags=tags, moves=self.memory.of_epoch(number), shams=shams)
+        )
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)

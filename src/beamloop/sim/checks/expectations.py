@@ -2,13 +2,20 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
 from beamloop.sim.checks.check import Check, at_least, breaches, not_run
 from beamloop.sim.checks.record import Json, Record
-from beamloop.sim.scenario import Expectation, Scenario
+from beamloop.sim.checks.statements import (
+    DIRECTIONS,
+    call_of,
+    check_first_direction,
+    check_share_wrong,
+    wrong_statements,
+)
+from beamloop.sim.scenario import Scenario
 
 _FORBIDDEN = {
     "better": {"worse", "same"},
@@ -34,9 +41,12 @@ class Timing(msgspec.Struct, frozen=True):
     deadline_s: float | None
 
 
-def check_expectations(scenario: Scenario, record: Record, timings: list[Timing]) -> Iterator[Check]:
-    """Adds each expected verdict's time to `timings`."""
-    false_calls = []
+def check_expectations(
+    scenario: Scenario, record: Record, timings: list[Timing], so_far: list[Timing]
+) -> Iterator[Check]:
+    """Adds each expected verdict's time to `timings`, and to `so_far` that of each statement with a deadline."""
+    false_calls, samples = [], scenario.samples()
+    misstated = defaultdict[str, list[str]](list)  # By each setting that was scored.
     published = record.results + [
         {"viewer": None, "t": math.inf, "result": result} for result in record.final
     ]
@@ -57,8 +67,18 @@ def check_expectations(scenario: Scenario, record: Record, timings: list[Timing]
             if wanted is None or wanted.verdict == "unscored":
                 continue
             wrong = _wrong_calls(compared, metric, wanted.verdict)
+            if compared:
+                misstated[setting.id] += wrong_statements(
+                    compared, metric, wanted, samples[place - 1], samples[place]
+                )
+            if wanted.so_far_by_s:
+                direction = DIRECTIONS[wanted.verdict]
+                seconds = _time(record, place, compared, call_of, metric, direction)
+                so_far.append(Timing(setting.id, metric, direction, seconds, wanted.so_far_by_s))
+                yield check_first_direction(setting.id, compared, metric, direction)
             if wanted.verdict in ("better", "worse"):
-                timings.append(timing := _time(record, place, setting.id, compared, metric, wanted))
+                seconds = _time(record, place, compared, _verdict_of, metric, wanted.verdict)
+                timings.append(timing := Timing(setting.id, metric, wanted.verdict, seconds, wanted.by_s))
                 came = "it never came" if timing.seconds is None else f"after {timing.seconds:.2f} s"
                 never = [came] if timing.seconds is None and wanted.by_s is None else []
                 yield breaches(f"{setting.id}: {metric} is {wanted.verdict}", wrong + never, came)
@@ -75,11 +95,16 @@ def check_expectations(scenario: Scenario, record: Record, timings: list[Timing]
     yield breaches(
         "No verdict on a change without effect", false_calls, allowed=scenario.checks.max_wrong_verdicts
     )
-    if due := [timing for timing in timings if timing.deadline_s is not None]:
-        on_time = sum(
-            timing.seconds is not None and timing.seconds <= (timing.deadline_s or 0) for timing in due
-        )
-        yield at_least("Share of verdicts on time", on_time / len(due), scenario.checks.min_on_time_share)
+    if misstated:
+        yield check_share_wrong([f"{name}: {it[0]}" for name, it in misstated.items() if it], len(misstated))
+    for kind, times in ("verdicts", timings), ("quick statements", so_far):
+        if due := [timing for timing in times if timing.deadline_s is not None]:
+            on_time = sum(it.seconds is not None and it.seconds <= (it.deadline_s or 0) for it in due)
+            yield at_least(f"Share of {kind} on time", on_time / len(due), scenario.checks.min_on_time_share)
+
+
+def _verdict_of(line: Json, metric: str) -> str:
+    return str(line["result"]["verdict"][metric])
 
 
 def _wrong_calls(lines: list[Json], metric: str, wanted: str) -> list[str]:
@@ -93,16 +118,14 @@ def _life(record: Record, place: int) -> tuple[float, float]:
 
 
 def _time(
-    record: Record, place: int, name: str, lines: list[Json], metric: str, wanted: Expectation
-) -> Timing:
+    record: Record, place: int, lines: list[Json], read: Callable[[Json, str], str], metric: str, wanted: str
+) -> float | None:
     first_t = dict.fromkeys(record.by_viewer, math.inf)
     for line in reversed(lines):
-        if line["viewer"] is not None and line["result"]["verdict"][metric] == wanted.verdict:
+        if line["viewer"] is not None and read(line, metric) == wanted:
             first_t[str(line["viewer"])] = line["t"]
     seconds = max(first_t.values(), default=math.inf) - _life(record, place)[0]
-    return Timing(
-        name, metric, wanted.verdict, round(seconds, 3) if math.isfinite(seconds) else None, wanted.by_s
-    )
+    return round(seconds, 3) if math.isfinite(seconds) else None
 
 
 def _check_resolution(record: Record, place: int, name: str, lines: list[Json], wanted: str) -> Check:

@@ -26,6 +26,7 @@ class Report(msgspec.Struct, frozen=True):
     checks: list[Check]
     verdicts: list[Timing]
     figures: dict[str, float]  # In JSON, a wait that never ended is null.
+    so_far: list[Timing] = []  # Of the quick statements that have a deadline.
 
     def lines(self) -> list[str]:
         checks = [
@@ -37,17 +38,18 @@ class Report(msgspec.Struct, frozen=True):
 
 def judge(scenario: Scenario, record: Record, more: Iterable[Check] = ()) -> Report:
     timings: list[Timing] = []
+    so_far: list[Timing] = []
     checks = [
         *check_saving(scenario, record),
         *check_counting(scenario, record),
         *check_coverage(record),
         *check_freshness(scenario, record),
         *check_steering(record),
-        *check_expectations(scenario, record, timings),
+        *check_expectations(scenario, record, timings, so_far),
         *more,
     ]
     passed = all(check.status != "failed" for check in checks)
-    return Report(scenario.name, passed, checks, timings, _figures(scenario, record))
+    return Report(scenario.name, passed, checks, timings, _figures(scenario, record), so_far)
 
 
 def check_drill(scenario: Scenario, folder: Path, more: Iterable[Check] = ()) -> Report:

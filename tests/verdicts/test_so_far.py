@@ -1,0 +1,152 @@
+"""The quick statement, through the real review in virtual time. The large counts are in `benchmarks.verdicts.so_far`."""
+
+import asyncio
+from dataclasses import replace
+from functools import partial
+from itertools import groupby
+
+import numpy as np
+import pytest
+
+from beamloop.ledger.judging.verdict_state import VerdictState
+from beamloop.model.results import Interval, SoFar, Verdict
+from beamloop.verdicts import risk
+from beamloop.verdicts.headline import TOO_EARLY, with_likely_change
+from benchmarks.verdicts import so_far
+from benchmarks.verdicts.cases import Case
+from benchmarks.verdicts.direct import DirectShift
+from benchmarks.verdicts.so_far import CALM, OddJet, behind, odd, play
+from tests.ledger import hutch as hutch_module
+from tests.ledger.hutch import RATE_HZ, Hutch
+
+USUAL = odd(hit_prob=0.2)
+
+
+def shift_after(*settings, seed=0):
+    shift = DirectShift(seed, 2000, every_look=True, declared_s=None)
+    shift.jet, shift.watching = OddJet(np.random.default_rng(seed), 2000), False
+    for setting in settings:
+        list(shift.run(setting))
+    shift.watching = True
+    return shift
+
+
+def history(shift, setting, rate="yield"):
+    """Each call in turn, with the time at which it was first shown and its last `held_s`."""
+    looks = [(time_s, report.verdict.so_far[rate]) for time_s, report in shift.run(setting)]
+    runs = [list(run) for _, run in groupby(looks, key=lambda look: look[1].call)]
+    return [(run[0][1].call, run[0][0], run[-1][1].held_s) for run in runs if run[0][1].call != "undecided"]
+
+
+def wrong_share(start, step=so_far.no_effect, *, shifts, moves):
+    case = Case("", start, step, hit_probs=(0.2,), rate_hz=2000, changes_a_run=moves, declared_s=None)
+    played = [move for run in range(shifts) for move in play(case, run, 0)]
+    return np.mean([bool(it.wrong) for it in [it for it in played if it.after.carries_upset] or played])
+
+
+def test_the_shares_of_the_risk_stay_within_it():
+    assert (
+        max(sum(risk.SHAM_SHARES.values()), risk.SO_FAR_AT_THE_FLOOR, risk.UNSEEN_STEP_SHARE / np.e)
+        <= risk.ALLOWED
+    )
+
+
+@pytest.mark.parametrize(("factor", "call"), [(2, "higher"), (0.5, "lower")])
+def test_a_twofold_change_is_stated_within_a_second_and_long_before_its_verdict(factor, call):
+    shift, after = shift_after(USUAL), replace(USUAL, hit_prob=0.2 * factor, seconds=3)
+    looks = [(time_s, report.verdict) for time_s, report in shift.run(after)]
+    late = [verdict for time_s, verdict in looks if time_s > 1]
+    assert {(it.so_far.hit_rate.call, it.so_far.index_rate.call, it.so_far.yield_.call) for it in late} == {
+        (call, "undecided", call)
+    }
+    assert {it.yield_ for it in late} == {"undecided"} and late[-1].so_far.yield_.held_s == 3
+
+
+def test_a_change_of_the_indexing_rate_is_stated_of_it_and_of_the_yield_alone():
+    *_, (_, report) = shift_after(USUAL).run(replace(USUAL, index_prob=0.3, seconds=1))
+    assert [report.verdict.so_far[it].call for it in so_far.RATES] == ["undecided", "lower", "lower"]
+
+
+def test_an_upset_that_ends_has_gone_back_within_a_second_and_stays_so():
+    upset = replace(USUAL, upset=-0.69, upset_shape="holds", upset_s=(3, 3), seconds=8)
+    (first, _, _), (second, told_s, held_s) = history(shift_after(USUAL, USUAL), upset)
+    assert (first, second) == ("lower", "gone_back")
+    assert 3 < told_s < 4 and held_s == pytest.approx(3, abs=0.3)
+
+
+def test_a_knob_that_upsets_the_jet_every_time_does_not_make_the_statement_deaf():
+    upset = replace(USUAL, upset=-0.69, upset_shape="holds", upset_s=(5, 5))
+    assert history(shift_after(USUAL, *[upset] * 6), replace(upset, seconds=1))[0][0] == "lower"
+
+
+def test_the_end_of_an_earlier_moves_upset_is_not_put_down_to_this_move():
+    upset = odd(upset=-0.69, upset_shape="holds", upset_s=(6, 6), seconds=5.5)
+    assert wrong_share(CALM, partial(behind, upset), shifts=10, moves=2) == 0
+
+
+def test_shams_widen_the_band_for_a_jet_that_is_not_normal():
+    assert wrong_share(odd(flicker_s=0.1, seconds=6), shifts=2, moves=20) <= 0.05
+
+
+def test_a_jet_that_stops_and_starts_fools_nothing_before_there_are_shams():
+    assert wrong_share(odd(flicker_s=0.1, seconds=2.5), shifts=12, moves=4) <= 0.05
+
+
+def test_hits_that_go_missing_are_not_stated_to_be_fewer():
+    assert history(shift_after(USUAL, USUAL), replace(USUAL, lost_hits=0.6, seconds=2)) == []
+
+
+def test_a_successor_has_the_shams_and_so_states_what_a_young_shift_may_not():
+    shift, after = shift_after(*[USUAL] * 6), replace(USUAL, hit_prob=0.32, move_s=3, seconds=2)
+    old, shift.review = (
+        shift.review,
+        VerdictState(shift.grid, new_sample=lambda stay: stay, memory=shift.memory),
+    )
+    for number in range(old.newest + 1):
+        shift.review.restore(number, old.checkpoint(number))
+    assert [call for call, _, _ in history(shift, after)] == ["higher"]
+    assert history(shift_after(USUAL), after) == []
+
+
+def test_only_an_epochs_own_verdict_has_statements():
+    shift = shift_after(USUAL, USUAL)
+    assert history(shift, replace(USUAL, hit_prob=0.5, seconds=1))
+    assert shift.review.verdict(4, 0).so_far == shift.review.verdict(2, 4).so_far == SoFar()
+
+
+@pytest.mark.parametrize("dies_after_s", [0.05, 2.0], ids=["before the statement", "after it"])
+def test_a_statement_comes_once_and_stays_when_the_active_ledger_dies(monkeypatch, dies_after_s):
+    hutch, draws = Hutch(), np.random.default_rng(0).random(60 * RATE_HZ)
+    chances = np.full(len(draws), 0.5)
+    monkeypatch.setattr(hutch_module, "is_hit", lambda frames: (draws < chances)[frames])
+
+    async def story():
+        await asyncio.sleep(8)
+        hutch.change()
+        chances[hutch.epochs[-1].first_frame :] = 0.1
+        await asyncio.sleep(dies_after_s)
+        hutch.world.power_loss(hutch.active())
+        await asyncio.sleep(6)
+
+    hutch.run(story)
+    results = [head.current for _, head in hutch.commits if head.current.epoch == 1]
+    for rate in "hit_rate", "yield":
+        calls = [call for call, _ in groupby(it.verdict.so_far[rate].call for it in results)]
+        assert calls in (["undecided", "lower"], ["lower"])
+
+
+def test_an_undecided_headline_gives_the_likely_change_in_words_that_hold_still():
+    shift = shift_after(USUAL)
+    looks = [report.verdict for _, report in shift.run(replace(USUAL, hit_prob=0.25))]
+    headlines = [words for words, _ in groupby(it.headline for it in looks if it.yield_ == "undecided")]
+    assert (
+        headlines[0] == TOO_EARLY and headlines[-1].endswith("likely about 25% more") and len(headlines) <= 4
+    )
+
+
+def test_the_likely_change_keeps_its_words_across_a_border_and_gives_them_up_beyond_it():
+    words, said = "", []
+    for value in 1.5, 1.33, 1.4, 1.33, 1.25, 1.4, 4:
+        verdict = Verdict(0, headline=TOO_EARLY, change={"yield": Interval(value, value / 1.1, value * 1.1)})
+        said.append((words := with_likely_change(verdict, words)).removeprefix("Undecided: likely about "))
+    assert said == ["50% more"] * 4 + ["25% more"] * 2 + ["four times as many"]
