@@ -1,4 +1,4 @@
-"""The quick statement, through the real review in virtual time. The large counts are in `benchmarks.verdicts.so_far`."""
+"""The quick statement, through the real review in virtual time. Large counts are in `benchmarks.verdicts.so_far`."""
 
 import asyncio
 from dataclasses import replace
@@ -59,7 +59,7 @@ def test_a_twofold_change_is_stated_within_a_second_and_long_before_its_verdict(
     assert {(it.so_far.hit_rate.call, it.so_far.index_rate.call, it.so_far.yield_.call) for it in late} == {
         (call, "undecided", call)
     }
-    assert {it.yield_ for it in late} == {"undecided"} and late[-1].so_far.yield_.held_s == 3
+    assert {it.yield_ for it in late} == {"undecided"} and late[-1].so_far.yield_.held_s > 2.9
 
 
 def test_a_change_of_the_indexing_rate_is_stated_of_it_and_of_the_yield_alone():

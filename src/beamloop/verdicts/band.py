@@ -71,6 +71,11 @@ def forecast_variances(motion: Motion, seen_s: float, gap_s: float) -> dict[str,
     return {metric: float(of_factor[list(factors)].sum()) for metric, factors in FACTORS.items()}
 
 
+def in_slices(lengths_s: Floats, slice_s: float) -> Table:
+    """These lengths as whole numbers of slices, each once and in rising order."""
+    return np.unique(np.maximum(np.round(lengths_s / slice_s), 1).astype(np.int64))
+
+
 class Sums(NamedTuple):
     """Consecutive slices as running sums, from which the mean of any stretch follows at once."""
 

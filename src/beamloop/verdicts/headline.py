@@ -61,7 +61,7 @@ def headline(hit_rate: Call, yield_: Call, resolution: Call) -> str:
 
 
 def with_likely_change(verdict: Verdict, last: str) -> str:
-    """Its headline, which for an undecided yield then says what is likely. The words of the `last` one stay if they can."""
+    """Its headline, which for an undecided yield then says what is likely. The `last` words stay if they can."""
     words, change = verdict.headline, verdict.change.get("yield")
     if change is None or not (words in (TOO_EARLY, CANNOT_TELL) or words.endswith(STILL_OPEN)):
         return words

@@ -1,7 +1,7 @@
 """Sham moves: moments of a steady stay at which nothing was moved, scored as if something had been.
 
-A sham's score is the factor by which the `band` would have had to be wider to hold all three metrics. A jet that bursts,
-flickers or steps has high scores, whatever the filters make of it, and the band for a real move is widened to match.
+A sham's score is the factor by which the `band` would have had to be wider to hold all three metrics. A jet that
+bursts, flickers or steps has high scores, whatever the filters make of it, and a real move's band is widened to match.
 """
 
 from collections.abc import Sequence
@@ -10,8 +10,9 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.band import EVENTS, FACTORS, SEEN, TRIALS, Motion, Sums, contrast
+from beamloop.verdicts.band import EVENTS, FACTORS, SEEN, TRIALS, Motion, Sums, contrast, in_slices
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.risk import SHAM_SHARES, SO_FAR_DEVIATIONS, UNSEEN_STEP_SHARE
 
@@ -37,7 +38,7 @@ class Shams(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, sums: Sums, first: int, motion: Motion, slice_s: float) -> "Shams":
         """No slice before `first` is used, since the move that began the stay may have upset it."""
-        after, before = (np.unique(np.maximum(np.round(it / slice_s), 1)) for it in (_AFTER_S, _BEFORE_S))
+        after, before = in_slices(_AFTER_S, slice_s), in_slices(_BEFORE_S, slice_s)
         gap, apart, least = (max(round(it / slice_s), 1) for it in (GAP_S, APART_S, LEAST_BEFORE_S))
         places = np.arange(first + least, sums.counts.shape[2] - gap, apart)
         scores = _scores(
@@ -45,9 +46,9 @@ class Shams(msgspec.Struct, frozen=True, array_like=True):
             first,
             places,
             gap,
-            after.astype(np.int64),
+            after,
             motion.variances(after * slice_s) + motion.walk[:, None] * GAP_S,
-            before.astype(np.int64),
+            before,
             motion.variances(before * slice_s),
         )
         by_span = scores[:, after.searchsorted(np.round(SPANS_S / slice_s)).clip(max=len(after) - 1)].T
@@ -102,11 +103,11 @@ def _scores(
     counts: Floats,
     dispersions: Floats,
     first: int,
-    places: Floats,
+    places: Table,
     gap: int,
-    after: Floats,
+    after: Table,
     after_variances: Floats,
-    before: Floats,
+    before: Table,
     before_variances: Floats,
 ) -> Floats:
     """For each sham and each length after it, its highest score up to then. -1 once the frames have run out."""

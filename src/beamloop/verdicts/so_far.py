@@ -14,13 +14,13 @@ from beamloop.model.records import Table
 from beamloop.model.results import SoFar, Statement
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.band import (
-    EVENTS,
     FACTORS,
-    TRIALS,
+    SEEN,
     Sums,
     contrast,
     deviations,
     forecast_variances,
+    in_slices,
     motion_of,
 )
 from beamloop.verdicts.estimate import Estimate
@@ -40,18 +40,18 @@ FRESH_START_S2 = 20.0
 # A shorter stay may have ended during the upset that its own move made. So may one that is shorter than this many
 # times the age of the next, or than its verdict had to wait.
 UPSET_S, UPSET_AGES = 7.0, 3.0
-RETURN_DEVIATIONS = (
-    3.4  # By which the newest frames must differ from those before, for a change to have gone back.
-)
-FADED_DEVIATIONS = 2.2  # That is enough once the statement could not stand anyway.
+# For a change to have gone back, the newest frames must differ from those before by this much and these deviations.
+LEAST_RETURN, RETURN_DEVIATIONS = 0.1, 3.0
+FADED_DEVIATIONS = 1.5  # That is enough once the statement could not stand anyway.
 LEANING_DEVIATIONS = (
     1.0  # By which the later half of the stay must lean a statement's way, for that to stand.
 )
 
-_NEWEST_S = np.array(
-    [0.3, 0.4, 0.5, 0.65, 0.85, 1.2, 1.8, 2.7, 4.0, 6.0, 10.0]
-)  # Stretches that may have gone back.
-_AWAY_S = np.array([0.15, 0.3, 0.6, 1.2, 2.4, 4.8])  # Stretches that they are compared with.
+# The newest stretches that may have gone back, and the stretches that they are compared with.
+_NEWEST_S, _AWAY_S = (
+    np.array([0.4, 0.55, 0.7, 0.85, 1.2, 1.8, 2.7, 4.0, 6.0, 10.0]),
+    0.3 * 2.0 ** np.arange(5),
+)
 _SIGNS = {"higher": 1.0, "lower": -1.0}
 
 
@@ -77,7 +77,7 @@ class Stay(NamedTuple):
 def state(
     stay: Stay, befores: Iterable[Before], shams: Record, last: SoFar, metrics: Collection[str]
 ) -> SoFar:
-    """The statements on these `metrics`, given the `last` ones. `befores` go back in time, and are read only as needed."""
+    """The statements on these `metrics`, given the `last` ones. `befores` go back in time, and are read as needed."""
     befores = iter(befores)
     earlier = [next(befores)]
     statements = {metric: last[metric] if metric in metrics else Statement() for metric in FACTORS}
@@ -98,7 +98,10 @@ def state(
             earlier.append(older)
             signs = dict(signs.items() & _outside(stay, older, _ratios(stay, older), shams, signs).items())
         for metric, sign in signs.items():
-            statements[metric] = Statement("higher" if sign > 0 else "lower", round(stay.evidence.seconds, 2))
+            if _began_at_the_move(stay, metric, ratios[metric].log_value):
+                statements[metric] = Statement(
+                    "higher" if sign > 0 else "lower", round(stay.evidence.seconds, 2)
+                )
     if standing := [it for it in standing if it in ratios]:
         statements |= _followed(stay, earlier[0], ratios, shams, {it: statements[it] for it in standing})
     return SoFar(*statements.values())
@@ -111,10 +114,18 @@ def compile_so_far(stay: Stay) -> None:
         [Shams.of(Sums.of(stay.tallies, evidence.lessons), 0, motion_of(evidence), stay.slice_s)]
     )
     _followed(stay, before, _ratios(stay, before), shams, {"hit_rate": Statement("higher")})
+    _began_at_the_move(stay, "hit_rate", 1.0)
+    _turning_point(*Sums.of(stay.tallies, evidence.lessons), np.array([0]), 1.0, 1.0)
 
 
 def _ratios(stay: Stay, before: Before) -> dict[str, Estimate]:
     return ratios_between(stay.evidence.mean, before.evidence.end, stay.evidence.lessons.profile)
+
+
+def _began_at_the_move(stay: Stay, metric: str, change: float) -> bool:
+    """Whether the first half of the stay has half of this change. If not, the jet may have stepped by itself since."""
+    size, sums = len(stay.tallies), Sums.of(stay.tallies, stay.evidence.lessons)
+    return _contrast_of(*sums, np.array(FACTORS[metric]), (0, size), (0, size // 2))[0] / change > -0.5
 
 
 def _may_be_upset(before: Before, move_s: float, age_s: float) -> bool:
@@ -152,40 +163,39 @@ def _followed(
     stay: Stay, before: Before, ratios: dict[str, Estimate], shams: Record, standing: dict[str, Statement]
 ) -> dict[str, Statement]:
     """What has become of these directions."""
-    sums, motion, size = (
-        Sums.of(stay.tallies, stay.evidence.lessons),
-        motion_of(before.evidence),
-        len(stay.tallies),
-    )
-    newest, away = (
-        np.maximum(np.round(it / stay.slice_s), 1).astype(np.int64) for it in (_NEWEST_S, _AWAY_S)
-    )
-    variances = motion.variances(newest * stay.slice_s), motion.variances(away * stay.slice_s)
-    half = np.array([max(size // 2, 1) * stay.slice_s])
-    wander = motion.variances(half)[:, 0] - motion.walk * half / 3
+    sums, motion = Sums.of(stay.tallies, stay.evidence.lessons), motion_of(before.evidence)
+    newest, away = in_slices(_NEWEST_S, stay.slice_s), in_slices(_AWAY_S, stay.slice_s)
+    of_newest, of_away = motion.variances(newest * stay.slice_s), motion.variances(away * stay.slice_s)
+    of_pairs = of_newest[:, :, None] + of_away[:, None]
+    of_half = motion._replace(walk=0 * motion.walk).variances(np.array([stay.age_s / 2]))
     bar, found = RETURN_DEVIATIONS * shams.widening(GAP_S), {}
     for metric, statement in standing.items():
-        sign, factors = _SIGNS[statement.call], np.array(FACTORS[metric])
-        change = sign * ratios[metric].log_value
-        sureness, place, later, counting = _return(
-            *sums, factors, sign, change, newest, away, *variances, motion.walk * stay.slice_s
-        )
-        has_faded = stay.age_s > STATED_BY_S and (
-            later < LEANING_DEVIATIONS * math.sqrt(counting + wander[factors].sum()) < math.inf
-        )
+        sign, factors, change = _SIGNS[statement.call], np.array(FACTORS[metric]), ratios[metric].log_value
+        jet = of_pairs[factors].sum(axis=0), motion.walk[factors].sum() * stay.slice_s
+        sureness, later, counting = _return(*sums, factors, change, sign, newest, away, *jet)
+        leaning = LEANING_DEVIATIONS * math.sqrt(counting + of_half[factors].sum())
+        has_faded = stay.age_s > STATED_BY_S and later < leaning < math.inf
         if sureness > (FADED_DEVIATIONS if has_faded else bar):
-            found[metric] = Statement("gone_back", round(place * stay.slice_s, 2))
-        elif has_faded:
-            found[metric] = Statement()
+            found[metric] = Statement(
+                "gone_back", round(_turning_point(*sums, factors, change, sign) * stay.slice_s, 2)
+            )
         else:
-            found[metric] = Statement(statement.call, round(stay.evidence.seconds, 2))
+            found[metric] = (
+                Statement() if has_faded else Statement(statement.call, round(stay.evidence.seconds, 2))
+            )
     return found
 
 
-@kernel(inline="always")
-def _log_share(counts: Floats, first: int, end: int) -> float:
-    events, trials = counts[EVENTS, end] - counts[EVENTS, first], counts[TRIALS, end] - counts[TRIALS, first]
-    return float(np.log((events + 0.5) / (trials + 0.5)))
+@kernel(nogil=False)
+def _contrast_of(
+    counts: Floats, dispersions: Floats, factors: Floats, old: tuple[int, int], new: tuple[int, int]
+) -> tuple[float, float]:
+    """`contrast`, for a metric."""
+    log_ratio = variance = 0.0
+    for factor in factors:
+        own, counting = contrast(counts[factor], dispersions[factor], old, new)
+        log_ratio, variance = log_ratio + own, variance + counting
+    return log_ratio, variance
 
 
 @kernel(nogil=False)
@@ -193,42 +203,43 @@ def _return(
     counts: Floats,
     dispersions: Floats,
     factors: Floats,
-    sign: float,
     change: float,
-    newest: Floats,
-    away: Floats,
-    newest_variances: Floats,
-    away_variances: Floats,
-    walks: Floats,
-) -> tuple[float, int, float, float]:
-    """The surest return of a metric whose mean lies `change` from its old level: its deviations, and its slice.
+    sign: float,
+    newest: Table,
+    away: Table,
+    variances: Floats,
+    walk: float,
+) -> tuple[float, float, float]:
+    """The deviations of the surest return of a metric whose mean lies `change` from its old level.
 
-    It has returned if the newest slices are over half way back from the first ones of the stay, or from those just
-    before them. Also gives how far the later half of the stay lies from the old level, and the counting variance of that.
+    The `newest` slices must be over half way back from all those before them. How sure that is, is measured against the
+    first slices of the stay and against those just before, for each length `away`. `variances` are the jet's, for each
+    pair of lengths. Also gives how far the later half of the stay lies from the old level, and its counting variance.
     """
-    size, surest, place = counts.shape[2] - 1, 0.0, 0
-    for recent, length in enumerate(newest):
-        split, level = size - length, change
-        if split < 1:
-            break
-        for factor in factors:
-            level += sign * (_log_share(counts[factor], split, size) - _log_share(counts[factor], 0, size))
-        for option, reach in enumerate(away):
-            if option and reach > split:
-                break
-            for first in (0, max(split - reach, 0)):
-                end, fall, variance = min(first + reach, split), 0.0, 0.0
-                for factor in factors:
-                    log_ratio, counting = contrast(
-                        counts[factor], dispersions[factor], (first, end), (split, size)
-                    )
-                    fall -= sign * log_ratio
-                    variance += counting + walks[factor] * (split - end)
-                    variance += newest_variances[factor, recent] + away_variances[factor, option]
-                if fall > level and fall / np.sqrt(variance) > surest:
-                    surest, place = fall / np.sqrt(variance), split
-    later, of_later = change, 0.0
-    for factor in factors:
-        log_ratio, counting = contrast(counts[factor], dispersions[factor], (0, size), (size // 2, size))
-        later, of_later = later + sign * log_ratio, of_later + counting
-    return surest, place, later, of_later
+    size, surest = counts.shape[2] - 1, 0.0
+    for recent, length in enumerate(newest[newest < size]):
+        split = size - length
+        now = sign * (change + _contrast_of(counts, dispersions, factors, (0, size), (split, size))[0])
+        then = sign * (change + _contrast_of(counts, dispersions, factors, (0, size), (0, split))[0])
+        if 2 * now < then:
+            for option, reach in enumerate(away):
+                for first in (0, max(split - reach, 0)):
+                    end = min(first + reach, split)
+                    rise, counting = _contrast_of(counts, dispersions, factors, (first, end), (split, size))
+                    variance = counting + variances[recent, option] + walk * (split - end)
+                    surest = max(surest, (-sign * rise - LEAST_RETURN) / np.sqrt(variance))
+                if 2 * reach > split:
+                    break
+    rise, counting = _contrast_of(counts, dispersions, factors, (0, size), (size // 2, size))
+    return surest, sign * (change + rise), counting
+
+
+@kernel(nogil=False)
+def _turning_point(counts: Floats, dispersions: Floats, factors: Floats, change: float, sign: float) -> int:
+    """How many of the first slices were away from the old level, if all the others are back at it."""
+    size, surest, place = counts.shape[2] - 1, 0.0, 1
+    for split in range(1, size):
+        then = sign * (change + _contrast_of(counts, dispersions, factors, (0, size), (0, split))[0])
+        if then * np.sqrt(counts[0, SEEN, split]) > surest:
+            surest, place = then * np.sqrt(counts[0, SEEN, split]), split
+    return place
