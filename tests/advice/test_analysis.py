@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from beamloop.advice.question import Question, answer
+from beamloop.advice.answering import answer
+from beamloop.advice.question import Question
 from beamloop.advice.wording import with_words
 from beamloop.model.results import Advice, GeometryAdvice, Measured
 from beamloop.science.cell import Cell, parse_cell

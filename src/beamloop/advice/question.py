@@ -27,10 +27,3 @@ class Answer(NamedTuple):
     advice: Advice
     searched: tuple[str, ...] | None  # The cells that a search found. None if there was no search.
     cpu_s: float
-
-
-def answer(question: Question) -> Answer:
-    """For the background process."""
-    from beamloop.advice.analysis import analyse
-
-    return analyse(question)

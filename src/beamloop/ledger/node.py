@@ -15,7 +15,7 @@ from typing import NoReturn
 import msgspec
 import numpy as np
 
-from beamloop.advice.question import answer
+from beamloop.advice.answering import answer
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY

@@ -18,7 +18,7 @@ import numpy.typing as npt
 
 from beamloop.errors import InputError
 from beamloop.model.records import CRYSTAL, Table
-from beamloop.refine.child import Request, serve
+from beamloop.net.children import Request, serve
 from beamloop.science.cell import Cell, Matrix, parse_cell
 from beamloop.science.resolution import resolution_a
 

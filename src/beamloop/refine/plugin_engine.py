@@ -17,7 +17,7 @@ import numpy as np
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import CRYSTAL, Table
-from beamloop.refine.child import Child
+from beamloop.net.children import Child
 from beamloop.refine.plugin import Frame
 from beamloop.refine.protocol import Hit
 from beamloop.refine.time_limit import within

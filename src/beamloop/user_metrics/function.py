@@ -23,7 +23,7 @@ import xxhash
 from beamloop.errors import InputError
 from beamloop.model.records import PEAK, ROW
 from beamloop.model.user_metrics import Cause
-from beamloop.refine.child import Request, serve
+from beamloop.net.children import Request, serve
 
 SHAPE = struct.Struct("<II")
 _LARGEST = 1e100  # Its square can still be summed.

@@ -9,7 +9,7 @@ import msgspec
 from beamloop.config.metrics import MetricConfig
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import Records
-from beamloop.refine.child import Child
+from beamloop.net.children import Child
 from beamloop.user_metrics.function import SHAPE, Ask, Failure, Loaded
 from beamloop.user_metrics.own_time import own_timeout
 

@@ -1,4 +1,4 @@
-"""A child process that runs somebody else's code, and answers one request at a time through a pair of pipes.
+"""A child process that answers one request at a time through a pair of pipes.
 
 `Child` is the parent's end, and `serve` the child's. The child ends with its parent, with whatever it started.
 """
@@ -37,9 +37,10 @@ class Child:
         self._process = process
 
     @classmethod
-    async def start(cls, module: str, arguments: Sequence[str], folder: Path) -> Self:
-        """`module` calls `serve`. It can import the modules that lie in `folder`."""
-        command, pipe = (sys.executable, "-m", module, *arguments), asyncio.subprocess.PIPE
+    async def start(cls, module: str, arguments: Sequence[str] = (), folder: Path | None = None) -> Self:
+        """`module` calls `serve`. It can import the modules that lie in `folder`, if one is given."""
+        safe_path = () if folder else ("-P",)
+        command, pipe = (sys.executable, *safe_path, "-m", module, *arguments), asyncio.subprocess.PIPE
         return cls(await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, cwd=folder))
 
     @property
