@@ -15,7 +15,7 @@ from beamloop.sim.seeded.sweep import failures_of
 # In the last two, coverage once fell when the store and the ledgers were lost together.
 SEEDS = [*range(8), 22929, 3942, 8903, HARSH_FROM + 8, HARSH_FROM + 19]
 SEEDS += [CHANGES_FROM, CHANGES_FROM + 1]  # Nodes are added and retired.
-SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # Disks may fill with pixels. In one, rows go ahead at once.
+SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # The edge may lack network or disk. In one, rows go ahead at once.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -44,9 +44,11 @@ def rig_for(cluster_file: Path, addresses: Iterator[str], emulate_link: bool) ->
 def start_processes(rig: Rig, machine: str | None) -> None:
     """The nodes of one machine, or all of them, and the lanes of each of those edge nodes."""
     nodes = [node for node in rig.cluster.node if machine in (None, node.machine)]
+    wanted = read_secrets(rig.cluster_file.parent).scenario.nodes
+    for edge in (node for node in nodes if node.role == "edge"):
+        rig.set_conditions(edge.name, mbit_s=wanted.edge_mbit_s, disk_mb_s=wanted.edge_disk_mb_s)
     rig.start_all(nodes)
-    lanes_per_edge = read_secrets(rig.cluster_file.parent).scenario.nodes.lanes_per_edge
-    for lane, edge in enumerate(rig.cluster.nodes("edge") * lanes_per_edge):
+    for lane, edge in enumerate(rig.cluster.nodes("edge") * wanted.lanes_per_edge):
         if edge in nodes:
             rig.start(
                 f"lane{lane}",

@@ -17,6 +17,8 @@ class Conditions(msgspec.Struct, frozen=True):
     disk_full: bool = False
     disk_error: bool = False
     sync_ms: float = 0.0
+    mbit_s: float | None = None  # These two are read only when the node starts.
+    disk_mb_s: float | None = None
     clock_offset_s: float = 0.0
     clock_drift_ppm: float = 0.0
 

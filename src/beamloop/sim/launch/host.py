@@ -1,6 +1,7 @@
 """A real host that reaches the other site through the emulated link, and obeys its `Conditions`."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable
@@ -14,9 +15,10 @@ from beamloop.net.access import addresses_across, credentials_of, folder_of, mem
 from beamloop.net.calls import running_background
 from beamloop.net.host import Connection, Digest, Disk, Handler
 from beamloop.net.real import CONNECT_TIMEOUT_S, RealHost, spawn
-from beamloop.net.wire import Buffer, Message, Packet
+from beamloop.net.wire import Buffer, Message, Packet, as_bytes
 from beamloop.sim.launch.conditions import POLL_S, Conditions, Routes, Told
 from beamloop.sim.launch.disk import FaultyDisk
+from beamloop.sim.launch.throttle import Throttle, ThrottledConnection
 
 
 class RigHost(RealHost):
@@ -31,10 +33,13 @@ class RigHost(RealHost):
         self._journal = rig_folder / f"{node.name}.synced"
         self._peers = addresses_across(cluster, True) | addresses_across(cluster, False)
         self._drifted_s, self._drift_at = 0.0, time.monotonic()
+        mbit_s = self.conditions().mbit_s
+        self._network = (Throttle(mbit_s * 125_000), Throttle(mbit_s * 125_000)) if mbit_s else None
 
     @cached_property
     def disk(self) -> Disk:
-        return FaultyDisk(self._data, self._journal, self.conditions)
+        kind = _ThrottledDisk if self.conditions().disk_mb_s else FaultyDisk
+        return kind(self._data, self._journal, self.conditions)
 
     def now(self) -> float:
         now = time.monotonic()
@@ -53,14 +58,18 @@ class RigHost(RealHost):
             if time.monotonic() > deadline:
                 raise Unreachable(f"Cannot reach {address}: no answer.")
             await asyncio.sleep(0.1)
-        return _Cuttable(await super().connect(address, threaded=threaded, bulk=bulk), self.conditions)
+        return self._wrapped(await super().connect(address, threaded=threaded, bulk=bulk))
+
+    def _wrapped(self, connection: Connection) -> Connection:
+        throttled = ThrottledConnection(connection, *self._network) if self._network else connection
+        return _Cuttable(throttled, self.conditions)
 
     @asynccontextmanager
     async def listen(
         self, address: str, handler: Handler, *, digest: Digest | None = None
     ) -> AsyncIterator[None]:
         async def cuttable(connection: Connection) -> None:
-            with closing(_Cuttable(connection, self.conditions)) as wrapped:
+            with closing(self._wrapped(connection)) as wrapped:
                 await handler(wrapped)
             await wrapped.drain()
 
@@ -68,6 +77,20 @@ class RigHost(RealHost):
         async with super().listen(address, cuttable if digest is None else handler, digest=digest):
             with running_background(handler if digest is None else None, spawn):
                 yield
+
+
+class _ThrottledDisk(FaultyDisk):
+    def __init__(self, folder: Path, journal: Path, conditions: Callable[[], Conditions]) -> None:
+        super().__init__(folder, journal, conditions)
+        self._throttle = Throttle(1e6 * (conditions().disk_mb_s or math.inf))
+
+    def append(self, name: str, *parts: Buffer) -> None:
+        time.sleep(self._throttle.wait_s(sum(len(as_bytes(part)) for part in parts)))
+        super().append(name, *parts)
+
+    def replace(self, name: str, *parts: Buffer) -> None:
+        time.sleep(self._throttle.wait_s(sum(len(as_bytes(part)) for part in parts)))
+        super().replace(name, *parts)
 
 
 class _Cuttable:

@@ -11,7 +11,7 @@ from beamloop.config.cluster import Cluster, Node, Role
 from beamloop.sim.checks.record import Json
 from beamloop.sim.virtual import World
 
-ROWS_FROM = 10_000_000  # Seeds from here on may also fill every edge disk with pixels.
+ROWS_FROM = 10_000_000  # Seeds from here on may also leave the edge too little network or disk.
 _STOPPING = ("kill", "power_loss", "pause", "wipe", "rollback", "corrupt", "blackout")
 DESTROYING = ("wipe", "rollback", "corrupt")
 _OTHERS = (
@@ -48,7 +48,7 @@ class Faults:
         # Each run allows a part of the kinds, so that rare combinations are not drowned by the others.
         self._kinds = focus.kinds or self._random.sample(_STOPPING + _OTHERS, self._random.randint(2, 10))
         if not focus.kinds and world.seed >= ROWS_FROM:
-            self._kinds = [*self._kinds, "disks_full_of_pixels"]
+            self._kinds = [*self._kinds, "disks_full_of_pixels", "narrow_network", "narrow_disks"]
         self._targets = [node for node in cluster.node if node.role in focus.roles or not focus.roles]
         for node in self._targets:
             world.disks[node.name].sync_s = focus.sync_s or world.disks[node.name].sync_s
@@ -166,6 +166,10 @@ class Faults:
             case "disks_full_of_pixels":  # Every edge disk is left with room for rows alone.
                 for its in (filled := [world.disks[it.name] for it in self._cluster.nodes("edge")]):
                     its.capacity_bytes = round(1.35 * sum(its.sizes().values()))
+            case "narrow_network" | "narrow_disks":
+                limits = world.network.narrow if kind == "narrow_network" else world.disk_bytes_per_s
+                for edge in self._cluster.nodes("edge"):
+                    limits[edge.name] = self._random.choice((5e3, 10e3, 30e3))
             case "disk_error":
                 disk.failing = True
             case "disk_slow":
@@ -176,6 +180,8 @@ class Faults:
         world.heal(cuts)
         world.set_link_down(False)
         world.network.extra_delay_s.pop(name, None)
+        if kind in ("narrow_network", "narrow_disks"):
+            limits.clear()
         healthy = type(disk)()
         for its in filled:
             its.capacity_bytes = healthy.capacity_bytes

@@ -13,6 +13,7 @@ from beamloop.net.host import Digest
 from beamloop.net.transport.inbox import Inbox
 
 WINDOW_BYTES = 4 << 20  # `drain` waits while more than this is on its way.
+SMALL_BYTES = 256  # On a narrow path, such a packet passes those of other connections.
 LOCAL_DELAY_S = (0.0001, 0.0006)
 
 
@@ -35,6 +36,10 @@ class Network:
         self.cuts: set[tuple[str, str]] = set()  # (from, to)
         self.extra_delay_s: dict[str, float] = {}  # Up to this much is added to what a host sends.
         self.largest_bytes: dict[str, int] = {}  # A larger packet to this host waits, as at a cut.
+        self.narrow: dict[
+            str, float
+        ] = {}  # The bytes a second that each of these hosts may send to the others.
+        self._narrow_until: dict[str, float] = {}
         self.outside = contextvars.Context()  # Packets travel on while their sender is paused or dead.
         self._random = random
         self._stalled: list[VirtualConnection] = []
@@ -47,6 +52,9 @@ class Network:
         link, at = self.link, self.loop.time() + self._random.uniform(*LOCAL_DELAY_S)
         if source in self.extra_delay_s:
             at += self._random.uniform(0, self.extra_delay_s[source])
+        if source in self.narrow and target in self.narrow and size > SMALL_BYTES:
+            at = max(at, self._narrow_until.get(source, 0.0)) + size / self.narrow[source]
+            self._narrow_until[source] = at
         if (outward := target in link.remote) == (source in link.remote):
             return at
         link.carried_bytes += size

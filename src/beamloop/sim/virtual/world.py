@@ -52,9 +52,13 @@ class VirtualHost:
         """The work happens at one instant, but its syncs take hold only when their time has passed."""
         self._check_alive()
         self.disk.begin_call()
+        bytes_per_s = self._world.disk_bytes_per_s.get(self.name)
+        free_bytes = self.disk.free_bytes() if bytes_per_s else 0
         try:
             return function(*arguments)
         finally:
+            if bytes_per_s:
+                self.disk.busy_s += max(free_bytes - self.disk.free_bytes(), 0) / bytes_per_s
             deferred = self.disk.defer_syncs()
             await asyncio.sleep((0.0001 + self.disk.busy_s) * self._world.random.uniform(0.5, 1.5))
             self._check_alive()
@@ -150,6 +154,7 @@ class World:
         self.network = Network(self.loop, self.random)
         self.link = self.network.link
         self.disks: defaultdict[str, VirtualDisk] = defaultdict(VirtualDisk)
+        self.disk_bytes_per_s: dict[str, float] = {}  # What these hosts' disks write.
         self.hosts: dict[str, VirtualHost] = {}  # Those that are running.
         self.listeners: dict[str, _Listener] = {}
         self.owners: dict[str, str] = {}  # The host that last listened on each address.
