@@ -1,6 +1,6 @@
 """A surge with more pixels than the edge's network or disks carry: `python -m benchmarks.shortage network|disk TIMES`.
 
-It runs a drill of 1024 x 1024 frames at 2,500 Hz on four uneven lanes, which needs about 12 cores and 10 GB of disk.
+It runs a drill of 1024 x 1024 frames at 2,500 Hz on four uneven lanes, which needs over 16 cores and 10 GB of disk.
 """
 
 import json
@@ -47,9 +47,8 @@ def figures(out: Path, times: float) -> str:
     kept = np.count_nonzero((saved["hit"] > 0) & (saved["copies"] > 0)) / hit.sum()
     after = truth[truth["t"] > CALM_S + 2]
     p99_s = (
-        json.loads((out / "report.json").read_text())
-        .get("figures", {})
-        .get("capture_to_viewer_p99_s", np.nan)
+        json.loads((out / "report.json").read_text()).get("figures", {}).get("capture_to_viewer_p99_s")
+        or np.inf
     )
     pixels = {state: sum(it["pixels"][state] for it in edges) for state in edges[0]["pixels"]}
     return (

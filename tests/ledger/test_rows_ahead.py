@@ -16,6 +16,7 @@ from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId, Kind
 from beamloop.model.results import PixelCopies
+from beamloop.storage.writer import Writer
 from tests.ledger.hutch import RATE_HZ, READER, Hutch, frame_records, is_hit, is_indexable
 from tests.ledger.test_failover import listed
 
@@ -80,6 +81,32 @@ def test_an_epoch_is_final_as_soon_as_its_pixels_have_followed():
         await hutch.until(lambda: hutch.seen.results[0].state == "final", 2)
         assert hutch.seen.results[0].edge.pixels == PixelCopies(two=len(whole) + len(AHEAD_HITS))
         assert not any("pixels:" in warning for warning in hutch.seen.results[0].warnings)
+
+    hutch.run(story)
+
+
+def test_pixels_on_one_node_are_never_called_lost_and_do_not_keep_frames_from_being_missing(monkeypatch):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    kept, absent = AHEAD[:200], np.arange(600, 700)
+
+    async def story():
+        hutch.unsent = lambda frames: np.isin(frames, AHEAD) | np.isin(frames, absent)
+        await hutch.until(lambda: hutch.captured > absent[-1])
+        batch = await writers[0].keep([frame_records(kept)], apart=True)
+        await hutch.log.save(replace(frame_records(AHEAD), kind=Kind.ROWS))
+        hutch.change()
+        await asyncio.sleep(1)
+        hutch.beam_on = False
+        await asyncio.sleep(70)
+        result, one = hutch.seen.results[0], is_hit(kept).sum()
+        assert (result.state, result.edge.missing) == ("closed", len(absent))
+        assert result.edge.pixels == PixelCopies(result.edge.pixels.two, one, len(AHEAD_HITS) - one)
+        writers[0].deferred.discard(batch)  # Repair copies it.
+        await hutch.until(lambda: hutch.seen.results[0].state == "final", 10)
+        assert hutch.seen.results[0].edge.pixels == PixelCopies(
+            result.edge.pixels.two + one, lost=len(AHEAD_HITS) - one
+        )
 
     hutch.run(story)
 

@@ -198,6 +198,8 @@ class Holdings(Message, frozen=True):
     earlier: str | msgspec.UnsetType = msgspec.UNSET
     failed: bool = False  # Its disk has. It gives what it can still read, but counts as no copy.
     takes_rows: bool = False  # It can store more rows, whether or not it is `accepting`.
+    # Batches whose second copies it has put off, so that none of them is acknowledged.
+    deferred: BatchSet = msgspec.field(default_factory=BatchSet)
 
 
 class AskEarlier(Message, frozen=True):

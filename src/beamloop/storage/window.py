@@ -42,7 +42,9 @@ class Window:
 
     @property
     def fewest_blocks(self) -> int:
-        """So many may be unanswered whatever its size. There are more until the first answer."""
+        """So many may be unanswered whatever its size. There are more until the first answer, and one if two queue."""
+        if self._answer_s > 3 * self.target_s:
+            return 1
         return FEWEST_BLOCKS if self._answer_s else FIRST_BLOCKS
 
     def has_room(self, fewest_blocks: float) -> bool:

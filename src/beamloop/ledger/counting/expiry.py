@@ -56,7 +56,7 @@ async def _has_all_saved(accounts: LedgerState, edge_log: LogClient) -> bool:
     """Whether this ledger has taken every frame that was acknowledged when it asked.
 
     Such a frame is on two nodes, so some may be silent. A batch that only one node shows may be among them, and counts
-    once its other holder is heard or repair has copied it.
+    once its other holder is heard or repair has copied it. One whose second copy was put off is not.
     """
     holdings = await edge_log.holdings(HOLDINGS_TIMEOUT_S)
     silent, following = {name for name, held in holdings.items() if held is None}, accounts.following
@@ -65,6 +65,7 @@ async def _has_all_saved(accounts: LedgerState, edge_log: LogClient) -> bool:
     ):
         return False
     unread = of_kind(BatchSet.union(held.batches for held in holdings.values() if held), *FRAME_KINDS)
+    unread -= BatchSet.union(held.deferred for held in holdings.values() if held)
     with suppress(TimeoutError):
         async with asyncio.timeout(ASK_AGAIN_S):
             while unread := unread - accounts.reports.accepted - accounts.following.deferred:

@@ -21,11 +21,14 @@ class Throttle:
         self.bytes_per_s = bytes_per_s
         self._free_at, self._lock = 0.0, threading.Lock()
 
-    def wait_s(self, size_bytes: float) -> float:
-        """Until these bytes have passed, behind all that came before. A timer that was late costs no capacity."""
+    def wait_s(self, size_bytes: float, *, arrived: bool = False) -> float:
+        """Until these bytes have passed, behind all that came before. A timer that was late costs no capacity.
+
+        `arrived`: they were passing while their sender sent them, if nothing else was.
+        """
         with self._lock:
-            now = time.monotonic()
-            self._free_at = max(self._free_at, now - CHUNK_S) + size_bytes / self.bytes_per_s
+            now, takes_s = time.monotonic(), size_bytes / self.bytes_per_s
+            self._free_at = max(self._free_at, now - CHUNK_S - takes_s * arrived) + takes_s
             return max(self._free_at - now, 0.0)
 
     async def carry(self, size_bytes: float) -> None:
@@ -66,7 +69,8 @@ class ThrottledConnection:
 
     async def _receive(self) -> Packet:
         packet = await self._connection.receive()
-        await self._inward.carry(_BODY_BYTES + len(packet.payload))
+        if wait_s := self._inward.wait_s(_BODY_BYTES + len(packet.payload), arrived=True):
+            await asyncio.sleep(wait_s)
         return packet
 
     def _hold(self, size_bytes: int, action: Callable[[], None]) -> None:

@@ -1,0 +1,68 @@
+# Rows go ahead of their pixels
+
+## The problem
+
+A verdict needs 2 KB of a hit's 1.15 MB, and the two shared one fate. With the edge's disks full there was no count or verdict. On a network
+that carried a fifth of a surge, 77% of the frames were counted and 44% of the hits kept any pixels, though their own disks had room.
+
+## The decision
+
+- **The record stays whole.** Once one is late, the lane also sends rows and peaks alone (`edge/sending/rows_ahead.py`). Either counts a frame, and only the whole acknowledges it.
+- **One window of bytes** (`storage/window.py`) serves lane to node and node to partner. It replaced a limit with trials, and a second window for paths away from home.
+- **On a full network the first copy stays on the lane's node** (`storage/second_copies.py`). Half a second's worth of new batches goes first. The rest has its own
+  stream and is copied in order. Newest first throughout would split what each node holds into thousands of ranges, which every poll carries over that network.
+- **A raw block that finds no room** has its rows saved, and its record is handed back. So raw lanes need no rules of their own, and keep pixels for 60 s instead of 5.
+- **The ledger asks the nodes for batches with one copy** (`ledger/counting/single_copies.py`). Otherwise it would call their pixels lost after 60 s.
+
+Rejected on paper: one id for both parts, since repair would take a copy of the rows for a copy of the pixels; a content-addressed store, since a shift
+would need 4 GB of hashes; and leaving single copies to repair, which copies at full speed.
+
+## Figures
+
+In virtual time, with the fault tests' own links, disks and seeds. A range is over seeds.
+
+| Run | Before | Now |
+|---|---|---|
+| Network at 5.6 times, hits of 40 KB: counted within 1 s; fresh | 41 to 43%; 96 to 98% | All, p99 0.14 s; 100% |
+| The same: network used for pixels; acknowledged within 1 s after the surge | 91 to 93%; 78 to 93% | 92%; 100% |
+| Network at 20 times, hits of 10 KB, one queue for all connections: fresh; used; hits with a copy | 15%; 95.5%; not measured | 89%; 94%; all |
+| Disks at a third, hits of 3 KB: used for whole records | 94 to 104% | 92 to 100% |
+| Lanes at ten times their processors, 18 seeds: under 99% fresh | 4, before the change of stretches below | None |
+
+On real processes (AMD EPYC), with the disks full and an archive machine or the link away, results were stale for 0 of 20 s and three moves got three verdicts.
+
+The surge below has 1024 x 1024 frames at 2,500 Hz. Each is one run on 16 hardware threads, beside another drill on the same disk, and **that was too few**: lanes
+dropped frames unreduced. The network rows of `benchmarks/shortage.py` also had an emulator that made each packet cross twice, which is mended.
+
+| Bottleneck | Fresh | Counted | p99 to viewer | Used for acknowledged pixels | Hits with a copy |
+|---|---|---|---|---|---|
+| Kernel's limit on the network, 5.4 times | 100% | 87% | | 77% | 68% |
+| Network, 2, 7 and 30 times | 57, 100, 99% | 78, 77, 74% | 7.1, 0.8, 2.8 s | 52, 30, 29% | 69, 61, 88% |
+| Disks, 7 and 30 times | 100, 19% | 95, 34% | 0.6, 14 s | 75, 25% | 18, 2% |
+
+With frames of 512 x 512 and a quarter of that network, on six busy cores, all frames were counted, all hits had a copy, and the network was 48% used for pixels.
+The rest is probably tables: each node sends each of its followers the rows that went ahead, its partner's, and its records' again. That was not measured.
+At 30 times the disks, one block takes a disk 0.35 s, and rows and commands wait for whole blocks. A window now falls to one block there, which was not run again.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| Every late row goes | With hits of 3 KB, rows took the disk: 39% was left for whole records, against over 90% |
+| Rows get a 16th of the bytes, added to the old rules | It passed all but one test, but counted 35% at 20 times, and the lane grew |
+| All rows or an eighth, in the order of the reducer's queue | It cost the disks up to 14%. Only each period's opening, unless its record has just left, costs about 3% |
+| A window of what was answered in the last 0.15 s | It needs no state, but swung between answers of 0.1 and 0.35 s, since disks answer in groups. They were 85 to 99% used. Moving it by 0.4 of its error gives 92 to 100% |
+| New second copies may fill three windows | Where all connections share one queue, rows waited behind them: p99 3 s, against 0.5 s when they wait in the node |
+| No rule at all for paths away from home | A hiccup of 0.7 s lasted over 6 s. A lower target, and a floor that all such paths share, end it in about 1 s |
+| Always finishing a stretch to 28 ms | Fresh in 18 of 18 seeds at ten times, against 14. It cost 3 blocks after an outage, so it holds only while frames are being lost |
+| Probes for large packets during a surge | They took up to a tenth of a narrow link, so they rest while second copies cross |
+
+Records keep the order of the reducer's queue. An order by age would be a second class, and with small hits it is the whole records that keep results fresh. That is reasoning, not a run.
+Sending raw when the reducer is behind stays, since frames-in-place.md measured a gain. Its two rules that had none above the noise are gone.
+
+## What remains
+
+- When processors are short, whole frames are dropped. Finding peaks first needs the reducer split in two, with a second queue for compressing.
+- The feed could leave out a batch until its second copy is made, and a second report could do without its table.
+- Slow disks keep two copies of fewer hits, rather than one copy of more. Nor is one copy kept while no partner has room.
+- A gateway whose buffer is full is stale for 10 s before it drops pixels, since the detector may hold the images. It does not read the detector's buffer.
