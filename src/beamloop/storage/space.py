@@ -71,7 +71,7 @@ class Space:
     @property
     def excess_bytes(self) -> int:
         """What should be trimmed, if it can be. Up to half of the space, archived pixels stay as spare copies."""
-        return self.used_bytes - min(self._pixels_bytes // 2, MAX_UNTRIMMED_BYTES)
+        return self.used_bytes - min((self.used_bytes + self.room_bytes) // 2, MAX_UNTRIMMED_BYTES)
 
     @property
     def pinned_share(self) -> float:
