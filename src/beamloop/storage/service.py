@@ -249,6 +249,7 @@ class Storage:
             earlier=(self.earlier.digest if self.earlier else "") or UNSET,
             failed=self.log.failed,
             takes_rows=self.log.takes_rows,
+            deferred=self.writer.deferred,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:
