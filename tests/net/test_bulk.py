@@ -1,7 +1,9 @@
 """Connections whose bytes another thread handles, and payloads that carry their own checksums."""
 
 import asyncio
+import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import numpy as np
@@ -12,6 +14,9 @@ from beamloop.model.records import BatchId
 from beamloop.net import wire
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.corruption import corruption_alarms
+from beamloop.net.transport.channel import Tls, TlsChannel
+from beamloop.net.transport.tls_loop import CompiledTls
+from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.storage.batch import Batch
 from beamloop.storage.protocol import CopyBatches
 from tests.net.test_hosts import EchoForTest, echo_router, run  # noqa: F401
@@ -53,6 +58,32 @@ def test_more_than_the_queues_hold_comes_through_in_order_and_a_closed_peer_is_n
             await connection.receive()
 
     run(story)
+
+
+@pytest.mark.parametrize("compiled", [False, True])
+def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path, monkeypatch, compiled):
+    make_credentials(tmp_path / "keys")
+    keys, data = Credentials(tmp_path / "keys"), memoryview(np.random.default_rng(0).bytes(20_000_001))
+    monkeypatch.setattr(TlsChannel, "for_large", CompiledTls if compiled else Tls)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(4) as threads:
+        near = TlsChannel(
+            socket.create_connection(listener.getsockname()), keys.dialling_tls, listening=False
+        )
+        far = TlsChannel(listener.accept()[0], keys.listening_tls, listening=True)
+        with near.socket, far.socket:
+            list(threads.map(TlsChannel.open, (near, far)))
+            got = [bytearray(len(data)), bytearray(len(data))]
+            work = [
+                threads.submit(end.send, [data[:5], data[5:70_000], data[70_000:]]) for end in (near, far)
+            ]
+            work += [
+                threads.submit(end.fill, memoryview(it)) for end, it in zip((near, far), got, strict=True)
+            ]
+            assert [it.result() for it in work] and got == [data, data]
+            near.send([data[:100]])
+            socket.socket.shutdown(near.socket, socket.SHUT_RDWR)
+            with pytest.raises(OSError, match=r"closed|ended|EOF"):
+                far.fill(memoryview(got[0]))
 
 
 def test_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, monkeypatch):  # noqa: F811

@@ -5,7 +5,8 @@ from random import Random
 
 import pytest
 
-from beamloop.storage.segments.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes
+from beamloop.storage.segments.parity import PAGE_BYTES, Parity, _add_pages, covers, mend, parity_bytes
+from beamloop.storage.segments.parity_loop import add_pages
 
 SIZES = [1, 300, PAGE_BYTES, 100_000, 1 << 20, 3_333_333]
 
@@ -43,6 +44,14 @@ def test_a_flip_in_any_byte_of_the_parity_s_header_or_checksums_does_not_stop_th
     data, parity = written(10_000)
     for place in range(32 + 3 * 8):
         assert mend(flipped(data, [50_000]), flipped(parity, [8 * place + place % 8])) == data
+
+
+@pytest.mark.parametrize("compiled", [False, True])
+def test_the_stored_bytes_are_those_of_release_0_4_however_they_are_made(monkeypatch, compiled):
+    monkeypatch.setattr(Parity, "add_pages", staticmethod(add_pages if compiled else _add_pages))
+    data, parity = written(9_999_999)
+    (later := Parity()).add_later([data[:77], data[77:]])
+    assert later.pack() == parity and parity[-8:].hex() == "ce9791afdc47e17d"
 
 
 def test_flips_that_cancel_in_the_parity_are_mended():

@@ -54,6 +54,26 @@ def test_the_archive_readers_and_the_scrub_slow_down_and_then_catch_up(monkeypat
     assert site.fewest_copies(site.archives) == 2
 
 
+def test_brief_shortages_do_not_hold_the_archive_back():
+    site, lags = Site(edges=2, archives=2, hit_bytes=16_000), []
+
+    async def stumble():
+        for _ in range(6):
+            site.world.disks["edge0"].sync_s = 0.4
+            await asyncio.sleep(0.4)
+            site.world.disks["edge0"].sync_s = 0.001
+            await asyncio.sleep(1.6)
+            lags.append(count_on(site, "edge1") - count_on(site, "archive0"))
+
+    async def story():
+        await site.start()
+        await site.beam(5)
+        await asyncio.gather(site.beam(12), stumble())
+
+    site.world.run(story())
+    assert max(lags) < count_on(site, "edge1") / 17  # A second's worth.
+
+
 def test_a_lasting_shortage_does_not_let_the_edge_disks_fill(monkeypatch):
     site = Site(edges=2, archives=2, disk_gib=8 / 1024, hit_bytes=16_000)
     monkeypatch.setattr(SendOrder, "overloaded", lambda *_: True)

@@ -53,6 +53,7 @@ from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
 from beamloop.net.large_packets import LargePacketWatch
 from beamloop.storage.commit_times import QUICK_S
+from beamloop.storage.compiled import load_compiled_loops
 from beamloop.storage.second_copies import SecondCopies
 from beamloop.storage.service import Storage
 
@@ -398,4 +399,5 @@ def _load_reducer(cluster: Cluster) -> Reduces:
 
     reducer = reducer_for(cluster)
     require_storable(reducer.geometry)
+    load_compiled_loops()
     return reducer

@@ -14,7 +14,7 @@ MOUNTS = Path("/proc/self/mountinfo")
 
 def device_of(folder: Path) -> str:
     """The name of the folder's file system and of the disks below it. A pool or a file server counts as one disk."""
-    number, source = folder.stat().st_dev, _mount_source(folder.resolve())
+    number, source = folder.stat().st_dev, _mount(folder)[1]
     block = _block_device(number)
     if (
         not block.exists() and Path(source).is_block_device()
@@ -26,6 +26,11 @@ def device_of(folder: Path) -> str:
     if pool_or_server and source not in ("tmpfs", "shm", "overlay", "none"):
         return f"{number}@{pool_or_server[1]}"
     return str(number)
+
+
+def file_system_of(folder: Path) -> str:
+    """Its type, such as `ext4`."""
+    return _mount(folder)[0]
 
 
 def disks_of(device: str) -> set[str]:
@@ -59,10 +64,11 @@ def _disks_below(block: Path) -> set[str]:
     return below or {re.sub(r"^(nvme\d+)n\d+$", r"\1", block.name)}  # The namespaces of one NVMe drive.
 
 
-def _mount_source(folder: Path) -> str:
-    """What is mounted where the folder lies, such as `/dev/sda1`, `pool/data` or `server:/data`."""
-    sources = {}
+def _mount(folder: Path) -> tuple[str, str]:
+    """The type of what is mounted where the folder lies, and its source, such as `/dev/sda1` or `server:/data`."""
+    mounts, folder = {}, folder.resolve()
     for line in MOUNTS.read_text(errors="surrogateescape").splitlines():
         fields = line.split(" ")
-        sources[Path(fields[4].replace(r"\040", " "))] = fields[fields.index("-") + 2]
-    return next((sources[it] for it in (folder, *folder.parents) if it in sources), "none")
+        kind, source = fields[fields.index("-") + 1 :][:2]
+        mounts[Path(fields[4].replace(r"\040", " "))] = kind, source
+    return next((mounts[it] for it in (folder, *folder.parents) if it in mounts), ("none", "none"))

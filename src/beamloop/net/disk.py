@@ -1,16 +1,27 @@
 """A `Disk` in a real folder. It makes few system calls, because a thread must win the GIL back after each."""
 
+import errno
+import fcntl
+import mmap
 import os
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from shutil import disk_usage
 
+import numpy as np
+
 from beamloop.config.file import sync_path
-from beamloop.net.devices import device_of
+from beamloop.net.devices import device_of, file_system_of
 from beamloop.net.wire import Buffer, as_bytes
 
+PAGE_BYTES = 4096
+# Larger appends bypass the page cache, on file systems that keep the two ways of writing coherent.
+DIRECT_FROM_BYTES = 512 << 10
+DIRECT_FILE_SYSTEMS = ("ext4", "xfs")
+_DIRECT_STEP_BYTES = 8 << 20
 _LARGEST_PAGE_BYTES = 2 << 20
 _PARTIAL = ".partial"
 _MAX_PIECES = 1024  # Linux's IOV_MAX.
@@ -24,6 +35,8 @@ class FolderDisk:
         self._named: set[str] = set()  # Files whose directory entry is known to be durable.
         # Open from an append until its sync. A descriptor that is opened later can miss a write-back error.
         self._unsynced: dict[str, int] = {}
+        self._ends: dict[str, int] = {}  # Where the next append to each reused file begins.
+        self._aligned: list[mmap.mmap] = []  # Buffers for direct writes that are not in use.
         self._devices: dict[int, str] = {}
         self._prepared, self._preparing = False, threading.Lock()
         folder.mkdir(parents=True, exist_ok=True)
@@ -69,13 +82,25 @@ class FolderDisk:
             if name not in self._named:
                 self._make_folder_of(name)
             # If somebody has deleted the file, a new one would hold these bytes in the wrong place.
-            flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT * (name not in self._named)
+            flags = (
+                os.O_WRONLY | os.O_APPEND * (name not in self._ends) | os.O_CREAT * (name not in self._named)
+            )
             self._unsynced[name] = os.open(self._path(name), flags, 0o666)
+        descriptor, pieces = self._unsynced[name], list(map(as_bytes, parts))
+        size_bytes, end = sum(map(len, pieces)), self._ends.get(name)
         try:
-            _write(self._unsynced[name], parts)
+            if end is not None:
+                os.lseek(descriptor, end, os.SEEK_SET)
+            if size_bytes >= DIRECT_FROM_BYTES and self._direct:
+                pieces = self._write_direct(
+                    descriptor, pieces, os.fstat(descriptor).st_size if end is None else end
+                )
+            _write(descriptor, pieces)
         except OSError:
             self._close(name)
             raise
+        if end is not None:
+            self._ends[name] = end + size_bytes
 
     def sync(self, name: str) -> None:
         self._prepare()
@@ -109,6 +134,35 @@ class FolderDisk:
         self._close(name)
         (self.folder / name).unlink(missing_ok=True)
         self._named.discard(name)
+        self._ends.pop(name, None)
+
+    def reuse(self, name: str, new_name: str) -> None:
+        self._prepare()
+        self._make_folder_of(new_name)
+        path = (self.folder / name).rename(self.folder / new_name)
+        self._named.discard(name)
+        self._ends.pop(name, None)
+        if path.stat().st_nlink > 1:
+            raise OSError(errno.EMLINK, f"{name} has another link")
+        for folder in {(self.folder / name).parent, path.parent}:
+            sync_path(folder)
+        self._named.add(new_name)
+        self._ends[new_name] = 0
+
+    def erase(self, name: str, offsets: Sequence[int]) -> None:
+        with (self.folder / name).open("r+b", buffering=0) as file:
+            for page in sorted({offset // PAGE_BYTES for offset in offsets}):
+                if os.pwrite(file.fileno(), bytes(PAGE_BYTES), page * PAGE_BYTES) < PAGE_BYTES:
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            os.fdatasync(file.fileno())
+
+    def cut(self, name: str) -> None:
+        if (end := self._ends.get(name)) is not None:
+            with (self.folder / name).open("r+b", buffering=0) as file:
+                if os.fstat(file.fileno()).st_size > end:
+                    file.truncate(end)
+                    os.fdatasync(file.fileno())
+            del self._ends[name]
 
     def free_bytes(self) -> int:
         return disk_usage(self.folder).free
@@ -118,6 +172,36 @@ class FolderDisk:
         if (number := self.folder.stat().st_dev) not in self._devices:
             self._devices[number] = device_of(self.folder)
         return self._devices[number]
+
+    @cached_property
+    def _direct(self) -> bool:
+        return file_system_of(self.folder) in DIRECT_FILE_SYSTEMS
+
+    def _write_direct(self, descriptor: int, pieces: list[memoryview], offset: int) -> list[memoryview]:
+        """Write up to the end of the last whole page, and return what is left. Whole pages bypass the page cache."""
+        head, pieces = _split(pieces, -offset % PAGE_BYTES)
+        _write(descriptor, head)
+        try:
+            aligned = self._aligned.pop()
+        except IndexError:
+            aligned = mmap.mmap(-1, _DIRECT_STEP_BYTES, mmap.MAP_PRIVATE)
+            with suppress(OSError):
+                aligned.madvise(mmap.MADV_HUGEPAGE)
+        flags, buffer = fcntl.fcntl(descriptor, fcntl.F_GETFL), np.frombuffer(aligned, np.uint8)
+        try:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+            while size_bytes := min(sum(map(len, pieces)) // PAGE_BYTES * PAGE_BYTES, len(buffer)):
+                step = [np.frombuffer(piece, np.uint8) for piece in _split(pieces, size_bytes)[0]]
+                written = os.write(descriptor, np.concatenate(step, out=buffer[:size_bytes]).data)
+                pieces = _split(pieces, written)[1]
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # It is not offered here, or needs a larger alignment.
+                raise
+            self._direct = False
+        finally:
+            self._aligned.append(aligned)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+        return pieces
 
     def _path(self, name: str) -> str:
         return f"{self.folder}/{name}"
@@ -151,6 +235,15 @@ def _read(descriptor: int, offset: int, size: int) -> bytes:
     while len(data) < size and (more := os.pread(descriptor, size - len(data), offset + len(data))):
         data += more
     return data
+
+
+def _split(pieces: list[memoryview], size_bytes: int) -> tuple[list[memoryview], list[memoryview]]:
+    """The first so many bytes, and the others."""
+    for number, piece in enumerate(pieces):
+        if size_bytes < len(piece):
+            return [*pieces[:number], piece[:size_bytes]], [piece[size_bytes:], *pieces[number + 1 :]]
+        size_bytes -= len(piece)
+    return pieces, []
 
 
 def _write(descriptor: int, parts: Sequence[Buffer]) -> None:

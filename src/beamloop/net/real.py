@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import socket
+import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Container, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -22,7 +23,8 @@ from beamloop.net.corruption import note_corruption
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, Handler
-from beamloop.net.transport.bulk import Attach, open_bulk
+from beamloop.net.transport.bulk import open_bulk
+from beamloop.net.transport.channel import Channel, TlsChannel
 from beamloop.net.transport.sockets import is_loopback, is_own, listening_socket, tune, tune_for_frames
 from beamloop.net.transport.stream import StreamConnection
 from beamloop.net.transport.threaded_receiver import DigestingConnection
@@ -111,17 +113,15 @@ class RealHost:
                         sock, self.credentials, address, transport, self.membership.badge
                     )
                     self.membership.meet(address, badge, self.now())
-                    own = sock.dup()
-
-                    async def attach(stream: StreamConnection) -> None:
-                        await asyncio.get_running_loop().create_connection(
-                            lambda: stream, sock=own, ssl=tls, server_hostname="" if tls else None
-                        )
-
-                    if sending:
-                        await attach(connection := sending.SendingConnection(address, sock))
-                        return cast(Connection, connection)
-                    return await _open(address, transport, attach)
+                    if bulk:
+                        return await open_bulk(address, _channel(sock, tls, listening=False))
+                    stream = (
+                        sending.SendingConnection(address, sock) if sending else StreamConnection(address)
+                    )
+                    await loop.create_connection(
+                        lambda: stream, sock=sock.dup(), ssl=tls, server_hostname="" if tls else None
+                    )
+                    return cast(Connection, stream)
         except OSError as error:
             self._complain(address, error)
             if isinstance(error, OtherExperiment):
@@ -184,12 +184,12 @@ class RealHost:
         if digest is not None:
             return DigestingConnection(sock.dup(), peer, digest)
         tls = self.credentials.listening_tls if self.credentials and transport.tls else None
-        own = sock.dup()
-
-        async def attach(stream: StreamConnection) -> None:
-            await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, own, ssl=tls)
-
-        connection = await _open(peer, transport, attach)
+        connection: Connection
+        if transport.bulk:
+            connection = await open_bulk(peer, _channel(sock, tls, listening=True))
+        else:
+            connection = stream = StreamConnection(peer)
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, sock.dup(), ssl=tls)
         return connection if rank == Trust.HUTCH else Restricted(connection, rank)
 
     def _complain(self, peer: str, error: OSError) -> None:
@@ -201,11 +201,8 @@ class RealHost:
             log.warning("turned away %s: %s", peer, error)
 
 
-async def _open(peer: str, transport: handshake.Transport, attach: Attach) -> Connection:
-    if transport.bulk:
-        return await open_bulk(peer, attach)
-    await attach(connection := StreamConnection(peer))
-    return connection
+def _channel(sock: socket.socket, tls: ssl.SSLContext | None, *, listening: bool) -> Channel:
+    return TlsChannel(sock.dup(), tls, listening=listening) if tls else Channel(sock.dup())
 
 
 def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -44,9 +44,12 @@ class CommitTimes:
         if self.saturated:
             self._saturated_at = now
 
+    def probe_due(self, now: float) -> bool:
+        return now >= self._next_probe_at and self._recent_s >= QUICK_S + EXPLAINED_FACTOR * self._sync_s
+
     def begin_probe(self, now: float) -> bool:
         """False if none is needed."""
-        if now < self._next_probe_at or self._recent_s < QUICK_S + EXPLAINED_FACTOR * self._sync_s:
+        if not self.probe_due(now):
             return False
         self._probe_began = now
         return True

@@ -1,9 +1,12 @@
 """One node's log of batches.
 
 A batch is in `batches`, is told to listeners, and its `append` returns, only after a sync that covers it has
-succeeded. Appends that arrive during one sync share the next. Every start opens a new segment, and so does
+succeeded. Appends that arrive during one sync share the next. Every start opens new segments, and so does
 every failed write, because a second sync of the same file may report success for bytes that the kernel has
 dropped.
+
+Several committers work at once, each on a segment of its own. The first takes only what is urgent, which so never
+waits behind pixels. The second takes all else, and the others join in while much is waiting.
 """
 
 import asyncio
@@ -13,7 +16,8 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any, NoReturn, TypeVar
+from functools import partial
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 import numpy as np
 
@@ -25,6 +29,9 @@ from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.commit_times import CommitTimes
 from beamloop.storage.segment import ENTRY, Remains, Segment
+from beamloop.storage.segments.catalog import Part
+from beamloop.storage.segments.recent import RecentBatches
+from beamloop.storage.segments.spares import Spares
 from beamloop.storage.segments.volumes import Volumes
 from beamloop.storage.space import Space
 from beamloop.storage.upkeep.precedence import Precedence
@@ -37,10 +44,25 @@ MAX_READ_BATCHES = 256
 MAX_LISTED_BATCHES = 512
 CACHED_INDEXES = 32
 MOST_REMAINS = 128  # Batches. Further ones are not salvaged.
+LISTED_SEGMENTS = 8
+COMMITTERS = 5
+SHARED_FROM_BYTES = (
+    1 << 20
+)  # Less than this waits for the second committer, so that a quiet log has few files.
+PARITY_LATER_FROM_BYTES = 256 << 10  # For less, another turn on a thread would cost more than the parity.
 PROBE_NAME = "probe"
 HUNG_AFTER_S = 10.0  # A disk that leaves a write or a read unanswered for so long has failed.
 
-_Append = tuple[Sequence[Batch], asyncio.Future[str]]
+
+class _Append(NamedTuple):
+    batches: Sequence[Batch]
+    size_bytes: int
+    urgent: bool
+    failure: asyncio.Future[str]
+
+
+def _has_whole(wanted: BatchSet, part: Part) -> bool:
+    return part.whole.overlaps(wanted)
 
 
 class Log:
@@ -60,8 +82,11 @@ class Log:
         self.remains: dict[BatchId, Remains] = {}  # Of those, for `upkeep.salvage` to take.
         self.keep_remains: Callable[[dict[BatchId, Remains]], None] = lambda _: None  # On a thread.
         self.times = CommitTimes()
-        self._waiting: list[_Append] = []
-        self._waiting_bytes = 0
+        self.spares, self.recent = Spares(), RecentBatches()
+        self._waiting: dict[bool, list[_Append]] = {True: [], False: []}  # By whether they are urgent.
+        self._unsettled_bytes = {True: 0, False: 0}  # The same, with those that are being written.
+        self._busy: set[int] = set()  # Committers.
+        self._probing = False  # No pixels are written meanwhile.
         # Both oldest first, with the time at which each began.
         self._appends: dict[asyncio.Future[str], float] = {}
         self._disk_calls: dict[object, float] = {}
@@ -130,6 +155,10 @@ class Log:
     def writing(self) -> bool:
         return self._waiting_bytes > 0
 
+    @property
+    def _waiting_bytes(self) -> int:
+        return sum(self._unsettled_bytes.values())
+
     async def open(self) -> None:
         disk, space = self.host.disk, self.space
         space.free_bytes, space.device = await self.host.offload(lambda: (disk.free_bytes(), disk.device()))
@@ -148,35 +177,36 @@ class Log:
         kinds = {batch.header.kind if batch.header.whole else Kind.ROWS for batch in new}
         if reason := self.refusal or self.space.refusal(self._waiting_bytes + size_bytes, kinds):
             raise Refused(reason)
-        if self._waiting_bytes > MAX_WAITING_BYTES:
+        urgent = all(batch.header.urgent for batch in new)
+        if self._unsettled_bytes[urgent] > MAX_WAITING_BYTES:
             raise Refused("The disk is too slow for what it is given.")
-        self._waiting.append((new, failure := asyncio.get_running_loop().create_future()))
-        self._waiting_bytes += size_bytes
+        failure = asyncio.get_running_loop().create_future()
+        self._waiting[urgent].append(_Append(new, size_bytes, urgent, failure))
+        self._unsettled_bytes[urgent] += size_bytes
         self._appends[failure] = self.host.now()
         self._arrived.set()
         if reason := await asyncio.shield(failure):
             raise Refused(reason)
 
     async def commit_forever(self) -> NoReturn:
-        while True:
-            await self._arrived.wait()
-            self._arrived.clear()
-            if (segment := self.volumes.open_segment) and segment.damaged:
-                self.volumes.open_segment = None
-            if not self._waiting:
-                continue
-            group = self._next_group()
-            batches = [batch for part, _ in group for batch in part]
-            reason = self.disk_error or await self._commit(batches)
-            self._waiting_bytes -= sum(batch.header.size_bytes for batch in batches)
-            for _, failure in group:
-                failure.set_result(reason)
-                del self._appends[failure]
-            del group, batches
-            if not reason and self.times.begin_probe(self.host.now()):
-                with suppress(OSError):  # The next commit meets the same fault.
-                    await self.on_disk(self._probe)
-                self.times.end_probe(self.host.now())
+        volumes = self.volumes
+        async with asyncio.TaskGroup() as commits:
+            while True:
+                await self._arrived.wait()
+                self._arrived.clear()
+                for number in range(COMMITTERS):
+                    if number in self._busy:
+                        continue
+                    # One that is seldom used would keep an old volume from being summarised.
+                    if (segment := volumes.open_segments.get(number)) and (
+                        segment.damaged
+                        or files.volume_of(segment.name) < (volumes.next_place - 1) // files.VOLUME_PLACES
+                    ):
+                        volumes.close(segment)
+                    if group := self._next_group(number):
+                        self._busy.add(number)
+                        commits.create_task(self._settle(number, group))
+                    del group
 
     async def on_disk(self, function: Callable[..., T], *arguments: Any) -> T:
         """Offload work that a sound disk does in a moment. The disk counts as `hung` while it takes far longer."""
@@ -251,15 +281,26 @@ class Log:
         return found
 
     async def sizes(self, wanted: BatchSet) -> list[tuple[BatchId, int]]:
-        """Of those that lie whole in the oldest segment that has any."""
-        segment = await self.volumes.find(lambda part: part.whole.overlaps(wanted), oldest_first=True)
-        if segment is None:
-            return []
-        entries = await self.entries(segment)
-        entries = entries[files.among(entries, wanted & segment.whole) & entries["whole"]][
-            :MAX_LISTED_BATCHES
-        ]
-        return [(BatchId(one[0], one[1]), one[3] + one[4]) for one in entries.tolist()]
+        """Of those that lie whole in the few oldest segments that have any."""
+        found: list[tuple[BatchId, int]] = []
+        for _ in range(LISTED_SEGMENTS):
+            segment = await self.volumes.find(partial(_has_whole, wanted), oldest_first=True)
+            if segment is None or len(found) >= MAX_LISTED_BATCHES:
+                break
+            entries = await self.entries(segment)
+            entries = entries[files.among(entries, wanted & segment.whole) & entries["whole"]]
+            found += [(BatchId(it[0], it[1]), it[3] + it[4]) for it in entries[:MAX_LISTED_BATCHES].tolist()]
+            wanted = wanted - files.ids_of(entries)
+        return found[:MAX_LISTED_BATCHES]
+
+    async def read_for_archive(self, wanted: Sequence[BatchId], max_bytes: int) -> list[Batch]:
+        """Whole copies of some of `wanted`, from memory where that has them."""
+        found = self.recent.take(wanted, self.host.now())
+        # What does not fit is read from the disk when it is asked for again.
+        del found[np.searchsorted(np.cumsum([it.header.size_bytes for it in found]), max_bytes) + 1 :]
+        rest = BatchSet.of(wanted) - BatchSet.of(batch.header.id for batch in found)
+        max_bytes -= sum(batch.header.size_bytes for batch in found)
+        return found + (await self.read(rest, pixels=True, max_bytes=max_bytes) if max_bytes > 0 else [])
 
     async def entries(self, segment: Segment) -> Table:
         """None, if its index cannot be read. It is then set aside."""
@@ -287,54 +328,87 @@ class Log:
     def _holds(self, batch: Batch) -> bool:
         return batch.header.id in (self.whole if batch.header.whole else self.batches)
 
-    def _next_group(self) -> list[_Append]:
-        """A saturated disk leaves half for the next, so that it has work while the answers bring more.
-
-        What is urgent goes first.
-        """
-        self._waiting.sort(key=lambda append: not all(batch.header.urgent for batch in append[0]))
-        count = (len(self._waiting) + 1) // 2 if self.times.saturated else len(self._waiting)
-        group, self._waiting = self._waiting[:count], self._waiting[count:]
-        if self._waiting:
-            self._arrived.set()
+    def _next_group(self, committer: int) -> list[_Append]:
+        """A saturated disk leaves half of the pixels for the next, so that it has work while the answers bring more."""
+        waiting = self._waiting[urgent := committer == 0]
+        if not urgent and (
+            self._probing or (committer > 1 and sum(it.size_bytes for it in waiting) < SHARED_FROM_BYTES)
+        ):
+            return []
+        count = (len(waiting) + 1) // 2 if self.times.saturated and not urgent else len(waiting)
+        group, waiting[:count] = waiting[:count], []
         return group
+
+    async def _settle(self, committer: int, group: list[_Append]) -> None:
+        """Commit these and answer them. Parity follows, and a probe if one is due."""
+        batches = [batch for append in group for batch in append.batches]
+        size_bytes = sum(append.size_bytes for append in group)
+        try:
+            segment = self._open_segment(committer) if not self.disk_error else None
+            reason = await self._commit(committer, segment, batches) if segment else self.disk_error
+            self._unsettled_bytes[group[0].urgent] -= size_bytes
+            for append in group:
+                append.failure.set_result(reason)
+                del self._appends[append.failure]
+            if segment and (parity := segment.parity) and size_bytes >= PARITY_LATER_FROM_BYTES:
+                await self.host.offload(parity.add)
+            self._probing |= committer > 0 and not reason and self.times.probe_due(self.host.now())
+            if self._probing and self._busy - {0} == {committer} and self.times.begin_probe(self.host.now()):
+                with suppress(OSError):  # The next commit meets the same fault.
+                    await self.on_disk(self._probe)
+                self.times.end_probe(self.host.now())
+        finally:
+            self._busy.discard(committer)
+            self._probing &= bool(self._busy - {0})
+            self._arrived.set()
 
     def _probe(self) -> None:
         self.host.disk.append(PROBE_NAME, bytes(1))
         self.host.disk.sync(PROBE_NAME)
 
-    async def _commit(self, batches: list[Batch]) -> str:
+    def _open_segment(self, committer: int) -> Segment:
         volumes = self.volumes
-        if (segment := volumes.open_segment) is None:
-            segment = volumes.open_segment = Segment.empty(self.new_name(volumes.next_place))
+        if committer not in volumes.open_segments:
+            volumes.open_segments[committer] = segment = Segment.empty(self.new_name(volumes.next_place))
             volumes.exchange([], [segment])
             volumes.next_place += 1
+        return volumes.open_segments[committer]
+
+    async def _commit(self, committer: int, segment: Segment, batches: list[Batch]) -> str:
+        """Returns why they are not durable, or nothing."""
         began, stored_bytes = self.host.now(), segment.stored_bytes
         try:
-            await self.on_disk(self._write, segment, batches)
+            await self.on_disk(self._write, segment, batches, committer > 0)
         except OSError as error:
             self.note_error("write", error)
             log.warning("%s: %s", self.host.name, self.disk_error)
-            self.volumes.open_segment = None
+            self.volumes.close(segment)
             return self.disk_error
-        if segment is not self.volumes.open_segment:
+        if not self.volumes.is_open(segment):
             return "The disk failed a read of the file that was being written."
-        self.times.committed(self.host.now() - began, self.host.now())
+        if (
+            committer or not self._unsettled_bytes[False]
+        ):  # Or small commits would hide that the disk is saturated.
+            self.times.committed(self.host.now() - began, self.host.now())
         self.segments.grow(segment, [batch.header for batch in batches])
         self.space.free_bytes -= segment.stored_bytes - stored_bytes
         if segment.size_bytes >= self.space.segment_bytes:
-            self.volumes.open_segment = None
+            self.volumes.close(segment)
+        self.recent.add(batches, self.host.now())
         tables = [batch.without_pixels() for batch in batches] if self.listeners else []
         for listener in self.listeners:
             listener(tables)
         return ""
 
-    def _write(self, segment: Segment, batches: list[Batch]) -> None:
-        parts = [part for batch in batches for part in batch.parts()]
-        self.host.disk.append(segment.name, *parts)
-        self.host.disk.sync(segment.name)
-        if segment.parity:
-            segment.parity.add(parts)
+    def _write(self, segment: Segment, batches: list[Batch], in_a_spare: bool) -> None:
+        disk, parts = self.host.disk, [part for batch in batches for part in batch.stored]
+        if in_a_spare and not segment.size_bytes:
+            segment.reused = self.spares.take(disk, segment.name)
+        disk.append(segment.name, *parts)
+        disk.sync(segment.name)
+        if parity := segment.parity:
+            large = sum(batch.header.size_bytes for batch in batches) >= PARITY_LATER_FROM_BYTES
+            (parity.add_later if large else parity.add)(parts)
 
     def _note_damage(self, segment: Segment, n_mended: int) -> None:
         if not segment.damaged:
@@ -358,8 +432,7 @@ class Log:
             segment.withheld -= ids
         else:
             segment.withheld |= ids
-        if segment is self.volumes.open_segment:
-            self.volumes.open_segment = None
+        self.volumes.close(segment)
         segment.hold(entries[~files.among(entries, segment.withheld)])
         self.segments.shrunk(segment, ids)
         self.volumes.note_change(segment)

@@ -36,7 +36,7 @@ def poll_period_s(n_nodes: int) -> float:
 class Peer:
     def __init__(self, host: Host, node: Node) -> None:
         self.node, self._host = node, host
-        self.copies = Caller(host, node.address)  # Carries only second copies that have just been taken in.
+        self.copies = Caller(host, node.address, bulk=True)  # Carries only second copies that are new.
         self.prompt = Caller(host, node.address)  # Carries what is small and must not wait behind pixels.
         self.rows = Caller(host, node.address)  # Carries only rows that go ahead of their pixels.
         self.holdings: Holdings | None = None  # Its last answer.
@@ -88,7 +88,7 @@ class Peer:
     @contextmanager
     def transfer(self) -> Iterator[Caller]:
         """A connection for old batches. Its calls fail once the node has stopped answering."""
-        with closing(Caller(self._host, self.node.address)) as caller:
+        with closing(Caller(self._host, self.node.address, bulk=True)) as caller:
             self._transfers.append(caller)
             try:
                 yield caller

@@ -215,7 +215,7 @@ class Storage:
                 and self._host.now() < until
             ):
                 await asyncio.sleep(ASK_EVERY_S)
-        batches = await self.log.read(BatchSet.of(request.batches), pixels=True, max_bytes=MAX_FETCH_BYTES)
+        batches = await self.log.read_for_archive(request.batches, MAX_FETCH_BYTES)
         return Pulled(), [part for batch in batches for part in batch.parts()]
 
     async def _sizes(self, request: AskSizes, _: memoryview) -> Answer:

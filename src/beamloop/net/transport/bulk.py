@@ -1,112 +1,163 @@
-"""Connections that carry pixels to the archive. An event loop on another thread copies, checks and encrypts their
-bytes, so that the node's own loop is free to acknowledge frames.
-
-Second copies do not use them: a frame waits for those, and each change of thread makes it wait for the GIL.
+"""Connections that carry pixels between nodes. One thread reads and checks, and another writes, so that the node's own
+loop is free to acknowledge frames, and several connections use several cores.
 """
 
 import asyncio
+import logging
+import queue
+import socket
 import threading
-from collections.abc import Awaitable, Callable, Coroutine
-from contextlib import closing, suppress
-from functools import cache
-from typing import Any, TypeVar
+from collections.abc import Callable
+from contextlib import suppress
 
-import uvloop
+import numpy as np
 
-from beamloop.errors import Corrupt, Unreachable
+from beamloop.errors import Corrupt
+from beamloop.net import wire
 from beamloop.net.corruption import note_corruption
+from beamloop.net.transport.channel import Channel
 from beamloop.net.transport.inbox import Inbox
-from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS, StreamConnection
-from beamloop.net.wire import Buffer, Message, Packet
+from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS
 
-T = TypeVar("T")
-Attach = Callable[[StreamConnection], Awaitable[object]]
+log = logging.getLogger(__name__)
 
-
-@cache
-def _far_loop() -> asyncio.AbstractEventLoop:
-    """It lasts as long as the process."""
-    loop = uvloop.new_event_loop()
-    loop.set_exception_handler(asyncio.get_running_loop().get_exception_handler())
-    threading.Thread(target=loop.run_forever, name="bulk", daemon=True).start()
-    return loop
+_AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking the thread.
+_LINGER_S = 5.0
 
 
-async def open_bulk(peer: str, attach: Attach) -> "BulkConnection":
-    """`attach` gives a connection its socket. It runs on the other loop."""
-    connection = BulkConnection(_far_loop(), peer)
+async def open_bulk(peer: str, channel: Channel) -> "BulkConnection":
+    """It takes over the channel's socket. Raises `OSError` if TLS cannot be set up."""
+    connection = BulkConnection(peer, channel)
     try:
-        await _run_on(_far_loop(), connection.start(attach))
+        await connection.opened.wait()
+        connection.inbox.check_open()
     except BaseException:
-        connection.close()
+        connection.abort()
         raise
     return connection
 
 
 class BulkConnection:
-    """The near end of a `StreamConnection` that lives on another loop."""
+    """Its state belongs to the event loop. The socket is closed there, once both threads have ended."""
 
-    def __init__(self, far: asyncio.AbstractEventLoop, peer: str) -> None:
-        self._near, self._far, self._peer = asyncio.get_running_loop(), far, peer
-        self._stream = StreamConnection(peer, self._note_corruption)
-        self._inbox = Inbox()
-        self._taken = asyncio.Event()
-        self._relaying: asyncio.Task[None] | None = None
+    def __init__(self, peer: str, channel: Channel) -> None:
+        self._loop, self._peer, self._channel = asyncio.get_running_loop(), peer, channel
+        self.inbox, self.opened = Inbox(), asyncio.Event()
+        self._outbox: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
+        self._unsent_bytes = 0
+        self._sent = asyncio.Event()
+        self._taken = threading.Condition()
+        self._untaken_packets = self._untaken_bytes = 0  # Under that lock.
+        threading.Thread(target=self._run, name=f"read {peer}", daemon=True).start()
 
-    async def start(self, attach: Attach) -> None:
-        await attach(self._stream)
-        self._relaying = asyncio.create_task(self._relay())
-
-    def send(self, message: Message, *payload: Buffer, call: int = 0) -> None:
-        if not self._inbox.ended:
-            self._far.call_soon_threadsafe(lambda: self._stream.send(message, *payload, call=call))
+    def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
+        if self._unsent_bytes > wire.MAX_UNSENT_BYTES and not self.inbox.ended:
+            self._fail(f"{self._peer} has stopped reading.")
+        if self.inbox.ended:
+            return
+        pieces = wire.encode(message, payload, call)
+        if not self._unsent_bytes and sum(map(len, pieces)) <= _AT_ONCE_BYTES:
+            pieces = [self._channel.send_at_once(memoryview(b"".join(pieces)))]
+        if size_bytes := sum(map(len, pieces)):
+            self._unsent_bytes += size_bytes
+            self._outbox.put(pieces)
 
     async def drain(self) -> None:
-        self._inbox.check_open()
-        await _run_on(self._far, self._stream.drain())
+        while self._unsent_bytes > _AT_ONCE_BYTES and not self.inbox.ended:
+            self._sent.clear()
+            await self._sent.wait()
+        self.inbox.check_open()
 
-    async def receive(self) -> Packet:
-        packet = await self._inbox.get()
-        self._taken.set()
+    async def receive(self) -> wire.Packet:
+        packet = await self.inbox.get()
+        with self._taken:
+            self._untaken_packets -= 1
+            self._untaken_bytes -= len(packet.payload)
+            self._taken.notify()
         return packet
 
     def close(self) -> None:
+        if not self.inbox.ended:
+            self._end(f"The connection to {self._peer} is closed.")
+            self._loop.call_later(_LINGER_S, self._shut_down)
+
+    def abort(self) -> None:
+        """Close it, and drop what is unsent."""
         self._end(f"The connection to {self._peer} is closed.")
-        self._far.call_soon_threadsafe(self._close_far)
-
-    def _close_far(self) -> None:
-        if self._relaying:
-            self._stream.close()
-
-    def _note_corruption(self, error: Corrupt) -> None:
-        with suppress(RuntimeError):
-            self._near.call_soon_threadsafe(note_corruption, error)
-
-    async def _relay(self) -> None:
-        """Now and then it waits for the near loop, so that one which has stalled is not buried in packets."""
-        n_packets = size_bytes = 0
-        with closing(self._stream), suppress(RuntimeError):  # The near loop may have ended.
-            try:
-                while not self._inbox.ended:
-                    packet = await self._stream.receive()
-                    self._near.call_soon_threadsafe(self._inbox.put, packet)
-                    n_packets, size_bytes = n_packets + 1, size_bytes + len(packet.payload)
-                    del packet
-                    if n_packets > MAX_WAITING_PACKETS or size_bytes > MAX_WAITING_BYTES:
-                        await _run_on(self._near, self._emptied())
-                        n_packets = size_bytes = 0
-            except Unreachable as error:
-                self._near.call_soon_threadsafe(self._end, str(error))
-
-    async def _emptied(self) -> None:
-        while self._inbox and not self._inbox.ended:
-            self._taken.clear()
-            await self._taken.wait()
+        self._shut_down()
 
     def _end(self, reason: str) -> None:
-        self._inbox.end(reason)
-        self._taken.set()
+        self.inbox.end(reason)
+        self._outbox.put(None)
+        self._sent.set()
+        self.opened.set()
+        with self._taken:
+            self._taken.notify()
 
+    def _fail(self, reason: str) -> None:
+        log.warning("%s", reason)
+        self._end(reason)
+        self._shut_down()
 
-async def _run_on(loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, T]) -> T:
-    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, loop))
+    def _shut_down(self) -> None:
+        with suppress(OSError):  # That of `ssl` would also drop the TLS state, which a thread may be using.
+            socket.socket.shutdown(self._channel.socket, socket.SHUT_RDWR)
+
+    def _count_sent(self, size_bytes: int) -> None:
+        self._unsent_bytes -= size_bytes
+        self._sent.set()
+
+    def _tell(self, callback: Callable[..., object], *arguments: object) -> bool:
+        """From a thread. False if the loop has ended."""
+        with suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(callback, *arguments)
+            return True
+        return False
+
+    def _run(self) -> None:
+        writer = threading.Thread(target=self._write, name=f"write {self._peer}", daemon=True)
+        try:
+            self._channel.open()
+            writer.start()
+            self._tell(self.opened.set)
+            self._read()
+        except Corrupt as error:
+            self._tell(note_corruption, Corrupt(f"{self._peer}: {error}"))
+            self._tell(self._fail, f"{self._peer}: {error}")
+        except OSError as error:
+            self._tell(self._end, f"The connection to {self._peer} is closed: {error}")
+            self._shut_down()
+        finally:
+            self._tell(self.close)
+            self._outbox.put(None)
+            if writer.ident:
+                writer.join()
+            if not self._tell(self._channel.socket.close):
+                self._channel.socket.close()
+
+    def _read(self) -> None:
+        header = memoryview(bytearray(wire.HEADER_BYTES))
+        while True:
+            self._channel.fill(header)
+            self._channel.fill(rest := np.empty(wire.bytes_after(header), np.uint8).data)
+            packet = wire.decode(header, rest)
+            with self._taken:
+                self._untaken_packets += 1
+                self._untaken_bytes += len(packet.payload)
+            if not self._tell(self.inbox.put, packet):
+                return
+            del packet, rest
+            with self._taken:
+                self._taken.wait_for(self._has_room)
+
+    def _has_room(self) -> bool:
+        full = self._untaken_packets > MAX_WAITING_PACKETS or self._untaken_bytes > MAX_WAITING_BYTES
+        return not full or bool(self.inbox.ended)
+
+    def _write(self) -> None:
+        with suppress(OSError):
+            while pieces := self._outbox.get():
+                self._channel.send(pieces)
+                self._tell(self._count_sent, sum(map(len, pieces)))
+                del pieces
+        self._shut_down()

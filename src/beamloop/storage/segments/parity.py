@@ -9,7 +9,9 @@ import itertools
 import math
 import struct
 import threading
-from collections.abc import Iterable, Iterator
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 
 import numpy as np
 import numpy.typing as npt
@@ -24,49 +26,81 @@ MOST_GUESSES = 1 << 18  # For one file; they hold the GIL. Damage that needs mor
 
 _START = struct.pack("<4sH2x", b"BPAR", 1)
 _HEADER = struct.Struct("<8s3Q")  # The size of what is covered comes three times, and two must agree.
-_STRIPE_BYTES = MOST_GROUPS * PAGE_BYTES
+_STEP_BYTES = 256 << 10  # Smaller parts are joined first, so that the GIL is given up seldom.
 _PAGE_BITS = 8 * PAGE_BYTES
 
 _Bytes = npt.NDArray[np.uint8]
 
 
+def _add_pages(pages: _Bytes, groups: _Bytes, first: int, checksums: npt.NDArray[np.uint64]) -> None:
+    """XOR each page into its group, beginning with page number `first`, and give its checksum."""
+    checksums[:] = np.array(_checksums_of(pages.ravel()), np.uint64)
+    while len(pages):
+        into = groups[first % len(groups) :][: len(pages)]
+        into ^= pages[: len(into)]
+        pages, first = pages[len(into) :], 0
+
+
 class Parity:
     """Of a file that is being written. It may be used from several threads."""
 
+    add_pages: Callable[..., None] = staticmethod(_add_pages)
+
     def __init__(self, parts: Iterable[Buffer] = ()) -> None:
         self._lock = threading.Lock()
-        self._size_bytes = 0
-        self._checksums: list[int] = []
-        self._groups = np.zeros(_STRIPE_BYTES, np.uint8)
-        # Bytes gather here, one page for each group, so that the GIL is given up once a stripe and not once a part.
-        self._stripe = np.empty(_STRIPE_BYTES, np.uint8)
-        self._pages = _pages_of(self._stripe)
+        self._put_off: deque[Buffer] = deque()
+        self._n_pages = 0  # That are in the checksums and groups.
+        self._checksums: list[npt.NDArray[np.uint64]] = []
+        self._groups = np.zeros((MOST_GROUPS, PAGE_BYTES), np.uint8)
+        self._rest = bytearray()  # What follows those pages.
         self.add(parts)
 
-    def add(self, parts: Iterable[Buffer]) -> None:
-        stripe = self._stripe.data
+    def add_later(self, parts: Iterable[Buffer]) -> None:
+        """They count as added, and must not change. The next `add` or `pack` does the work."""
+        self._put_off.extend(parts)
+
+    def add(self, parts: Iterable[Buffer] = ()) -> None:
+        self.add_later(parts)
         with self._lock:
-            for part in map(as_bytes, parts):
-                while part:
-                    filled = self._size_bytes % _STRIPE_BYTES
-                    taken, part = part[: _STRIPE_BYTES - filled], part[_STRIPE_BYTES - filled :]
-                    stripe[filled : filled + len(taken)] = taken
-                    self._size_bytes += len(taken)
-                    if filled + len(taken) == _STRIPE_BYTES:
-                        self._checksums += map(xxhash.xxh3_64_intdigest, self._pages)
-                        self._groups ^= self._stripe
+            while self._put_off:
+                part = as_bytes(self._put_off.popleft())
+                joined = len(part) if len(part) < _STEP_BYTES else -len(self._rest) % PAGE_BYTES
+                self._rest += part[:joined]
+                if joined < len(part) or len(self._rest) >= _STEP_BYTES:
+                    self._rest = self._take(memoryview(self._rest))
+                    self._rest += self._take(part[joined:])
 
     def pack(self) -> bytes:
         """The parity of all that has been added so far."""
+        self.add()
         with self._lock:
-            size_bytes = self._size_bytes
-            rest = self._stripe[: size_bytes % _STRIPE_BYTES].copy()
-            checksums = np.array(self._checksums + _checksums_of(rest), "<u8")
-            groups = self._groups[: min(_n_pages(size_bytes) * PAGE_BYTES, _STRIPE_BYTES)].copy()
-        groups[: len(rest)] ^= rest
+            size_bytes = self._n_pages * PAGE_BYTES + len(self._rest)
+            rest = np.frombuffer(self._rest + bytes(-size_bytes % PAGE_BYTES), np.uint8).reshape(
+                -1, PAGE_BYTES
+            )
+            checksums, groups = [*self._checksums, np.empty(len(rest), np.uint64)], self._groups.copy()
+            _add_pages(rest, groups, self._n_pages, checksums[-1])
         header = _HEADER.pack(_START, size_bytes, size_bytes, size_bytes)
-        body = b"".join([header, checksums.data, _fold(groups, _n_groups(size_bytes)).data])
+        folded = _fold(groups.ravel(), _n_groups(size_bytes))
+        body = b"".join([header, np.concatenate(checksums).astype("<u8").data, folded.data])
         return body + xxhash.xxh3_64_digest(body)
+
+    def _take(self, data: memoryview) -> bytearray:
+        """Adds its whole pages, and returns what is left."""
+        if count := len(data) // PAGE_BYTES:
+            pages = np.frombuffer(data.toreadonly(), np.uint8, count * PAGE_BYTES).reshape(count, PAGE_BYTES)
+            self._checksums.append(np.empty(count, np.uint64))
+            self.add_pages(pages, self._groups, self._n_pages, self._checksums[-1])
+            self._n_pages += count
+        return bytearray(data[count * PAGE_BYTES :])
+
+
+def compile_parity() -> None:
+    """From now on, make parity in half the time and without the GIL. It imports numba, which takes a while."""
+    with suppress(AttributeError):  # This build of xxhash hides its code.
+        from beamloop.storage.segments.parity_loop import add_pages
+
+        Parity.add_pages = staticmethod(add_pages)
 
 
 def parity_bytes(size_bytes: int) -> int:

@@ -34,7 +34,7 @@ class Volumes:
     def __init__(self, host: Host) -> None:
         self._host = host
         self.catalog = Catalog()
-        self.open_segment: Segment | None = None
+        self.open_segments: dict[int, Segment] = {}  # By the committer that appends to each.
         self.next_place = 0
         # Files and folders that nothing is vouched for in, until `retry` succeeds. The dictionaries are ordered sets.
         self.unreadable: dict[str, None] = {}
@@ -106,8 +106,14 @@ class Volumes:
             self.note_change(segment)
         for segment in old:
             self.unsettled.pop(segment, None)
-        if self.open_segment in old:
-            self.open_segment = None
+            self.close(segment)
+
+    def is_open(self, segment: Segment) -> bool:
+        return segment in self.open_segments.values()
+
+    def close(self, segment: Segment) -> None:
+        """Nothing more is appended to it. A write that is under way then counts as failed."""
+        self.open_segments = {number: one for number, one in self.open_segments.items() if one is not segment}
 
     def set_aside(self, segment: Segment, reason: object) -> None:
         if segment in self.catalog:

@@ -16,13 +16,15 @@ from typing import NoReturn
 import numpy as np
 
 from beamloop.errors import Corrupt
+from beamloop.model.records import Table
+from beamloop.net.host import Disk
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import WORD_LASTS_S
 from beamloop.storage.log import PROBE_NAME, Log
 from beamloop.storage.segment import Segment
-from beamloop.storage.segments.parity import PAGE_BYTES
+from beamloop.storage.segments.parity import PAGE_BYTES, Parity
 from beamloop.storage.upkeep.retention import pinned_bytes, to_merge, to_trim
 
 logger = logging.getLogger(__name__)
@@ -44,7 +46,8 @@ class Upkeep:
         self.trimmed_bytes = 0
         self._failures: dict[str, tuple[int, str]] = {}  # By chore: how many in a row, and the newest reason.
         self._retry_at, self._retry_s = 0.0, PERIOD_S  # For segments that withhold batches.
-        self._open_parity = ("", 0, 0.0)  # The segment, its size when last written down, and when.
+        # For each open segment, its size when its parity was last written down, and when.
+        self._open_parity: dict[Segment, tuple[int, float]] = {}
 
     @property
     def archived(self) -> BatchSet:
@@ -90,17 +93,28 @@ class Upkeep:
             await asyncio.sleep(PERIOD_S)
 
     async def close(self) -> None:
-        """At an orderly stop, write down the parity that is still in memory."""
+        """At an orderly stop, write down the parity that is still in memory, and give up the spare files."""
         for segment in list(self._volumes.unsettled):
+            self._volumes.close(
+                segment
+            )  # A write that is still under way must not be confirmed, and then cut.
             if segment.parity and segment.size_bytes and not self._log.hung:
                 with suppress(OSError):
-                    await self._host.offload(
-                        files.write_parity, self._host.disk, segment.name, segment.parity
-                    )
+                    await self._host.offload(_finish, self._host.disk, segment, segment.parity)
+        if not self._log.hung:
+            with suppress(OSError):
+                await self._host.offload(self._log.spares.limit, self._host.disk, 0)
 
     async def _check_disk(self) -> None:
         log, disk = self._log, self._host.disk
-        log.space.free_bytes = await self._host.offload(disk.free_bytes)
+
+        def free_bytes(room_bytes: int) -> int:
+            """Spares take a share of the room that is left, so they go as the disk fills."""
+            log.spares.limit(disk, min(room_bytes // 2, disk.free_bytes() // 4))
+            return disk.free_bytes()
+
+        log.space.free_bytes = await self._host.offload(free_bytes, max(log.space.room_bytes, 0))
+        log.recent.expire(self._host.now())
         archived = self.archived
         if self._had_word != bool(archived):
             self._had_word = bool(archived)
@@ -116,8 +130,8 @@ class Upkeep:
     async def seal(self) -> None:
         for segment in self._closed():
             if segment.parity:
-                await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
-                segment.parity = None
+                await self._host.offload(_finish, self._host.disk, segment, segment.parity)
+                segment.parity, segment.reused = None, False
             if (entries := segment.unindexed) is not None and not segment.recovered:
                 await self._host.offload(files.write_index, self._host.disk, segment.name, bytes(entries))
                 if segment.unindexed is entries:
@@ -129,23 +143,22 @@ class Upkeep:
 
     async def _guard_open(self) -> None:
         """Until then its parity is only in memory, and would end with this process."""
-        segment, now = self._volumes.open_segment, self._host.now()
-        name, size_bytes, since = self._open_parity
-        if segment is None or segment.parity is None:
-            return
-        if segment.name != name:
-            self._open_parity = segment.name, 0, now
-        elif segment.size_bytes > size_bytes and now >= since + OPEN_PARITY_S:
-            size_bytes = segment.size_bytes
-            await self._host.offload(files.write_parity, self._host.disk, name, segment.parity)
-            self._open_parity = name, size_bytes, now
+        now = self._host.now()
+        self._open_parity = {
+            one: self._open_parity.get(one, (0, now)) for one in self._volumes.open_segments.values()
+        }
+        for segment, (size_bytes, since) in self._open_parity.items():
+            if segment.parity and segment.size_bytes > size_bytes and now >= since + OPEN_PARITY_S:
+                written = segment.size_bytes, now
+                await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
+                self._open_parity[segment] = written
 
     async def _trim(self) -> None:
         log = self._log
         while True:
             parts, self._trim_from = to_trim(
                 log.segments.root,
-                self._volumes.open_segment,
+                self._volumes.open_segments.values(),
                 self._trim_from,
                 self.archived,
                 log.space.excess_bytes,
@@ -186,7 +199,7 @@ class Upkeep:
     async def _merge(self) -> None:
         for number in self._volumes.changed():
             async with self._volumes.using(number) as segments:
-                if group := to_merge(one for one in segments if one is not self._volumes.open_segment):
+                if group := to_merge(one for one in segments if not self._volumes.is_open(one)):
                     await self._rewrite(group, pixels=False)
 
     async def _rewrite(
@@ -196,8 +209,9 @@ class Upkeep:
         log, disk, packed, read = self._log, self._host.disk, [], BatchSet()
         for segment in filter(log.segments.__contains__, old):
             self._volumes.note_change(segment)  # So that it stays loaded.
+        indexes = {}
         for segment in old:
-            entries = await log.entries(segment)
+            entries = indexes[segment] = await log.entries(segment)
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
             for first in range(0, len(entries), BATCHES_A_STEP):
                 batches = await log.read_entries(
@@ -216,27 +230,39 @@ class Upkeep:
             and read <= self.archived
         ):
             # Something else has filled the disk. The archive's copies stand in until the new file is written.
-            await self._replace(old, [])
+            await self._replace(old, [], {})
         name = log.new_name(files.place_of(old[0].name))
         new = (
             [await self._host.offload(files.write, disk, name, chain.from_iterable(map(parse_all, packed)))]
             if read
             else []
         )
-        await self._replace(old, new)
+        await self._replace(old, new, {} if pixels else indexes)
         return True
 
-    async def _replace(self, old: Sequence[Segment], new: Sequence[Segment]) -> None:
+    async def _replace(
+        self, old: Sequence[Segment], new: Sequence[Segment], indexes: dict[Segment, Table]
+    ) -> None:
+        """The files of those with `indexes` may become spares."""
         self._volumes.exchange([segment for segment in old if segment in self._log.segments], new)
         for segment in old:
-            await self._host.offload(files.remove, self._host.disk, segment.name)
+            if segment.settled and segment in indexes:
+                await self._host.offload(self._log.spares.retire, self._host.disk, segment, indexes[segment])
+            else:
+                await self._host.offload(files.remove, self._host.disk, segment.name)
 
     def _readable(self) -> list[Segment]:
         return [segment for segment in self._closed() if not segment.withheld]
 
     def _closed(self) -> list[Segment]:
         """Of those that are not settled."""
-        return [segment for segment in self._volumes.unsettled if segment is not self._volumes.open_segment]
+        return [segment for segment in self._volumes.unsettled if not self._volumes.is_open(segment)]
+
+
+def _finish(disk: Disk, segment: Segment, parity: Parity) -> None:
+    if segment.reused:
+        disk.cut(segment.name)
+    files.write_parity(disk, segment.name, parity)
 
 
 def _pack(batches: Sequence[Batch], archived: BatchSet) -> bytes:

@@ -1,12 +1,16 @@
 """Whether a node is short of processor or disk, so that work which can wait should give way to fresh frames. No I/O.
 
-Such work is slowed, never stopped. Repair of a last copy does not give way at all.
+Such work is slowed, never stopped. Repair of a last copy does not give way at all. The archive gives way only to a
+shortage that lasts: what it puts off must be read from the disk later, and a rate is held only if it keeps up.
 """
+
+import math
 
 from beamloop.net.host import Host
 from beamloop.storage.space import Space
 
 SHORTAGE_LASTS_S = 2.0
+LASTING_S, BREAK_S = 1.5, 1.0  # A shortage lasts once its signs have come for so long, with no such break.
 # A save takes about 20 ms. One that is this slow, and far slower than they have been, has queued somewhere.
 SLOW_SAVE_S, SLOW_SAVE_FACTOR = 0.12, 4
 SLOW_SAVES = 8  # In a row. A partner that falls silent makes a few slow, and is then passed over.
@@ -18,13 +22,13 @@ class Precedence:
 
     def __init__(self, host: Host, space: Space) -> None:
         self._host, self._space = host, space
-        self._short_until = 0.0
+        self._first_sign_at = self._last_sign_at = -math.inf
         self._slow_saves = 0
         self._quickest = float("inf"), 0.0  # A save's time, and when.
 
     @property
     def short(self) -> bool:
-        return self._host.now() < self._short_until
+        return self._host.now() < self._last_sign_at + SHORTAGE_LASTS_S
 
     @property
     def archive_can_wait(self) -> bool:
@@ -33,10 +37,13 @@ class Precedence:
 
     @property
     def archive_should_wait(self) -> bool:
-        return self.short and self.archive_can_wait
+        lasting = self._last_sign_at >= self._first_sign_at + LASTING_S
+        return lasting and self._host.now() < self._last_sign_at + BREAK_S and self.archive_can_wait
 
     def note_shortage(self) -> None:
-        self._short_until = self._host.now() + SHORTAGE_LASTS_S
+        if (now := self._host.now()) > self._last_sign_at + BREAK_S:
+            self._first_sign_at = now
+        self._last_sign_at = now
 
     def note_save(self, took_s: float) -> None:
         now = self._host.now()

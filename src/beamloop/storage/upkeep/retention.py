@@ -1,6 +1,6 @@
 """Which segments to rewrite. No I/O. Each question looks at a bounded number of them."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.segment import Segment
@@ -13,7 +13,7 @@ MOST_LOOKED_AT = 128
 
 
 def to_trim(
-    root: Group, open_segment: Segment | None, from_place: int, archived: BatchSet, excess_bytes: int
+    root: Group, open_segments: Container[Segment], from_place: int, archived: BatchSet, excess_bytes: int
 ) -> tuple[list[Part], int]:
     """The oldest whose every batch the archive holds twice, as far as it takes to free `excess_bytes`, and the place
     at which the next search begins. The list may be one volume, which must be loaded first.
@@ -26,7 +26,7 @@ def to_trim(
     for count, one in enumerate(candidates if excess_bytes > 0 else ()):
         if isinstance(one, Group):
             return group or [one], place_of(group[0] if group else one)
-        if one is not open_segment and not one.withheld and one.whole <= archived:
+        if one not in open_segments and not one.withheld and one.whole <= archived:
             group.append(one)
             excess_bytes -= one.pixel_bytes
             table_bytes += one.size_bytes - one.pixel_bytes
