@@ -76,7 +76,7 @@ def test_a_reused_file_shows_every_synced_batch_and_no_old_one_after_a_power_los
         tending.cancel()
         trimmed, spares = log.batches - log.whole, sum(it.endswith(".spare") for it in disk.files)
         for number in range(100, last := 115 + seed):
-            await log.append([batch_of(number, random.choice([1000, 150_000]))])
+            await log.append([batch_of(number, 150_000 if number % 2 else 1000)])
         assert sum(it.endswith(".spare") for it in disk.files) < spares
         disk.sync_s = 1.0
         log.host.spawn(log.append([batch_of(last, 150_000)]))
