@@ -57,6 +57,7 @@ class Drill(msgspec.Struct):
     promises_kept: bool
     modes: tuple[str, ...] = ()
     budgets: list[Budget] = []
+    so_far: list[Timing] = []  # Of the quick statement on the yield.
 
 
 def drill_options(description: str) -> argparse.ArgumentParser:
@@ -108,7 +109,7 @@ def twofold_changes(options: argparse.Namespace) -> Scenario:
         if step:
             call = "better" if step > 0 else "worse"
             expect["hit"] = {"verdict": call, "by_s": 2.0 if options.drifting else 1.5}
-            expect["yield"] = {"verdict": call, "by_s": yield_deadline_s(options)}
+            expect["yield"] = {"verdict": call, "by_s": yield_deadline_s(options), "so_far_by_s": 1.0}
         move = move_to(number, FIRST_S + options.stay_s * (number - 1), ladder[level])
         moves.append(move | {"expect": expect} | ({"move_s": 0.4} if options.drifting else {}))
     # The shares of late and of false verdicts are judged over the pool.
@@ -165,6 +166,7 @@ def run_one(options: argparse.Namespace) -> Drill:
         report.passed,
         modes,
         budgets,
+        report.so_far,
     )
 
 
@@ -211,6 +213,10 @@ def summarise(drills: list[Drill]) -> bool:
             f"{(times_s > deadline_s).sum()} of {len(times_s)} over {deadline_s:g} s"
         )
         met &= (p95 if "drifting" in drills[0].modes else p99) <= deadline_s
+    if so_far_s := [seconds(timing) for drill in drills for timing in drill.so_far]:
+        median, p90, worst = np.quantile(so_far_s, [0.5, 0.9, 1], method="higher")
+        late = f"{sum(it > 1 for it in so_far_s)} of {len(so_far_s)} over 1 s"
+        print(f"  yield so far: median {median:.2f}, p90 {p90:.2f}, worst {worst:.2f} s; {late}")
     if budgets := [msgspec.structs.astuple(each) for drill in drills for each in drill.budgets]:
         parts = zip(Budget.__struct_fields__, *np.quantile(budgets, [0.5, 0.95], axis=0), strict=True)
         print("  yield, median / p95:", ", ".join(f"{name} {a:.3f} / {b:.3f} s" for name, a, b in parts))

@@ -130,6 +130,9 @@ def test_a_statement_comes_once_and_stays_when_the_active_ledger_dies(monkeypatc
 
     hutch.run(story)
     results = [head.current for _, head in hutch.commits if head.current.epoch == 1]
+    assert results[-1].indexed_per_s.now == pytest.approx(
+        0.1 * RATE_HZ * results[-1].remote.index_rate.value, rel=0.3
+    )
     for rate in "hit_rate", "yield":
         calls = [call for call, _ in groupby(it.verdict.so_far[rate].call for it in results)]
         assert calls in (["undecided", "lower"], ["lower"])
@@ -150,3 +153,9 @@ def test_the_likely_change_keeps_its_words_across_a_border_and_gives_them_up_bey
         verdict = Verdict(0, headline=TOO_EARLY, change={"yield": Interval(value, value / 1.1, value * 1.1)})
         said.append((words := with_likely_change(verdict, words)).removeprefix("Undecided: likely about "))
     assert said == ["50% more"] * 4 + ["25% more"] * 2 + ["four times as many"]
+
+
+def test_the_present_rate_follows_the_last_seconds_and_the_mean_the_whole_stay():
+    shift, halving = shift_after(), replace(USUAL, sigma=0.0, twofold_step_s=4, seconds=8)
+    *_, rate = (shift.review.indexed_rate(0) for _ in shift.run(halving))
+    assert (rate.now, rate.mean, rate.over_s) == pytest.approx((130, 195, 3), rel=0.12)

@@ -9,14 +9,18 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+import msgspec
+
 from beamloop.api.client.client import Client
 from beamloop.api.wording.wording import METRIC_NAMES, headline, intervals, yield_is_stale
 from beamloop.errors import InputError, require
-from beamloop.model.results import Interval, Result
+from beamloop.model.results import Interval, Result, SoFar
 
 _MINOR, _INVALID = 1, 3  # Alarm severities.
 
 _METRIC = ("S", None, [("value", "d"), ("low", "d"), ("high", "d"), ("verdict", "s")])
+_RATES = ("yield", "hit_rate", "index_rate")
+_STATEMENT = ("S", None, [("call", "s"), ("held_s", "d")])
 _COUNTS = [
     "captured",
     "included",
@@ -31,6 +35,10 @@ _FIELDS = [
     *((name, "l") for name in ("version", "epoch", "run", "against", *_COUNTS, "indexed")),
     *((name, "s") for name in ("kind", "state", "headline", "indexer")),
     *((name, _METRIC) for name in METRIC_NAMES),
+    (
+        "so_far",
+        ("S", None, [(name, _STATEMENT) for name in _RATES]),
+    ),  # Apart from the metrics: it is no verdict.
     ("age_s", "d"),
     ("stale", "?"),
     ("knob_names", "as"),
@@ -61,6 +69,7 @@ def fields_of(result: Result) -> dict[str, Any]:
         "indexer": result.indexer,
         "headline": words.title if words.of_trial else verdict.headline or words.title,
         **{name: _metric(interval, verdict[name]) for name, interval in intervals(result).items()},
+        "so_far": msgspec.to_builtins(SoFar() if words.of_trial else verdict.so_far),
         "knob_names": list(knobs),
         "knob_values": list(knobs.values()),
         "warnings": list(result.warnings),

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from contextlib import closing, suppress
 from threading import Event, Thread
 
+from msgspec.structs import astuple, replace
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 
@@ -52,6 +53,8 @@ class LiveView:
                     parts.insert(0, plain(glimpse, "italic"))
                 notes = (
                     bool(glimpse)
+                    + bool(headline(result).so_far)
+                    + bool(result.indexed_per_s)
                     + len(result.warnings)
                     + len(result.jet_steps)
                     + len(lines(earlier.own, result, None))
@@ -74,7 +77,8 @@ class LiveView:
                 self._console.print(plain(noted := self.note), soft_wrap=True)
             news = (
                 result.epoch,
-                headline(result),
+                replace(headline(result), so_far=""),  # Its seconds are no news.
+                [it.call for it in astuple(result.verdict.so_far)],
                 is_stale(result),
                 yield_is_stale(result),
                 len(result.jet_steps),

@@ -19,6 +19,7 @@ from beamloop.api.wording.wording import (
     change_text,
     clock_time,
     headline,
+    indexed_rate_text,
     indexing_text,
     knob_value,
     metrics,
@@ -61,7 +62,7 @@ def plain(text: str, style: str = "") -> Text:
 
 
 def result_view(result: Result, against: Result | None, own: Sequence[UserMetric] = ()) -> RenderableType:
-    tone, title, detail, of_trial = astuple(headline(result))
+    tone, title, detail, of_trial, so_far = astuple(headline(result))
     against = None if of_trial else against
     stale = is_stale(result)
     parts: list[RenderableType] = []
@@ -76,6 +77,7 @@ def result_view(result: Result, against: Result | None, own: Sequence[UserMetric
         why = f"it has indexed no hit of the last {result.remote.age_s:.0f} s"
         parts.append(Text(f" CENTRE SILENT: {why} ", "bold black on yellow"))
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
+    parts += [Text(so_far, "italic")] * bool(so_far)
     if result.verdict.detail and not of_trial:
         parts.append(plain(result.verdict.detail))
     if against is not None:
@@ -84,6 +86,8 @@ def result_view(result: Result, against: Result | None, own: Sequence[UserMetric
     parts.append(_MetricTable(result, against))
     if lines := _user_metrics.lines(own, result, against):
         parts += [*(plain(line, "yellow" * line.startswith("!")) for line in lines), ""]
+    if rate := indexed_rate_text(result):
+        parts.append(Text(f" now      {rate}"))
     parts.append(_coverage_table(result))
     if result.cell:
         parts.append(Text(f" cell     {result.cell}"))
@@ -168,15 +172,17 @@ def _epoch_cells(result: Result, knobs: list[str], own: Sequence[UserMetric]) ->
 
 def result_line(result: Result, own: Sequence[UserMetric] = ()) -> Text:
     """For logs and pipes, where nothing can be redrawn."""
-    tone, title, detail, of_trial = astuple(headline(result))
+    tone, title, detail, of_trial, so_far = astuple(headline(result))
     judged = result.verdict.against is not None and not of_trial
     values = ", ".join(f"{m.name} {m.value}{f' ({m.call})' * judged}" for m in metrics(result) if m.interval)
     coverage = result.edge.coverage
     stale = "STALE " * is_stale(result) + "YIELD IS STALE " * yield_is_stale(result)
     parts = [
         f"{stale}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'}",
+        *filter(None, [so_far]),
         position_text(result),
         values or "no rates yet",
+        *filter(None, [indexed_rate_text(result)]),
         *["indexed at the hutch"] * (result.indexer == "hutch"),
         f"{coverage.included:,} of {coverage.captured:,} frames",
         *map(str.strip, _user_metrics.lines(own, result, None)),

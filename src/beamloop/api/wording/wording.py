@@ -33,6 +33,9 @@ class Headline(msgspec.Struct, frozen=True, omit_defaults=True):
     title: str
     detail: str
     of_trial: bool = False  # These words take the place of the result's own verdict.
+    so_far: str = (
+        ""  # The quick statement. It has no tone and no symbol, so that nobody takes it for a verdict.
+    )
 
 
 def is_of_a_trial(result: Result) -> bool:
@@ -59,7 +62,29 @@ def headline(result: Result) -> Headline:
     if result.state == "final":  # Waiting will not decide it.
         words = words.replace("Too early to tell", "Undecided").replace("still open", "undecided")
     title, _, detail = words.replace(";", ":").partition(": ")
-    return Headline(tone, title, detail)
+    return Headline(tone, title, detail, so_far=so_far_text(result))
+
+
+def so_far_text(result: Result) -> str:
+    """Of the first rate that has a statement. Empty once that rate has a verdict, which says more."""
+    verdict = result.verdict
+    for rate in "yield", "hit_rate", "index_rate":
+        call, held_s = verdict.so_far[rate].call, verdict.so_far[rate].held_s
+        if verdict[rate] in ("better", "worse"):
+            break
+        lasted = f"{held_s:.0f} s" if held_s >= 1 else "under 1 s"
+        if call == "gone_back":
+            return f"So far: {METRIC_NAMES[rate]} changed for {lasted}, and has gone back"
+        if call != "undecided":
+            return f"So far: {METRIC_NAMES[rate]} {call} for {lasted}, which may not last"
+    return ""
+
+
+def indexed_rate_text(result: Result) -> str:
+    if (rate := result.indexed_per_s) is None:
+        return ""
+    now, mean = (f"{it:,.{int(it < 10)}f}" for it in (rate.now, rate.mean))
+    return f"{now} indexed a second in the last {rate.over_s:.2g} s, and {mean} over the stay"
 
 
 def mixes_versions(result: Result, against: Result) -> bool:

@@ -20,7 +20,7 @@ from beamloop.ledger.judging.sample import Book
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
 from beamloop.model.records import Table
-from beamloop.model.results import HutchResult, Interval, JetStep, Verdict
+from beamloop.model.results import HutchResult, IndexedRate, Interval, JetStep, Verdict
 from beamloop.verdicts.best import Search, finish
 from beamloop.verdicts.tally import TALLY, with_screened
 
@@ -162,6 +162,9 @@ class HutchReview:
         if self._centre_leads(later, earlier):
             return self._centre.verdict(number, against)
         return replace(self._review.verdict(number, against), indexer="hutch")
+
+    def indexed_rate(self, number: int) -> IndexedRate | None:
+        return self._review.indexed_rate(number)
 
     def tags_of(self, number: int) -> TagReview:
         return self._review.tags_of(number)

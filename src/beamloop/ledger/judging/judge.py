@@ -21,7 +21,7 @@ from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.sample import pending_hits
 from beamloop.ledger.judging.tag_review import judged_tags
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.model.results import Result, TagResult, Verdict
+from beamloop.model.results import IndexedRate, Result, TagResult, Verdict
 from beamloop.verdicts.knob_memory import KnobMemory
 
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
@@ -230,6 +230,14 @@ class Judge:
         reviews = {"centre": self.review, "hutch": self.hutch or self.review}
         shown, judging = (reviews[site].tags_of(number) for site in (result.indexer, result.verdict.indexer))
         return judged_tags(number, result.verdict, last, shown=shown, judging=judging)
+
+    def indexed_rate(self, result: Result) -> IndexedRate | None:
+        """Of an open, steady epoch, by the indexer whose figures the result shows."""
+        if (result.state, result.kind) != ("open", "steady") or not result.indexing.has_cell:
+            return None
+        return (self.hutch if self.hutch and result.indexer == "hutch" else self.review).indexed_rate(
+            result.epoch
+        )
 
     def uphold(self, published: Result) -> None:
         """Take over what another ledger published."""

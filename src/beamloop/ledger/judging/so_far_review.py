@@ -1,5 +1,6 @@
 """Keeps the sham moves of one review's newest stays, and makes the quick statement on each move from them."""
 
+import math
 from collections.abc import Iterator
 
 import msgspec
@@ -7,9 +8,10 @@ import numpy as np
 
 from beamloop.ledger.judging.long_epochs import END_SLICES
 from beamloop.ledger.judging.sample import Sample
-from beamloop.model.results import SoFar, Verdict
+from beamloop.model.results import IndexedRate, SoFar, Verdict
 from beamloop.verdicts.band import FACTORS, Sums, motion_of
 from beamloop.verdicts.comparability import comparable
+from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.shams import Record, Shams
 from beamloop.verdicts.shift_evidence import ShiftEvidence
 from beamloop.verdicts.so_far import STATED_BY_S, Before, Stay, state
@@ -18,6 +20,32 @@ from beamloop.verdicts.upset import UNSETTLED_S
 REMEMBERED_S = 600.0  # Of steady time. That is about 100 independent shams of the longest span.
 WORTH_SCORING = 0.05  # A stay is scored again once late frames have made it longer by this share.
 SETTLING_S = 1.0  # After a change has gone back, before the stay is taken for steady.
+
+NOW_S, ARRIVING_SLICES = (
+    3.0,
+    2,
+)  # The time that counts as now, without the newest slices, which may still lack frames.
+
+
+def indexed_rate(sample: Sample, evidence: Evidence) -> IndexedRate | None:
+    """None while none of the newest hits has an outcome."""
+    book, mean = sample.book, evidence.mean
+    newest = sample.tallies[-round(NOW_S / book.slice_s) - ARRIVING_SLICES : -ARRIVING_SLICES]
+    if not len(newest) or "yield" not in mean.estimates:
+        return None
+    indexed = 0.0
+    for of_kind in newest, newest["screened"]:
+        settled = of_kind["unanswered"] == 0
+        if answered := int(of_kind["answered"].dot(settled)):
+            indexed += int(of_kind["hits"].sum()) * int(of_kind["indexed"].dot(settled)) / answered
+        elif of_kind is newest and newest["hits"].any():
+            return None
+    yield_, over_s = mean.estimates["yield"], len(newest) * book.slice_s
+    usable_hz = book.totals["usable"] / (
+        len(book.slices) * book.slice_s if book.sparse else book.captured / book.rate_hz
+    )
+    whole = 0.0 if yield_.none_seen else math.exp(yield_.log_value) * usable_hz
+    return IndexedRate(round(indexed / over_s, 2), round(whole, 2), round(over_s, 2))
 
 
 class SoFarReview:

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger.judging.long_epochs import KeptSlices, weigh_kept
 from beamloop.ledger.judging.sample import Book, Sample, compile_kernels, pending_hits
-from beamloop.ledger.judging.so_far_review import SoFarReview
+from beamloop.ledger.judging.so_far_review import SoFarReview, indexed_rate
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
-from beamloop.model.results import Interval, JetStep, Verdict
+from beamloop.model.results import IndexedRate, Interval, JetStep, Verdict
 from beamloop.verdicts.best import Search, finish
 from beamloop.verdicts.comparability import Indexed
 from beamloop.verdicts.comparison import Pair, Terms, judge
@@ -153,6 +153,10 @@ class VerdictState:
         hit_rate, index_rate, yield_, resolution_a = self._history.intervals(number, evidence)
         verdict, pending = self.own_verdict(number), pending_hits(sample.sent)
         return Report(hit_rate, index_rate, yield_, resolution_a, pending, verdict, self.jet_steps(number))
+
+    def indexed_rate(self, number: int) -> IndexedRate | None:
+        sample = self.samples.get(number)
+        return indexed_rate(sample, self.evidence(number)) if sample else None
 
     def jet_steps(self, number: int) -> tuple[JetStep, ...]:
         first_frame, slice_frames = self._history.spans[number].first_frame, self.grid.slice_frames

@@ -322,6 +322,7 @@ class Publisher:
         new = self._composed(book, totals, book.missing, shown)
         if book.epoch.tagging.names:
             new = replace(new, tags=tag_results.counted(book, self._tag_figures(book, new, old)))
+        new = replace(new, indexed_per_s=self._judge.indexed_rate(new))
         return replace(new, warnings=self._warnings(book), best_epoch=self._judge.best.so_far(book))
 
     def _tag_figures(self, book: EpochEntries, new: Result, old: Result | None) -> Sequence[TagResult]:

@@ -46,10 +46,14 @@ export function showAnswer({ result, headline }, before, news) {
   setText("symbol", SYMBOLS[headline.tone]);
   setText("title", headline.title);
   setText("detail", headline.detail);
+  setText("so-far", headline.so_far ?? "");
+  const judged = steady && !headline.of_trial && verdict.against !== null && verdict.frames > 0;
+  setText("sure", judged ? sureText(verdict) : "");
+  byId("now").replaceChildren(...nowParts(result.indexed_per_s));
   setText("known", headline.of_trial ? "" : verdict.detail);
   setText("change", steady && against ? changeText(against, result) : whereText(result));
   const basis = [
-    steady && !headline.of_trial && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${result.indexing.has_cell ? INDEXED_AT[verdict.indexer] : "by hit rate alone"}`,
+    judged && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${result.indexing.has_cell ? INDEXED_AT[verdict.indexer] : "by hit rate alone"}`,
     steady && verdict.indexing_versions.some(Boolean) && `Indexing version ${verdict.indexing_versions[0]} here, and ${verdict.indexing_versions[1]} there`,
     steady && result.indexer === "hutch" && result.hutch && `Figures from a sample of ${count(result.hutch.hits_sampled)} hits ${INDEXED_AT.hutch}`,
     cell && `Cell ${cell.lattice_type} ${cell.centering}, ${[cell.a, cell.b, cell.c].map(knobValue).join(" ")} Å, ${[cell.alpha, cell.beta, cell.gamma].map(knobValue).join(" ")}°`,
@@ -66,6 +70,24 @@ export function showAnswer({ result, headline }, before, news) {
   const pixels = Object.entries(states).filter(([state]) => edge.pixels[state]).map(([state, words]) => ` · pixels of ${count(edge.pixels[state])} ${words}`);
   setText("counted-note", `${count(edge.hits)} hits${pixels.join("")} · ${count(edge.missing)} frames missing`);
   setText("refined-note", `${count(remote.indexed)} of ${count(remote.hits_refined)} hits indexed · ${count(remote.hits_pending)} pending · ${count(remote.hits_shed)} shed`);
+}
+
+// Two digits hold still, and can be read from afar.
+function roughly(number) {
+  return number < 10 ? number.toFixed(1) : count(Number(number.toPrecision(2)));
+}
+
+function sureText(verdict) {
+  const called = METRICS.filter(({ key }) => verdict[key] !== "undecided").map(({ key }) => key);
+  const level = `${+(100 * verdict.confidence).toFixed(1)}% confidence`;
+  const sure = called.includes("yield") ? level : called.some((key) => verdict[key] !== "same") ? `${level}, but not on yield` : "Not sure";
+  return `${sure} · ${roughly(verdict.frames)} frames`;
+}
+
+function nowParts(rate) {
+  if (!rate) return [];
+  const seconds = +rate.over_s.toPrecision(1);
+  return [element("b", {}, roughly(rate.now)), " indexed/s ", element("small", {}, `last ${seconds} s`), ` · ${roughly(rate.mean)} `, element("small", {}, "this stay")];
 }
 
 function whereText(result) {
