@@ -55,7 +55,7 @@ def test_the_page_shows_a_statement_without_the_colour_of_a_verdict(beamline, pa
     beamline.shown = SHOWN
     page.goto(beamline.urls[0])
     expect(page.locator("#so-far")).to_have_text(WORDS)
-    expect(page.locator("#sure")).to_have_text("Not sure · 22,000 frames")
+    expect(page.locator("#sure")).to_have_text("Not sure of yield · 22,000 frames")
     expect(page.locator("#now")).to_have_text("1,400 indexed/s last 3 s · 980 this stay")
     expect(page.locator("#answer")).to_contain_class("undecided")
     place = page.locator("#metrics").bounding_box()["y"]

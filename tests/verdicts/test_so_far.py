@@ -159,3 +159,9 @@ def test_the_present_rate_follows_the_last_seconds_and_the_mean_the_whole_stay()
     shift, halving = shift_after(), replace(USUAL, sigma=0.0, twofold_step_s=4, seconds=8)
     *_, rate = (shift.review.indexed_rate(0) for _ in shift.run(halving))
     assert (rate.now, rate.mean, rate.over_s) == pytest.approx((130, 195, 3), rel=0.12)
+
+
+def test_a_few_slow_crystals_that_fail_to_index_are_no_fall_of_the_yield():
+    extruder = odd(sigma=0.3, tau_s=2, repeat_frames=4, seconds=8)
+    case = Case("", extruder, hit_probs=(0.07,), rate_hz=300, changes_a_run=60, declared_s=None)
+    assert sum("yield" in move.wrong for run in range(2) for move in play(case, run, 0)) <= 6

@@ -40,6 +40,7 @@ FRESH_START_S2 = 20.0
 # A shorter stay may have ended during the upset that its own move made. So may one that is shorter than this many
 # times the age of the next, or than its verdict had to wait.
 UPSET_S, UPSET_AGES = 7.0, 3.0
+YOUNG_S, YOUNG_UPSET_AGES = 60.0, 5.0  # In a younger shift no knob has shown how long its upsets are.
 # For a change to have gone back, the newest frames must differ from those before by this much and these deviations.
 LEAST_RETURN, RETURN_DEVIATIONS = 0.1, 3.0
 FADED_DEVIATIONS = 1.5  # That is enough once the statement could not stand anyway.
@@ -90,10 +91,9 @@ def state(
     if open_ and (signs := _outside(stay, earlier[0], ratios, shams, open_, is_newest=True)):
         # The end of an earlier move's upset is not this move's doing. So the rate must also have left the levels that
         # it had before any such move.
+        reach_s = stay.age_s * (YOUNG_UPSET_AGES if shams.seconds < YOUNG_S else UPSET_AGES)
         while (
-            signs
-            and _may_be_upset(earlier[-1], earlier[0].gap_s, stay.age_s)
-            and (older := next(befores, None))
+            signs and _may_be_upset(earlier[-1], earlier[0].gap_s, reach_s) and (older := next(befores, None))
         ):
             earlier.append(older)
             signs = dict(signs.items() & _outside(stay, older, _ratios(stay, older), shams, signs).items())
@@ -128,10 +128,10 @@ def _began_at_the_move(stay: Stay, metric: str, change: float) -> bool:
     return _contrast_of(*sums, np.array(FACTORS[metric]), (0, size), (0, size // 2))[0] / change > -0.5
 
 
-def _may_be_upset(before: Before, move_s: float, age_s: float) -> bool:
-    """Whether an upset from the move that began this stay could still end within `age_s` after the newest move."""
+def _may_be_upset(before: Before, move_s: float, reach_s: float) -> bool:
+    """Whether an upset from the move that began this stay may outlast the newest move. Any may last `reach_s`."""
     earlier = before.evidence
-    return earlier.seconds + before.gap_s - move_s < max(UPSET_S, UPSET_AGES * age_s, earlier.wait_s)
+    return earlier.seconds + before.gap_s - move_s < max(UPSET_S, reach_s, earlier.wait_s)
 
 
 def _outside(
@@ -154,9 +154,22 @@ def _outside(
         variance = variances[metric] + before.evidence.end.estimates[metric].errors.variance
         # Without shams, allow for a step. A jet so rough that it may stop for a moment gets no statement at all.
         is_sure = is_known or (abs(deviations(ratio, variance, ANY_STEP)) > bar and bar**2 * variance < 1)
+        if metric == "yield":
+            is_sure &= _counted_deviations(stay.evidence, ratio.log_value) > bar
         if is_sure and abs(deviations(ratio, variance)) > bar * widening:
             signs[metric] = math.copysign(1.0, ratio.log_value)
     return signs
+
+
+def _counted_deviations(evidence: Evidence, change: float) -> float:
+    """Of a change of the yield, by the plain count of crystals that were due.
+
+    With a handful of hits, the errors of the yield's two factors are so skewed that their sum understates its own.
+    """
+    mean, repeat = evidence.mean, evidence.lessons.repeat
+    old = math.exp(mean.estimates["yield"].log_value - change)
+    due = mean.frames * old / max(1 - old, 0.02) * (1 - repeat) / (1 + repeat)
+    return math.sqrt(2 * due * max(1 + math.exp(change) * (change - 1), 0.0))
 
 
 def _followed(

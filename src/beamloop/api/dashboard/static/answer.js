@@ -48,7 +48,7 @@ export function showAnswer({ result, headline }, before, news) {
   setText("detail", headline.detail);
   setText("so-far", headline.so_far ?? "");
   const judged = steady && !headline.of_trial && verdict.against !== null && verdict.frames > 0;
-  setText("sure", judged ? sureText(verdict) : "");
+  setText("sure", judged ? sureText(result) : "");
   byId("now").replaceChildren(...nowParts(result.indexed_per_s));
   setText("known", headline.of_trial ? "" : verdict.detail);
   setText("change", steady && against ? changeText(against, result) : whereText(result));
@@ -77,10 +77,9 @@ function roughly(number) {
   return number < 10 ? number.toFixed(1) : count(Number(number.toPrecision(2)));
 }
 
-function sureText(verdict) {
-  const called = METRICS.filter(({ key }) => verdict[key] !== "undecided").map(({ key }) => key);
-  const level = `${+(100 * verdict.confidence).toFixed(1)}% confidence`;
-  const sure = called.includes("yield") ? level : called.some((key) => verdict[key] !== "same") ? `${level}, but not on yield` : "Not sure";
+function sureText({ verdict, indexing }) {
+  const [lead, name] = indexing.has_cell ? ["yield", "yield"] : ["hit_rate", "hit rate"];
+  const sure = verdict[lead] === "undecided" ? `Not sure of ${name}` : `${+(100 * verdict.confidence).toFixed(1)}% confidence`;
   return `${sure} · ${roughly(verdict.frames)} frames`;
 }
 
