@@ -7,10 +7,10 @@ Without --hits-per-s, lanes send as fast as they are acknowledged. With it they 
 carries half as much again as the last. With --beforehand, lanes send records that were made before the clock started.
 With --cores, each edge node and its lanes get so many, and the archive gets the rest. The archive checks the pixels
 that it is given and keeps only their tables, unless --keep is given. Without an archive the edge is told that all is
-archived, so that it trims.
+archived, so that it trims. --edges and --archives count machines, and --logs and --archive-logs the nodes on each.
 
-Afterwards each offered frame must be acknowledged, and each acknowledged one must lie on two edge nodes and two archive
-nodes, with the right hit flag. Every stored byte must pass its checksum. `whole_machine` adds the ledger and viewers.
+Afterwards each offered frame must be acknowledged, and each acknowledged one must lie on two edge machines and two of
+the archive, with the right hit flag. Every stored byte must pass its checksum. `whole_machine` adds the ledger.
 """
 
 import argparse
@@ -24,13 +24,14 @@ import random
 import sys
 import tempfile
 import time
-from collections import deque
+from collections import defaultdict, deque
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import uvloop
+from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster
 from beamloop.deploy.joining import as_member, found_if_alone
@@ -98,8 +99,8 @@ class TablesOnlyDisk(FolderDisk):
 def run_node(cluster_file, name, options):
     cluster = read_cluster(Path(cluster_file))
     node = cluster.named(name)
-    prepare(options, cluster.nodes("edge").index(node) if node.role == "edge" else None)
-    found_if_alone(cluster, node)
+    prepare(options, cluster.nodes("edge").index(node) % options.edges if node.role == "edge" else None)
+    found_if_alone(replace(cluster, node=tuple(replace(it, machine=None) for it in cluster.node)), node)
     host = host_in(cluster, name, remote=node.role == "archive")
     if node.role == "archive" and not options.keep:
         host.disk, Scrub.run = TablesOnlyDisk(host.folder), lambda _: asyncio.Event().wait()
@@ -276,16 +277,16 @@ def report(cluster, options, lanes, used, lag_s):
         return is_hit[frames // LANE_FRAMES, frames % LANE_FRAMES % POOL_FRAMES]
 
     for role in ["edge", "archive"][: 1 + bool(options.archives)]:
-        copies = np.zeros(frames.shape, int)
+        held = defaultdict(lambda: np.zeros(frames.shape, bool))
         for node in cluster.nodes(role):
             rows = rows_on(folder_of(cluster, node.name), role == "edge" or options.keep)
-            copies += np.isin(frames, rows["frame"])
+            held[node.machine] |= np.isin(frames, rows["frame"])
             hit_bytes = rows["pixel_bytes"].sum() / hit(rows["frame"]).sum()
             if wrong := ((rows["flags"] & RowFlag.HIT.value > 0) & ~hit(rows["frame"])).sum():
                 faults.append(f"{wrong} blanks are hits on {node.name}")
             if ((rows["flags"] & RowFlag.HIT.value == 0) & hit(rows["frame"])).mean() > 0.1:
                 faults.append(f"over a tenth of the rows on {node.name} are hits that were missed")
-        if lacking := (copies < 2).sum():
+        if lacking := (sum(held.values()) < 2).sum():
             faults.append(f"{lacking} acknowledged frames lack two {role} copies")
     if offered > frames.size:
         faults.append(f"{offered - frames.size} of {offered} frames were not acknowledged")
@@ -295,7 +296,7 @@ def report(cluster, options, lanes, used, lag_s):
     for name, seconds in used.items():
         by_role[role] = by_role.get(role := name.rstrip("0123456789"), 0) + 1000 * seconds / hits
     print(
-        f"{rate:.0f} hits/s a node of {hit_bytes / 1e6:.2f} MB, {2 * rate * hit_bytes / 1e9:.2f} GB/s written;",
+        f"{rate:.0f} hits/s a machine of {hit_bytes / 1e6:.2f} MB, {2 * rate * hit_bytes / 1e9:.2f} GB/s written;",
         "acknowledged p50 {:.0f}, p99 {:.0f} ms;".format(*1000 * np.percentile(waits_s, [50, 99])),
         f"archive {lag_s:.1f} s behind at most;" if options.archives else "no archive;",
         "CPU ms a hit (on the loop):",
@@ -305,15 +306,22 @@ def report(cluster, options, lanes, used, lag_s):
     return not faults
 
 
+def placed(node, options):
+    """Nodes are dealt out to their machines in turn, as lanes are."""
+    number = int(node.name.removeprefix(node.role))
+    if node.role == "edge":
+        return replace(
+            node, machine=f"hutch{number % options.edges}", disk_gib=options.disk_gib / options.logs
+        )
+    return replace(node, machine=f"centre{number % options.archives}") if node.role == "archive" else node
+
+
 def main(options):
     with tempfile.TemporaryDirectory(dir=options.data) as name:
         folder, addresses = Path(name), free_addresses()
         threads = max((options.cores or len(options.all_cores) // options.edges) // options.lanes_per_edge, 1)
-        nodes = local_nodes({"edge": options.edges, "archive": options.archives}, addresses, threads=threads)
-        nodes = [
-            msgspec.structs.replace(it, disk_gib=options.disk_gib) if it.role == "edge" else it
-            for it in nodes
-        ]
+        counts = {"edge": options.edges * options.logs, "archive": options.archives * options.archive_logs}
+        nodes = [placed(it, options) for it in local_nodes(counts, addresses, threads=threads)]
         cluster_file = write_site(
             folder, Secrets(script_for(options)), nodes, next(addresses), credentials="keys"
         )
@@ -326,6 +334,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     defaults = {"side": 2048, "hits": 0.6, "seconds": 10.0, "hits-per-s": 0.0, "cores": 0, "disk-gib": 8.0}
     defaults |= {"edges": 2, "lanes-per-edge": 2, "archives": 2, "blocks-in-flight": 24}
+    defaults |= {"logs": 1, "archive-logs": 1}
     for option, default in {
         **defaults,
         "seed": random.randrange(10**9),
