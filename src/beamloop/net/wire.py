@@ -102,15 +102,13 @@ def bytes_after(header: Buffer) -> int:
     return int(body_bytes + -body_bytes % 8 + payload_bytes)
 
 
-def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Packet:
-    """The payload points into `rest`. `checksum` is of what came, if it was taken on the way in."""
+def decode(header: Buffer, rest: memoryview) -> Packet:
+    """The payload points into `rest`."""
     _, version, call, body_bytes, _ = _FIELDS.unpack_from(header)
     payload_start = body_bytes + -body_bytes % 8
-    if checksum is None:
-        running = xxhash.xxh3_64(header[:FIELD_BYTES])
-        running.update(rest if version == VERSION else rest[:payload_start])
-        checksum = running.intdigest()
-    if checksum != int.from_bytes(header[FIELD_BYTES:HEADER_BYTES]):
+    checksum = xxhash.xxh3_64(header[:FIELD_BYTES])
+    checksum.update(rest if version == VERSION else rest[:payload_start])
+    if checksum.digest() != header[FIELD_BYTES:HEADER_BYTES]:
         raise Corrupt("A packet failed its checksum.")
     try:
         name, fields = _ENVELOPE.decode(rest[:body_bytes])

@@ -15,7 +15,6 @@ from contextlib import contextmanager, suppress
 
 import numpy as np
 import numpy.typing as npt
-import xxhash
 
 from beamloop.errors import BeamloopError
 from beamloop.net import wire
@@ -27,7 +26,6 @@ log = logging.getLogger(__name__)
 
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
 STALLED_S = 2
-CHUNK_BYTES = 512 << 10  # It is hashed while it is still in the core's own cache.
 
 # The buffers that no connection is using, latest last. Fresh memory is slow, and most connections are idle.
 _spare: list[npt.NDArray[np.uint8]] = []
@@ -111,13 +109,8 @@ class DigestingConnection:
         while self._room.acquire() and not self._inbox.ended:
             self._fill(header)
             with _buffer(wire.bytes_after(header)) as buffer:
-                rest, checksum = buffer.data, xxhash.xxh3_64(header[: wire.FIELD_BYTES])
-                whole = int.from_bytes(header[2:4], "little") != wire.SELF_CHECKED  # Its version.
-                for start in range(0, len(rest), CHUNK_BYTES):
-                    self._fill(chunk := rest[start : start + CHUNK_BYTES])
-                    if whole:
-                        checksum.update(chunk)
-                digested = self._digest(wire.decode(header, rest, checksum.intdigest() if whole else None))
+                self._fill(buffer.data)  # In one call, since the GIL must be won back after each.
+                digested = self._digest(wire.decode(header, buffer.data))
             self._loop.call_soon_threadsafe(self._inbox.put, digested)
 
     def _fill(self, left: memoryview) -> None:
