@@ -124,7 +124,9 @@ class Edge:
     def trouble(self) -> str:
         if self._unsaved_bytes > MAX_UNSAVED_BYTES:
             return f"The {'network is' if self._storage.writer.narrow else 'disks are'} slower than the frames arrive."
-        if self._host.now() < self._overloaded_until and self._storage.repair.pressing:
+        # On a full network, new records wait on this disk and leave the network to the repair anyway.
+        overloaded = self._host.now() < self._overloaded_until and not self.copies.deferring
+        if overloaded and self._storage.repair.pressing:
             return "The edge is overloaded, and saved frames that have one copy left come first."
         return self._storage.writer.trouble
 
@@ -132,8 +134,8 @@ class Edge:
     def _pixels_wait(self) -> bool:
         now, storage = self._host.now(), self._storage
         late = now - next(iter(self._saving.values()), now) > ROWS_AHEAD_AFTER_S
-        return bool(self.trouble) or (
-            late and (self.copies.deferring or storage.log.times.saturated_lately(now))
+        return (
+            bool(self.trouble) or self.copies.deferring or (late and storage.log.times.saturated_lately(now))
         )
 
     @property

@@ -12,6 +12,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from contextlib import suppress
+from functools import cache
 from typing import NamedTuple, NoReturn
 
 from beamloop.errors import BeamloopError
@@ -58,7 +59,8 @@ class SecondCopies:
     ) -> None:
         """Save these as one batch. `settle` is told once whether it has two copies, perhaps long after this returns.
 
-        If the second is put off, `kept` is told when it has one. Without `kept`, no copy is put off.
+        If the second is put off or waits for the network, `kept` is told once that it has one.
+        Without `kept`, no copy is put off.
         """
         size_bytes = sum(len(it.bulk) + it.rows.nbytes + it.details.nbytes for it in pieces)
         try:
@@ -67,7 +69,7 @@ class SecondCopies:
                 kept()
                 return
             self._window.sent(key := object(), size_bytes, self._host.now(), shared=True)
-            await self._under_window(key, self._writer.save(pieces))
+            await self._under_window(key, self._writer.save(pieces, crossing=kept and cache(kept)))
         except BeamloopError:
             settle(False)
         else:
@@ -101,7 +103,7 @@ class SecondCopies:
             await copying
             self._window.answered(key, self._host.now())
         finally:
-            self._window.forget(key)
+            self._window.failed(key)
             self._changed.set()
 
     async def _copy(self, deferred: _Deferred) -> None:

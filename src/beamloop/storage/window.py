@@ -81,6 +81,11 @@ class Window:
         ):
             self.size_bytes = max(self.size_bytes + step * sent.size_bytes, 0.0)
 
+    def failed(self, key: Hashable) -> None:
+        """No answer came, unless `answered` was told. A window in which everything times out must shrink too."""
+        if sent := self.forget(key):
+            self.size_bytes = max(self.size_bytes - sent.size_bytes, 0.0)
+
     def forget(self, key: Hashable) -> _Sent | None:
         if sent := self._sent.pop(key, None):
             self._unanswered_bytes -= sent.size_bytes

@@ -10,7 +10,7 @@ network is full, and more copies would only make that last.
 import asyncio
 import itertools
 import math
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
@@ -106,10 +106,12 @@ class Writer:
         own_s = self._log.times.sync_alone_s(self._host.now())
         return max([own_s, *(holdings.sync_s for holdings in first if holdings)])
 
-    async def save(self, pieces: Sequence[Records], *, pixels: bool = True) -> BatchId:
+    async def save(
+        self, pieces: Sequence[Records], *, pixels: bool = True, crossing: Callable[[], None] | None = None
+    ) -> BatchId:
         """Join pieces of one kind and run into a new batch, and store it. Without `pixels`, as if it were trimmed."""
         batch = await self._new_batch(self._names[pieces[0].kind], pieces)
-        await self.store([batch if pixels else batch.trimmed()])
+        await self.store([batch if pixels else batch.trimmed()], crossing=crossing)
         return batch.header.id
 
     async def keep(self, pieces: Sequence[Records], *, apart: bool) -> BatchId:
@@ -143,10 +145,13 @@ class Writer:
             return await self._host.offload(Batch.of, name, pieces, sign)
         return Batch.of(name, pieces, sign)
 
-    async def store(self, batches: Sequence[Batch], *, patient: bool = False) -> None:
+    async def store(
+        self, batches: Sequence[Batch], *, patient: bool = False, crossing: Callable[[], None] | None = None
+    ) -> None:
         """Raises a `BeamloopError` unless there are two synced copies.
 
         With `patient`, a partner that is merely slow is not passed over. That is for batches that nobody waits for.
+        `crossing` is called whenever they are synced here, and their copy is found to wait for the network.
         """
         parts = [part for batch in batches for part in batch.parts()]
         prompt = all(batch.header.urgent for batch in batches)
@@ -164,7 +169,7 @@ class Writer:
             self.under_way.add(batch.header.id)
         try:
             await self._log.append(batches)
-            while partner := await self._successor(copies, patient):
+            while partner := await self._successor(copies, patient, crossing):
                 copy_to(partner)
         finally:
             for copy in copies.values():
@@ -178,7 +183,9 @@ class Writer:
         )
         return next(untried, None) if len(copies) < MAX_PARTNERS_TRIED else None
 
-    async def _successor(self, copies: _Copies, patient: bool) -> Peer | None:
+    async def _successor(
+        self, copies: _Copies, patient: bool, crossing: Callable[[], None] | None
+    ) -> Peer | None:
         """Wait until a copy is confirmed, and return None, or until another partner should be asked."""
         (partner, newest), began = next(reversed(copies.items())), self._host.now()
         delay = _Delay.NONE
@@ -201,6 +208,8 @@ class Writer:
                 # One such answer may only have overtaken the confirmation.
                 if before == delay == _Delay.NETWORK:
                     self._note_crossing(partner)
+                    if crossing:
+                        crossing()
         return None
 
     def _judge(self, partner: Peer, pulse: Pulse | None, began: float) -> _Delay:

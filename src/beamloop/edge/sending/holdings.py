@@ -25,6 +25,7 @@ class Holdings:
         self.again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self.raw_bytes = self.record_bytes = 0
         self._kept: OrderedDict[int, Block] = OrderedDict()  # Records that a node has synced once.
+        self._doubtful: OrderedDict[int, Block] = OrderedDict()  # Those whose node has failed since.
         self._max_bytes = max_bytes
 
     @property
@@ -47,30 +48,33 @@ class Holdings:
 
     def queue_record(self, block: Block, now: float) -> None:
         self._dequeue(block.ticket)
+        if self._kept.pop(block.ticket, None):
+            self._doubtful[block.ticket] = block
         block.queued_at = now
         self.records.add(block)
 
     def note_kept(self, block: Block) -> None:
         """A node has one copy. The record is held in case that node fails, until its memory is needed."""
         self._dequeue(block.ticket)
+        self._doubtful.pop(block.ticket, None)
         block.kept_once = True
         if block.content is not None:
             self._kept[block.ticket] = block
 
     def release_a_kept(self) -> bool:
         """Free the memory of a record that a node has synced. Its block still waits for the answer."""
-        while self._kept:
-            ticket, block = self._kept.popitem(last=False)
-            if ticket not in self.records and ticket not in self.again:
-                self.record_bytes -= block.size_bytes - OVERHEAD_BYTES
-                block.content, block.size_bytes = None, OVERHEAD_BYTES
-                return True
-        return False
+        if not self._kept:
+            return False
+        _, block = self._kept.popitem(last=False)
+        self.record_bytes -= block.size_bytes - OVERHEAD_BYTES
+        block.content, block.size_bytes = None, OVERHEAD_BYTES
+        return True
 
     def remove(self, ticket: int) -> Block | None:
         if block := self.blocks.get(ticket):
             self._empty(block)
             self._kept.pop(ticket, None)
+            self._doubtful.pop(ticket, None)
         return self.blocks.pop(ticket, None)
 
     def drop(self, block: Block, now: float) -> None:
@@ -85,12 +89,16 @@ class Holdings:
                 return oldest
         while self.raw_bytes + self.record_bytes > self._max_bytes:
             if not self.release_a_kept():
+                if self._doubtful:  # It probably still has its copy, and the others have none.
+                    return next(iter(self._doubtful.values()))
                 order, blocks = self._fuller()
                 return order.least_useful(now) if order and order.moving(now) else next(iter(blocks.values()))
         return None
 
     def least_useful(self, now: float) -> Block | None:
         """Of those that nobody has begun."""
+        if block := next((it for it in self._doubtful.values() if it.ticket in self.records), None):
+            return block
         order = self._fuller()[0] or max(self.raw, self.records, key=len)
         return order.least_useful(now) if order else None
 

@@ -213,6 +213,9 @@ class Outbox:
                 deadly.append(block)
                 self.held.remove(ticket)
             self._withdraw(channel, ticket, now)
+        if not by_lane and all(it.node != channel.node for it in self.channels):
+            # A node that starts again does not know that its network is full, and would flood it with a large window.
+            self.routes.pop(channel.node, None)
         return deadly
 
     def find_overdue(self, now: float) -> None:
@@ -233,8 +236,9 @@ class Outbox:
                 if block:
                     self._suspects.hold_if_suspect(block, now)
                 self._send_again(ticket, now)
-            stuck = route.silent_s(now) > MOST_PATIENCE_S or now > route.owing_since + SATURATED_PATIENCE_S
-            if channel.kept and stuck and not self.held.records:
+            # From the node's own machine, any other way would lead through the same full network.
+            owed_long = now > route.owing_since + SATURATED_PATIENCE_S and not channel.same_machine
+            if channel.kept and (owed_long or route.silent_s(now) > MOST_PATIENCE_S):
                 self._take_back(channel, now)
 
     def age_out(self, now: float) -> list[Block]:
@@ -355,12 +359,19 @@ class Outbox:
             self.resent_blocks += 1
 
     def _take_back(self, channel: Channel, now: float) -> None:
-        """A few at a time, since the node may only have paused, and they would all cross the network twice."""
-        if self.healthy_nodes(now) - {channel.node}:
+        """Avoid a node that makes no second copies, and send what it has kept to the others.
+
+        A few go at a time, since the node may only have paused, and they would all cross the network twice.
+        """
+        if not self.healthy_nodes(now) - {channel.node}:
+            return
+        for it in self.channels:
+            if it.node == channel.node:
+                it.paused_until = now + PAUSE_AFTER_REFUSAL_S
+        if not self.held.records:
             blocks = filter(None, map(self.held.blocks.get, reversed(channel.kept)))
             for block in list(islice((it for it in blocks if it.content), TAKEN_BACK_AT_ONCE)):
                 del channel.kept[block.ticket]
-                channel.overdue[block.ticket] = now
                 self._send_again(block.ticket, now)
 
     def _drop(self, block: Block, now: float) -> None:
