@@ -15,6 +15,7 @@ from audit.faults import Faults
 from audit.options import add_load_options, add_site_options
 from audit.patterns import Patterns
 from audit.session import record_run
+from audit.shortages import enter_own_network
 from audit.strangers import read_other_experiment, run_earlier_experiment
 
 
@@ -35,6 +36,8 @@ def parse_options():
     parser.add_argument("--apart", action="store_true", help="no node or lane sees another's folder")
     parser.add_argument("--clocks", action="store_true", help="wall clocks are far apart, and jump")
     parser.add_argument("--silent-export", action="store_true", help="export again, with an edge node dead")
+    parser.add_argument("--narrow-mbit-s", type=float, default=4, help="of a plan's `narrow`, each way")
+    parser.add_argument("--slow-mb-s", type=float, default=0.8, help="of a plan's `slow`")
     parser.add_argument("--edges", type=int, default=3)
     parser.add_argument("--racks", type=int, default=0, help="the edge nodes take them in turn")
     parser.add_argument("--scratch", type=Path, help="where the run's folder is made")
@@ -48,6 +51,8 @@ def parse_options():
 
 
 def run(options):
+    if ":narrow:" in (options.plan or ""):
+        enter_own_network()
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{options.store}-{options.seed}-", dir=options.scratch))
     cluster = Cluster(folder, options)
     try:

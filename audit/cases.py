@@ -7,6 +7,14 @@ READERS = "ledger0+ledger1+api0+api1"
 SHORT = {"seconds": 20, "no_retune": True}
 SCENES = {"plan": "", "seconds": 60, "scenes": [], "lag_s": 0.6, "rate_hz": 400, "unseen_ends": True}
 BOTH_COPIES = {"plan": f"1:kill:{ARCHIVES}:12,9:wipe:edge0+edge1:0.5", "seconds": 20, "beyond": True}
+NARROW = {
+    "seconds": 30,
+    "rate_hz": 400,
+    "lane_mb": 8,
+    "raw_lane": True,
+    "no_retune": True,
+    "expect": "single copies",
+}
 
 # Plans that have found a breach.
 CASES = {
@@ -158,6 +166,15 @@ CASES |= {
         "edge_gib": 0.03,
         "expect": "full disks",
     },
+    # Five times the pixels that the network carries. The lanes soon have to rely on the first copies.
+    "narrow-network": NARROW | {"plan": f"2:narrow:{EDGES}:25", "export_at_s": 18},
+    # The same, while the busiest node is killed, and the next is paused.
+    "failing-in-a-surge": NARROW | {"plan": f"2:narrow:{EDGES}:25,12:kill:edge0:1,20:pause:edge1:3"},
+    # The only copies of many pixels are destroyed. None of them was acknowledged.
+    "wiped-in-a-surge": NARROW | {"plan": f"2:narrow:{EDGES}:25,14:wipe:edge0:1", "expect": "lost pixels"},
+    # A node is retired while it owes second copies.
+    "retired-in-a-surge": NARROW | {"plan": f"2:narrow:{EDGES}:20", "changes": "12:retire:edge0"},
+    "slow-disks": NARROW | {"plan": f"2:slow:{EDGES}:25", "expect": "lost pixels", "export_at_s": 18},
     # One edge disk after another is lost, and repaired without the archive.
     "no-link": {"plan": f"0:kill:{ARCHIVES}:40,4:wipe:edge0:0.1,34:wipe:edge1:0.1", "seconds": 42},
     # A whole rack is lost, before the archive has its newest batches.

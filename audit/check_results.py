@@ -359,6 +359,8 @@ def the_plan_had_its_effect(record):
             keys for fact, keys in record["disks"].items() if re.fullmatch("indexed in [1-9].*", fact)
         ),
         "disputes": record["disks"]["disputed"],
+        "single copies": any(view["result"]["edge"]["pixels"]["one"] for view in record["views"]),
+        "lost pixels": record["disks"]["without pixels"],
         "blind stops": blind_stops(record),
         "repeated stops": any(repeated_stops(record)),
     }

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 
+from audit.faults import SHORTAGES
 from audit.runs import armings_by_run, frames_in, of_unknown_length, stored_in
 from audit.site import COUNTER_LAG_S
 
@@ -128,7 +129,9 @@ def acknowledgements_need_two_nodes(record):
             away = {
                 name
                 for fault in record["faults"]
-                if fault["t"] + 0.05 < block["offered_t"] and block["acked_t"] < fault["until_t"]
+                if fault["kind"] not in SHORTAGES
+                and fault["t"] + 0.05 < block["offered_t"]
+                and block["acked_t"] < fault["until_t"]
                 for name in fault["names"]
             }
             if len(set(record["edges"]) - away) < 2:

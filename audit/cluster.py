@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from audit import shortages
 from audit.site import BEAMLOOP, Site, write_site
 
 # Workers import the audit's indexer from here.
@@ -62,6 +63,8 @@ class Cluster(Site):
     def start(self, name, file=None):
         role = self.nodes[name]["role"]
         program = [sys.executable, "-m", "audit.wrong_clock"] if self._options.clocks else BEAMLOOP
+        if role == "edge" and ":slow:" in (self._options.plan or ""):
+            program = [sys.executable, "-m", "audit.shortages"]
         path = os.pathsep.join(filter(None, [str(CHECKOUT), os.environ.get("PYTHONPATH")]))
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
@@ -76,7 +79,7 @@ class Cluster(Site):
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
-                env=os.environ | {"PYTHONPATH": path},
+                env=os.environ | {"PYTHONPATH": path, shortages.SLOW_FILE: str(self._slow_file(name))},
             )
 
     def signal(self, name, number):
@@ -90,6 +93,17 @@ class Cluster(Site):
             with contextlib.suppress(ProcessLookupError):
                 if os.getsid(pid) == self.processes[name].pid:
                     resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+
+    def limit(self, kind, name, limited):
+        """Makes a node's network `narrow` or its disk `slow`, or ends that."""
+        if kind == "narrow":
+            port = int(self.nodes[name]["address"].rpartition(":")[2])
+            shortages.narrow(port, self._options.narrow_mbit_s if limited else None)
+        else:
+            self._slow_file(name).write_text(str(self._options.slow_mb_s) if limited else "")
+
+    def _slow_file(self, name):
+        return self.folder / "logs" / f"{name}.slow"
 
     def kill(self, name):
         self.signal(name, signal.SIGKILL)

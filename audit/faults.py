@@ -11,6 +11,10 @@ from pathlib import Path
 from audit.strangers import OTHER_FILE
 
 DISK_FAULTS = ("wipe", "rollback", "rot")
+SHORTAGES = (
+    "narrow",
+    "slow",
+)  # Only plans have them. A node is not away in one, and other faults may strike it.
 KINDS = ("kill", "kill", "pause", "pause", "wipe", "rollback", "rot", "fail")
 ROLES = (
     "edge",
@@ -146,6 +150,14 @@ class Faults(OutsideFaults):
         with self._lock:
             self._busy.difference_update(names)
 
+    async def _limit(self, kind, names, seconds):
+        self.log.append(entry := {"kind": kind, "names": names, "t": time.monotonic()})
+        for limited in True, False:
+            for name in names:
+                await asyncio.to_thread(self._cluster.limit, kind, name, limited)
+            await asyncio.sleep(seconds * limited)
+        entry["until_t"] = time.monotonic()
+
     async def _swap(self, names, seconds):
         """Nodes of the other experiment take these nodes' ports."""
         for name in names:
@@ -233,7 +245,7 @@ class Faults(OutsideFaults):
             if skipped := [name for name in names.split("+") if name in off]:
                 self.skipped.append(f"{kind} of {'+'.join(skipped)} at {at_s} s")
             if running := [name for name in names.split("+") if name not in off]:
-                await self.inflict(kind, running, float(lasting_s))
+                await (self._limit if kind in SHORTAGES else self.inflict)(kind, running, float(lasting_s))
 
         await asyncio.gather(asyncio.sleep(seconds), *map(step, filter(None, plan.split(","))))
 

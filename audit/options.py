@@ -24,6 +24,8 @@ def add_load_options(parser):
     parser.add_argument("--true-rate-hz", type=float, help="the detector's, if not that of the cluster file")
     parser.add_argument("--ring", action="store_true", help="overwrite and reuse each buffer in its callback")
     parser.add_argument("--raw-lane", action="store_true", help="the second lane leaves reducing to the edge")
+    parser.add_argument("--lane-mb", type=float, default=4096, help="what each lane may hold")
+    parser.add_argument("--export-at-s", type=float, help="export and recount so long into the faults too")
     parser.add_argument("--astray", action="store_true", help="a further lane makes up run and frame numbers")
     parser.add_argument("--leaps", action="store_true", help="the counter leaps, twice")
     parser.add_argument(
@@ -60,6 +62,8 @@ def add_load_options(parser):
             "leaps",
             "new versions",
             "disputes",
+            "single copies",
+            "lost pixels",
         ],
         help="or the run is void",
     )

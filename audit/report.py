@@ -11,6 +11,7 @@ from audit import (
     check_loss,
     check_results,
     check_setups,
+    check_shortages,
     check_storage,
     check_strangers,
     check_trials,
@@ -26,6 +27,7 @@ CHECKS = [
         check_storage,
         check_loss,
         check_hits,
+        check_shortages,
         check_results,
         check_epochs,
         check_indexing,
@@ -70,6 +72,7 @@ def describe(record):
         f"Frames destroyed: {len(check_storage.gone_frames(record))}. Blanks kept: {len(disks['kept blanks'])}. "
         f"Hits hung: {len(disks['hung'])}, crashed: {len(disks['crashed'])}",
         f"Hits without pixels: {len(disks['without pixels'])}. Disputed numbers: {len(disks['disputed'])}",
+        *check_shortages.summary(record),
         f"Last transitions of unknown length: {len(of_unknown_length(record))}. "
         f"Store formats: {record['formats']}",
         f"Results seen: {len(record['views'])}. The Python client gave {len(stale)}, {sum(stale)} of them stale",

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import gc
+import math
 import random
 import time
 
@@ -27,6 +28,11 @@ from beamloop.edge.lane import Lane
 from beamloop.net.access import host_in
 
 START_S, SETTLE_S = 150, 60
+RECORDS_KEPT_S = 60
+
+
+def _endings(commands):
+    return {verb: [done.returncode, (done.stdout + done.stderr)[-1500:]] for verb, done in commands.items()}
 
 
 async def _until(condition, timeout_s):
@@ -87,11 +93,12 @@ class Session:
     async def open_lanes(self):
         """They know only the cluster file, and take over from any earlier ones."""
         settings, detector, lanes = read_cluster(self.cluster.file), self.detector, []
+        max_bytes = round(self.options.lane_mb * 2**20)
         for number in range(len(LANE_SHARES)):
             host, edges = host_in(settings, f"lane{number}"), settings.nodes("edge")
             callbacks = {"on_saved": detector.on_saved, "on_lost": detector.on_lost}
             threads = 0 if self.options.raw_lane and number == 1 else None
-            lane = Lane(host, edges, number, WINDOW_S, threads=threads, **callbacks)
+            lane = Lane(host, edges, number, WINDOW_S, max_bytes=max_bytes, threads=threads, **callbacks)
             lanes.append(await self._stack.enter_async_context(lane))
         detector.lanes = lanes
         self._every_lane += lanes
@@ -210,7 +217,9 @@ class Session:
             steering.append(group.create_task(self.scenes.play()))
         with self.watcher:
             await asyncio.sleep(3)
-            await asyncio.gather(self.faults.run(options), self.changes.play(options.changes))
+            *_, meanwhile = await asyncio.gather(
+                self.faults.run(options), self.changes.play(options.changes), self._export_meanwhile()
+            )
             self.harassing = False
             if options.trials:
                 await trials
@@ -223,10 +232,26 @@ class Session:
         await _until(self._all_offered, SETTLE_S)
         await asyncio.gather(*(lane.flush() for lane in self._every_lane))
         await asyncio.sleep(2)
-        settled = await _until(self._settled, SETTLE_S)
+        # An epoch awaits the pixels of a block that was given up for as long as a lane may keep a record.
+        given_up_t = max((it["offered_t"] for it in self.detector.blocks if "lost" in it), default=-math.inf)
+        awaited_s = max(given_up_t + RECORDS_KEPT_S - time.monotonic(), 0)
+        settled = await _until(self._settled, awaited_s + SETTLE_S)
         for task in tasks:
             task.cancel()
-        return {"recovered": recovered, "settled": settled}
+        return {"recovered": recovered, "settled": settled, "meanwhile": meanwhile}
+
+    async def _export_meanwhile(self):
+        """The results, and then what `export` and `audit` make of them, while the faults go on."""
+        if self.options.export_at_s is None:
+            return None
+        await asyncio.sleep(self.options.export_at_s)
+        results, out = await self.clients.list_epochs() or [], self.cluster.folder / "export-meanwhile"
+        export, recount = await asyncio.gather(
+            asyncio.to_thread(self.cluster.command, "export", "--out", str(out)),
+            asyncio.to_thread(self.cluster.command, "audit"),
+        )
+        commands = _endings({"audit": recount, "export": export})
+        return {"results": results, "commands": commands} | await asyncio.to_thread(read_counts, out)
 
     async def _fresh(self):
         result = await self.clients.get("/epochs/current")
@@ -355,10 +380,7 @@ async def record_run(cluster, faults, options):
             )
             supervisor.cancel()
         record["silent_exports"] = await _export_without_a_node(cluster) if options.silent_export else None
-    commands = {"audit": recount, "export": export}
-    record["commands"] = {
-        verb: [done.returncode, (done.stdout + done.stderr)[-1500:]] for verb, done in commands.items()
-    }
+    record["commands"] = _endings({"audit": recount, "export": export})
     record |= read_counts(cluster.folder / "export")
     record["geometries"] = read_geometries(cluster.folder / "export")
     return record | session.observed()
