@@ -67,7 +67,7 @@ def copies_are_told_truly(record):
 
 
 def single_copies_are_exported(record):
-    """With `--export-at-s`: each counted hit of a closed epoch is exported or named, and those with a copy are exported."""
+    """With `--export-at-s`: each hit of a closed epoch is exported if it had a copy, and otherwise named."""
     if not (meanwhile := record.get("meanwhile")):
         return
     for verb, (code, output) in meanwhile["commands"].items():

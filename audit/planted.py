@@ -13,6 +13,7 @@ from audit import (
     check_loss,
     check_results,
     check_setups,
+    check_shortages,
     check_storage,
     check_strangers,
     check_trials,
@@ -275,6 +276,24 @@ def _hide_lost_pixels(record, how):
         _last_view(record)["edge"]["pixels"]["pending"] += 1
 
 
+def _in_a_shortage(record, how):
+    record["faults"] = [{"kind": "narrow", "names": ["edge0"], "t": 0, "until_t": 1}]
+    result, block = _steady(record), _acknowledged(record)
+    key, pixels = (block["run"], block["frames"][0]), _last_view(record)["edge"]["pixels"]
+    if how == "no row":
+        del record["disks"]["rows"][key]
+    elif how == "no second copy":
+        block["lost"], record["disks"]["rows"][key] = check_shortages.SECOND_COPY_FOLLOWS, {"edge0"}
+    elif how == "acknowledged late":
+        for each in record["blocks"]:
+            each["acked_t"] = 1e12
+    elif how == "not exported":
+        result["edge"]["pixels"]["one"] += 1
+        record["meanwhile"] = record | {"results": [result], "commands": {}}
+    else:
+        pixels[how] += 10**6
+
+
 def _acknowledge_a_row_alone(record):
     key = _acknowledged(record)["run"], _acknowledged(record)["frames"][0]
     record["disks"]["row alone"][key] = record["disks"]["rows"][key]
@@ -294,6 +313,12 @@ def _undo_a_turn(record):
 
 
 VARIANTS = {
+    check_shortages.a_shortage_costs_only_pixels: (_in_a_shortage, [["no row"]]),
+    check_shortages.copies_are_told_truly: (
+        _in_a_shortage,
+        [["one"], ["lost"], ["no second copy"], ["acknowledged late"]],
+    ),
+    check_shortages.single_copies_are_exported: (_in_a_shortage, [["not exported"]]),
     check_hits.pixels_are_accounted_for: (_hide_lost_pixels, [["unlisted"], ["named in vain"], ["pending"]]),
     check_commands.no_move_overtakes_a_stop: (_move_despite_a_stop, [[0], [None]]),
     check_changes.changes_of_nodes_finish: (_retire_in_vain, [[1]]),

@@ -40,7 +40,7 @@ def _run(command):
 
 
 class _SlowSync:
-    """While the file exists, a sync lasts as long as what was written before it takes, at the MB/s that the file holds."""
+    """While the file holds a number of MB/s, a sync lasts as long as what was written before it would take."""
 
     def __init__(self, file):
         self._file, self._sync, self._lock, self._written = file, os.fdatasync, threading.Lock(), 0

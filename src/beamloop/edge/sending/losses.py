@@ -9,7 +9,9 @@ from beamloop.edge.sending.channel import HOME
 from beamloop.edge.sending.outbox import Outbox
 
 ALARM_S = 30.0
-KEPT_ONCE = "One edge node has synced them, and their second copy follows when its network has room."
+KEPT_ONCE = (
+    "One edge node has synced them. Unless its disk is lost, their second copy follows when there is room."
+)
 
 
 class Losses:
