@@ -165,3 +165,8 @@ def test_a_few_slow_crystals_that_fail_to_index_are_no_fall_of_the_yield():
     extruder = odd(sigma=0.3, tau_s=2, repeat_frames=4, seconds=8)
     case = Case("", extruder, hit_probs=(0.07,), rate_hz=300, changes_a_run=60, declared_s=None)
     assert sum("yield" in move.wrong for run in range(2) for move in play(case, run, 0)) <= 6
+
+
+def test_an_empty_spell_of_a_very_rough_jet_is_no_fall():
+    rough = odd(hit_prob=0.1, sigma=0.9, tau_s=1.5)
+    assert history(shift_after(*[rough] * 4), replace(rough, upset=-20, upset_shape="holds", seconds=1)) == []

@@ -37,6 +37,8 @@ ANY_STEP = math.log(2)  # Any jet may make a step of this size, before the shams
 # In a young shift, slow wander that starts afresh at a move looks like drift. So the move counts as longer: by this
 # over the steady seconds so far.
 FRESH_START_S2 = 20.0
+# A jet with a larger deviation runs empty now and then, and on the log scale no band holds that.
+ROUGHEST_FOR_A_FALL = 0.5
 # A shorter stay may have ended during the upset that its own move made. So may one that is shorter than this many
 # times the age of the next, or than its verdict had to wait.
 UPSET_S, UPSET_AGES = 7.0, 3.0
@@ -154,6 +156,7 @@ def _outside(
         variance = variances[metric] + before.evidence.end.estimates[metric].errors.variance
         # Without shams, allow for a step. A jet so rough that it may stop for a moment gets no statement at all.
         is_sure = is_known or (abs(deviations(ratio, variance, ANY_STEP)) > bar and bar**2 * variance < 1)
+        is_sure &= ratio.log_value > 0 or variance < ROUGHEST_FOR_A_FALL**2
         if metric == "yield":
             is_sure &= _counted_deviations(stay.evidence, ratio.log_value) > bar
         if is_sure and abs(deviations(ratio, variance)) > bar * widening:

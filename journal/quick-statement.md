@@ -1,0 +1,42 @@
+# The quick statement
+
+## The problem
+
+A verdict must show that a change lasts, so it waits 1.2 to 4.5 s, and on a calm jet most changes of 1.3 to 1.5 times were never called. That a change has *happened* is
+a weaker claim, and can be made in a fraction of a second. `verdict.so_far` makes it, with a 5% of its own. All figures are from `benchmarks.verdicts.so_far` on AMD EPYC.
+
+## The design
+
+The statistic is the ratio that verdicts already have: the stay's mean over the level at the end of the stay before. So missing frames, unanswered hits, dark lanes,
+drop-outs and screening are allowed for by the same code. Only its errors are replaced, by the mean variance under the filters' belief, without any fear of upsets.
+Shams use running sums and a plain mean before them. A stay's scores take some dozens of bytes in its checkpoint, so a successor has them. A look costs 0.28 ms.
+
+Not built: a second bank of filters that forecasts each prefix. It would be a pure function of the records, but would repeat all the handling of loss. The price of our
+choice is that a statement is a latch, which rests on the last published one as a standing verdict does.
+
+One bar for all 5 s was not built either. On a jet that steps once in 120 s, 4% of shams hold a step, so the bar would swallow twofold changes. There are three spans instead.
+
+## What failed, and the rule that followed
+
+Runs of 40 to 300 moves are only good to a few points. Some rules went in together, and are listed so.
+
+| Seen | Rule | After |
+|---|---|---|
+| On or off each 0.1 s, first five stays of 2.5 s: 13% wrong. A zero lies outside any band on the log scale, and one or two shams had not met one | Eight shams at least. Before that, nothing on a jet whose band reaches zero | 0% |
+| A halving of 5 to 7 s at every move: 67% stated in 1 s. A return that was missed became a sham, widened the band, and hid the next | Shams start after the verdict's wait, and after any return that the verdicts found | 90% |
+| 30% over 3 s that starts afresh, first five moves: 8% | The move counts as longer while the shift is young (with the next row) | 4.0% |
+| A halving of 10 s from a move 8 s before: 8%, and 37% in the first five moves | The first half of the stay must have half of the change | 2.7%, and 8.8% |
+| The same | In the first minute an upset may last five times the stay's age, not three | 3.1%, and 3.3% |
+| An extruder at 300 Hz with runs of four frames: 6.7%. One crystal that failed to index made both factors low, and their errors do not add in squares there | The yield must also pass by the plain count of crystals that were due | 3.8% |
+| The recorded run LG36 (120 Hz, empty for up to 2 s): 6.9%. Shams score an empty spell a little lower than the real statistic does | No fall on a jet whose deviation is over 0.5 | 0% |
+| `gone_back` for 5% of lasting changes of 1.3 times, at 3.4 deviations | The return must exceed 0.1 by 3 deviations | Not measured again |
+
+The first-half and young-shift rules cost speed: 1.3 times within 5 s fell from 89% (300 moves) to 83% (1,200), against a target of 85%, while wrong statements on the calm jet
+fell from 2.7% to 1.4%. A lower floor would spend that slack, but other jets stand at 3 to 4% already, so it was left.
+
+A wrong guess: that the surest split between two levels gives the time of a return. With wander it was a second early. The prefix that lies most surely away from the old level does better.
+
+## The undecided headline
+
+"No loss larger than 2%" stood over a rise of 60%, and its number changed twice a second. The headline now names one of eleven factors, shrunk by its error, and keeps its words until
+the estimate is nine tenths of the way to the next. The limits are in the detail, rounded outwards to tens.
