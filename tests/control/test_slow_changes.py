@@ -53,6 +53,23 @@ def test_a_rejected_stop_does_not_send_a_whole_load_to_a_transition(tmp_path, mo
     hutch.run(story)
 
 
+def test_a_stop_that_is_sent_again_against_the_shown_epoch_withdraws_a_load(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        before = hutch.map.current.number
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(set={"min_peaks": 15.0})
+        statuses = []
+        for _ in range(3):
+            await asyncio.sleep(0.3)
+            statuses.append((await hutch.send(stop=True)).status)
+        assert statuses == ["rejected", "rejected", "accepted"]
+        assert "min_peaks" not in (await hutch.settled(before)).setting
+
+    hutch.run(story)
+
+
 def settled_s_in_a_move(monkeypatch, answer_s, seed):
     """How much longer than the motion its transition is, with a gateway that takes so long to answer."""
     bench, read, found = Bench(seed), Devices._read_gateway, []

@@ -182,10 +182,11 @@ class Sequencer:
         self, command: Command, sender: str, earlier: Decision | None, after_decided: bool, now: float
     ) -> Reply:
         """The reply holds once all changes are committed."""
-        epoch = self.timeline.epoch
-        # During a load only a stop that names the transition opens it, or it would last as long as the load.
-        if command.stop and not earlier and epoch and command.epoch >= epoch.number + self.head.retuning:
-            self.end_outdated_epoch(now)
+        if command.stop and not earlier and (epoch := self.timeline.epoch):
+            # During a load the first stop only learns the transition's number, or that would last as long as the load.
+            is_first_in_load = self.head.retuning and self.head.last_stop.epoch != epoch.number + 1
+            if command.epoch >= epoch.number + is_first_in_load:
+                self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
         halted = FALLEN.partition(": ")[2] * self.counting.leaps.has_fallen(now)
