@@ -188,3 +188,25 @@ def test_the_lease_never_goes_to_an_agent_that_could_stop_fewer_motors(monkeypat
         assert await term(bench) == before
 
     bench.run(story)
+
+
+@pytest.mark.parametrize(("active", "standby", "handovers"), [("a", "bc", 0), ("bc", "a", 1)])
+def test_of_two_agents_that_lack_motor_records_the_one_that_lacks_fewer_is_active(
+    monkeypatch, active, standby, handovers
+):
+    bench, lacked = bench_with_records(monkeypatch, x_mm="a", y_mm="b", z_mm="c"), {}
+
+    async def probe_pv(devices, name):
+        if name[0] in lacked.get(devices._host.name, ""):
+            raise Unreachable("No route.")
+
+    monkeypatch.setattr(Devices, "probe_pv", probe_pv)
+
+    async def story():
+        await asyncio.sleep(3)
+        before = await term(bench)
+        lacked.update(zip(await agents(bench), (active, standby), strict=True))
+        await asyncio.sleep(8)
+        assert await term(bench) == before + handovers
+
+    bench.run(story)

@@ -32,7 +32,7 @@ STORE_TIMEOUT_S = 1.0
 ALARM_AFTER_S = 3.0
 # A peer that is slow or lossy for every agent answers a standby a few times in a row by chance.
 ANSWERS_TO_BE_SURE = 8
-STORE = "the control store"
+STORE, EDGES = "the control store", "two edge nodes"
 
 
 class Paths:
@@ -49,21 +49,25 @@ class Paths:
         # The most needed comes first: Stop needs all but the counter, and matters more than counts.
         self._probes: dict[str, Callable[[], Awaitable[object]]] = {
             STORE: lambda: asyncio.wait_for(self._store.get(FLOOR_KEY), STORE_TIMEOUT_S),
-            "two edge nodes": _Peers(self._edges, Probe(), COPIES).probe,
+            EDGES: _Peers(self._edges, Probe(), COPIES).probe,
         }
         if config.motors:
             self._probes["the motors' gateway"] = self._any_gateway(config.motors)
         for name in devices.probed_pvs():
             self._probes[name] = partial(devices.probe_pv, name)
+        self._motors = self._probes.keys() - {STORE, EDGES, config.counter_pv}
         self._probes["the frame counter"] = self._any_gateway(*config.counters)
         self._answers_in_a_row = dict.fromkeys(self._probes, 0)
         self._answered_at = dict.fromkeys(self._probes, math.inf)
 
     def reached(self, *, holds_lease: bool) -> tuple[bool, ...]:
         """For `Fitness.paths`. The lease itself tests its holder's path to the store."""
-        if holds_lease:
-            return tuple(count > 0 or path == STORE for path, count in self._answers_in_a_row.items())
-        return tuple(count >= ANSWERS_TO_BE_SURE for count in self._answers_in_a_row.values())
+        needed = 1 if holds_lease else ANSWERS_TO_BE_SURE
+        has = {path: count >= needed for path, count in self._answers_in_a_row.items()}
+        has[STORE] |= holds_lease
+        # No motor matters more than another, so only their number counts.
+        motors = iter(sorted((has[path] for path in self._motors), reverse=True))
+        return tuple(next(motors) if path in self._motors else has[path] for path in has)
 
     def standby_alarm(self) -> str | None:
         """The paths that a standby has lacked for a while, as a sentence."""
