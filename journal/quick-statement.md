@@ -29,7 +29,7 @@ Runs of 40 to 300 moves are only good to a few points. Some rules went in togeth
 | The same | In the first minute an upset may last five times the stay's age, not three | 3.1%, and 3.3% |
 | An extruder at 300 Hz with runs of four frames: 6.7%. One crystal that failed to index made both factors low, and their errors do not add in squares there | The yield must also pass by the plain count of crystals that were due | 3.8% |
 | The recorded run LG36 (120 Hz, empty for up to 2 s): 6.9%. Shams score an empty spell a little lower than the real statistic does | No fall on a jet whose deviation is over 0.5 | 0% |
-| `gone_back` for 5% of lasting changes of 1.3 times, at 3.4 deviations | The return must exceed 0.1 by 3 deviations | Not measured again |
+| `gone_back` for 5% of lasting changes of 1.3 times, at 3.4 deviations | The return must exceed 0.1 by 3 deviations | 1.0% of 200 |
 
 The first-half and young-shift rules cost speed: 1.3 times within 5 s fell from 89% (300 moves) to 83% (1,200), against a target of 85%, while wrong statements on the calm jet
 fell from 2.7% to 1.4%. A lower floor would spend that slack, but other jets stand at 3 to 4% already, so it was left.
