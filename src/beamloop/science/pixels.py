@@ -1,12 +1,13 @@
 """Stored pixels: whole photon counts, compressed without further loss.
 
-A blob is a header and one Zstandard frame. That holds a symbol of two, four or eight bits for each pixel, padded to a
-multiple of 32 pixels, and ends with the escaped counts as int32. Each 32 pixels fill the lowest bits of their 8 or 16
-bytes, then the next bits, and so on. The largest symbol stands for the next escaped count, the one below for a masked
-pixel. With two bits, 0 to 2 are counts, and 3 stands for the next in a list of eight-bit symbols that follows them.
+A blob starts with its format's number, and has its number of pixels at byte 4. Most are in the format of
+`coding.tiles`, which comes close to the entropy of photon noise. That of `coding.symbols` is the older one, and is still
+written where it is smaller: for tiny frames, nearly empty ones, and counts that are not like noise.
 """
 
 import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,41 +16,50 @@ import zstandard
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import RowFlag, Table
+from beamloop.science.coding import symbols, tiles
+from beamloop.science.coding.counts import MASKED as MASKED
+from beamloop.science.coding.counts import Band, Drift, count_photons
+from beamloop.science.coding.rans import SIDE
+from beamloop.science.coding.symbols import Unpacked, depth_for, pack_band, symbol_bytes
+from beamloop.science.coding.tables import plain_bits
+from beamloop.science.coding.tiles import Encoder, begin, encode_band, finish
 from beamloop.science.compile.jit import kernel
-from beamloop.science.compile.simd import WORDS, bits, load_words, lowest_bit
-from beamloop.science.formats.symbols import LISTED, Drift, Escapes, pack
+from beamloop.science.compile.simd import WORDS, aligned_zeros
 from beamloop.science.reduction.photons import Array, Conversion, Raw, for_frame, frame_of
 from beamloop.science.reduction.quantised_calibration import Rough
 
-MASKED = -(2**31)
-"""The value of a pixel that was masked, saturated or flagged. Noise makes other small negative counts normal."""
-
-_VERSION = 1
-_HEADER = struct.Struct("<BBxxII")  # Version, bits a symbol, pixels, escaped counts.
+_START = struct.Struct("<BxxxI")  # Of either format: its number, and the pixels.
 _PACK_BYTES = 512 << 10
-# Photons a pixel. Under the first, four bits leave runs of zeros, which send Zstandard looking for matches.
-_MOST_FOR_TWO_BITS, _MOST_FOR_FOUR_BITS = 0.6, 7.0
-# Photon noise has no repeats to find. These settings all but skip the search, and leave the entropy coder.
-_ZSTD = zstandard.ZstdCompressionParameters(
-    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7, target_length=0
-)
+_BAND_PIXELS = 1 << 16  # They stay in the cache from calibration to coding.
+_LEAST_PIXELS_FOR_TILES = 1 << 14  # With fewer, the tables and states take more room than they save.
+# Format 1 has one table for many rows, so it takes at least their entropy. It takes a good deal more where that is
+# under a bit for each of its bytes. It is tried as well whenever it might be smaller by over a hundredth.
+_SPARSE_BITS, _SPARSE_FACTOR, _TOLERANCE = 0.25, 1.2, 1.01
 
 
-def _symbol_bytes(n_pixels: int, depth: int) -> int:
-    return -(-n_pixels // 32) * 4 * depth
+class _Workspace(NamedTuple):
+    band: Band
+    band_rows: int
+    encoder: Encoder
+    data: Array  # Room for the worst frame, after others that still fit the cache. Unused pages cost nothing.
 
 
 class Compressor:
-    """Holds buffers, so each thread needs its own."""
+    """Holds buffers, so each thread needs its own. A blob depends on its frame alone, not on the processor."""
 
     def __init__(self, panel_map: Array, rough: Rough) -> None:
-        self._n_pixels = n_pixels = panel_map.size
+        self._shape = shape = panel_map.shape
         self._panel_map, self._rough = panel_map.ravel(), rough
-        # Room for the worst frame, after others that still fit the cache. Pages that stay unused cost nothing.
-        self._packed = np.empty(_PACK_BYTES + _symbol_bytes(n_pixels, 2 + 8 + 32), np.uint8)
-        counts = np.empty(n_pixels, np.int32)
-        self._escapes = Escapes(counts, counts.view(np.uint8))
-        self._zstd = zstandard.ZstdCompressor(compression_params=_ZSTD)
+        band_rows = max(_BAND_PIXELS // (SIDE * max(shape[1], SIDE)), 1) * SIDE
+        room = (band_rows * shape[1] + WORDS,)
+        self._work = _Workspace(
+            Band(aligned_zeros(room, np.int16), aligned_zeros(room, np.float32)),
+            band_rows,
+            tiles.new_encoder(shape, band_rows),
+            np.empty(_PACK_BYTES + tiles.most_bytes(shape), np.uint8),
+        )
+        self._for_symbols = zstandard.ZstdCompressor(compression_params=symbols.ZSTD)
+        self._for_lists = zstandard.ZstdCompressor(1)
 
     def compress(
         self, frames: Raw, conversion: Conversion, rows: Table, drifts: Array, numbers: Array
@@ -57,147 +67,139 @@ class Compressor:
         """The blobs of the frames at these places, whose rows get their `pixel_bytes`.
 
         Each row's `offset`, and its panels' `drifts` if it is flagged so, are taken from its pixels before they are
-        rounded. Small frames are packed, and then compressed, in one call each: every call costs a wait for the GIL.
+        rounded.
         """
-        pieces, lengths = list[bytes](), list[int]()
-        data, layout = self._packed.data, np.empty((len(numbers), 4), np.int64)
-        while len(lengths) < len(numbers):
-            count = _pack_frames(
-                frames,
-                conversion,
-                self._rough,
-                rows,
-                drifts,
-                self._panel_map,
-                numbers[len(lengths) :],
-                self._packed,
-                self._escapes,
-                layout,
-            )
+        source, in_tiles = (frames, conversion, rows, drifts), self._panel_map.size >= _LEAST_PIXELS_FOR_TILES
+        blobs, doubted = self._blobs(source, numbers, in_tiles)
+        if doubted:
+            for place, other in zip(doubted, self._blobs(source, numbers[doubted], False)[0], strict=True):
+                blobs[place] = min(blobs[place], other, key=len)
+        if blobs:
+            rows["pixel_bytes"][numbers] = list(map(len, blobs))
+        return b"".join(blobs)
+
+    def _blobs(
+        self, source: tuple[Raw, Conversion, Table, Array], numbers: Array, in_tiles: bool
+    ) -> tuple[list[bytes], list[int]]:
+        """In one format, with the places of those for which format 1 should be tried.
+
+        Small frames are coded, and then compressed, in one call each: every call costs a wait for the GIL.
+        """
+        blobs, doubted, work = list[bytes](), list[int](), self._work
+        data, layout = work.data.data, np.empty((len(numbers), 7), np.int64)
+        zstd = self._for_lists if in_tiles else self._for_symbols
+        while len(blobs) < len(numbers):
+            left = numbers[len(blobs) :]
+            count = _code_frames(*source, self._rough, self._panel_map, self._shape, left, in_tiles, work, layout)
             parts = layout[:count].tolist()
-            views: Any = [data[start:stop] for start, stop, _, _ in parts]
-            bodies: Any = (
-                [self._zstd.compress(views[0])] if count == 1 else self._zstd.multi_compress_to_buffer(views)
-            )
-            for place, (_, _, depth, n_escapes) in enumerate(parts):
-                pieces += _HEADER.pack(_VERSION, depth, self._n_pixels, n_escapes), bodies[place]
-                lengths.append(_HEADER.size + len(pieces[-1]))
-        if lengths:
-            rows["pixel_bytes"][numbers] = lengths
-        return b"".join(pieces)
-
-
-class Unpacked(NamedTuple):
-    """A frame as one long row."""
-
-    small: npt.NDArray[np.uint8]  # The counts of the pixels that are neither at `masked` nor at `places`.
-    masked: Array
-    places: Array
-    counts: npt.NDArray[np.int32]  # Of the pixels at `places`.
+            views: Any = [data[middle:stop] for _, middle, stop, *_ in parts]
+            bodies: Any = [zstd.compress(views[0])] if count == 1 else zstd.multi_compress_to_buffer(views)
+            for place, (start, middle, _, least_bytes, *sizes) in enumerate(parts):
+                body = bytes(bodies[place])
+                if in_tiles:
+                    blob = tiles.blob(self._shape, len(work.encoder.states), sizes, body, data[start:middle])
+                    doubted += [len(blobs)] * (len(blob) > _TOLERANCE * least_bytes)
+                else:
+                    blob = symbols.HEADER.pack(symbols.VERSION, sizes[0], self._panel_map.size, sizes[1]) + body
+                blobs.append(blob)
+        return blobs, doubted
 
 
 def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[np.int32]:
     """Photon counts, with `MASKED` for pixels that have none. Raises `Corrupt` for anything but a whole blob."""
-    frame = unpack(blob, shape)
+    with _format_of(blob, shape) as version:
+        if version == tiles.VERSION:
+            return tiles.decode(memoryview(blob)).reshape(shape)
+        frame = symbols.unpack(memoryview(blob))
     counts = frame.small.astype(np.int32)
     counts[frame.masked] = MASKED
     counts[frame.places] = frame.counts
     return counts.reshape(shape)
 
 
+def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
+    """Like `decompress`, with most counts in a byte."""
+    with _format_of(blob, shape) as version:
+        if version == symbols.VERSION:
+            return symbols.unpack(memoryview(blob))
+        return symbols.narrowed(tiles.decode(memoryview(blob)).ravel())
+
+
 def load_kernels() -> None:
     """Those of `decompress`, so that its first frame does not wait."""
-    decompress(_HEADER.pack(_VERSION, 4, 1, 0) + zstandard.compress(bytes(_symbol_bytes(1, 4))), (1, 1))
+    decompress(symbols.HEADER.pack(symbols.VERSION, 4, 1, 0) + zstandard.compress(bytes(16)), (1, 1))
+    tiles.load_kernel()
 
 
 def pixels_in(blob: bytes | memoryview) -> int:
-    return int(_HEADER.unpack_from(blob)[2])
+    return int(_START.unpack_from(blob)[1])
 
 
-def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
+@contextmanager
+def _format_of(blob: bytes | memoryview, shape: tuple[int, int]) -> Iterator[int]:
+    """Checks the blob's start, and turns the errors of reading the rest into `Corrupt`."""
     try:
-        version, depth, n_pixels, n_escapes = _HEADER.unpack_from(blob)
-        if version != _VERSION or depth not in (2, 4, 8):
-            raise Corrupt(f"These pixels are in format {version}.{depth}, which this release cannot read.")
+        version, n_pixels = _START.unpack_from(blob)
+        if version not in (symbols.VERSION, tiles.VERSION):
+            raise Corrupt(f"These pixels are in format {version}, which this release cannot read.")
         if n_pixels != shape[0] * shape[1]:
             raise Corrupt(
                 f"A stored frame has {n_pixels} pixels, not {shape[0]} x {shape[1]}. Check the geometry."
             )
-        split, body = _symbol_bytes(n_pixels, depth), blob[_HEADER.size :]
-        n_listed = zstandard.frame_content_size(body) - split - 4 * n_escapes
-        if n_escapes > n_pixels or not 0 <= n_listed <= (n_pixels if depth == 2 else 0):
-            raise Corrupt("A stored frame's length contradicts its header.")
-        packed = np.frombuffer(zstandard.decompress(body), np.uint8)
+        yield version
     except (struct.error, zstandard.ZstdError) as error:
         raise Corrupt(f"A stored frame is damaged: {error}") from None
-    symbols, listed, escaped_counts = np.split(packed, [split, split + n_listed])
-    symbols = _one_a_byte(symbols.view(np.uint64), depth).view(np.uint8) if depth < 8 else symbols.copy()
-    symbols, escape = symbols[:n_pixels], 15 if depth == 4 else 255
-    if depth == 2:
-        symbols[_counted(_places_from(LISTED, symbols), n_listed)] = listed
-    rare, counts = _places_from(escape - 1, symbols), escaped_counts.view("<i4")
-    counted = symbols[rare] == escape
-    escaped = _counted(np.flatnonzero(counted), n_escapes)
-    counted[escaped] = counts != MASKED
-    return Unpacked(symbols, rare[~counted], rare[counted], counts[counts != MASKED])
-
-
-def _counted(places: Array, expected: int) -> Array:
-    if len(places) != expected:
-        raise Corrupt("A stored frame's symbols contradict its header.")
-    return places
-
-
-@kernel()
-def _places_from(least: int, symbols: Array) -> Array:
-    """Of the symbols that are this high or higher."""
-    places, count, whole = np.empty(len(symbols), np.int32), 0, len(symbols) - len(symbols) % WORDS
-    for first in range(0, whole, WORDS):
-        found = bits(load_words(symbols, first) >= least)
-        while found:
-            places[count], count, found = first + lowest_bit(found), count + 1, found & (found - 1)
-    for place in range(whole, len(symbols)):
-        places[count], count = place, count + (symbols[place] >= least)
-    return places[:count].astype(np.int64)
-
-
-@kernel()
-def _one_a_byte(words: Array, depth: int) -> Array:
-    """Each 32 symbols of `depth` bits become four words."""
-    spread, low = np.empty(len(words) * 8 // depth, np.uint64), np.uint64((2**depth - 1) * 0x0101010101010101)
-    for group in range(len(spread) // 4):
-        for word in range(4):
-            source, shift = (2 * group + word % 2, word // 2 * 4) if depth == 4 else (group, 2 * word)
-            spread[4 * group + word] = words[source] >> np.uint64(shift) & low
-    return spread
 
 
 @kernel(_nrt=False)
-def _pack_frames(
+def _code_frames(
     frames: Raw,
     conversion: Conversion,
-    rough: Rough,
     rows: Table,
     drifts: Array,
+    rough: Rough,
     panel_map: Array,
+    shape: tuple[int, int],
     numbers: Array,
-    data: Array,
-    escapes: Escapes,
+    in_tiles: bool,
+    work: _Workspace,
     layout: Array,
 ) -> int:
-    """Each frame that fits into `data` gets (start, stop, depth, escapes) in `layout`."""
-    start = 0
+    """Returns how many frames fitted into `work.data`. Each gets a row of `layout`.
+
+    That has where its bytes start, where those for Zstandard start and stop, the fewest that format 1 could take, and
+    the numbers for its header.
+    """
+    (band, band_rows, encoder, data), (n_rows, n_columns), start = work, shape, 0
     for place in range(len(numbers)):
         if start > _PACK_BYTES:
             return place
-        row, frame = rows[numbers[place]], frame_of(frames, numbers[place])
+        row, frame, parts = rows[numbers[place]], frame_of(frames, numbers[place]), layout[place]
         on_the_ring = row["background"] + row["solvent"]
-        depth = 2 if row["background"] < _MOST_FOR_TWO_BITS else 4 if on_the_ring < _MOST_FOR_FOUR_BITS else 8
-        own = for_frame(conversion, row["photon_ev"], -np.inf)
+        depth, own = depth_for(row["background"], on_the_ring), for_frame(conversion, row["photon_ev"], -np.inf)
         n_drifts = drifts.shape[1] if row["flags"] & RowFlag.MODULE_DRIFT.value else 0
         drift = Drift(row["offset"], drifts[numbers[place], :n_drifts], panel_map)
-        size, n_escapes = pack(frame, own, rough, drift, on_the_ring, depth, data[start:], escapes)
-        layout[place, 0], layout[place, 1] = start, start + size
-        layout[place, 2], layout[place, 3] = depth, n_escapes
-        start += size
+        at, n_escapes, least_bits = start + (0 if in_tiles else symbol_bytes(len(panel_map), depth)), 0, 0.0
+        begin(encoder)
+        for top in range(0, n_rows, band_rows):
+            height = min(band_rows, n_rows - top)
+            first, stop = top * n_columns, (top + height) * n_columns
+            count_photons(frame, own, rough, drift, on_the_ring, first, stop, band)
+            if in_tiles:
+                upcoming = frame.words, rough.pedestal, rough.gain
+                at = encode_band(encoder, band, height, n_columns, data, at, upcoming, stop)
+                entropy = plain_bits(encoder.levels)
+                least_bits += entropy * (_SPARSE_FACTOR if entropy < _SPARSE_BITS * (stop - first) else 1)
+            else:
+                size, n_escapes = pack_band(
+                    band, first, stop, depth, data[start:], at - start, encoder.escapes, n_escapes
+                )
+                at = start + size
+        if in_tiles:
+            parts[1], parts[2] = finish(encoder, data, at, parts[4:])
+        else:
+            for byte in range(4 * n_escapes):
+                data[at + byte] = encoder.escapes[byte >> 2] >> 8 * (byte & 3)
+            parts[1], parts[2], parts[4], parts[5] = start, at + 4 * n_escapes, depth, n_escapes
+        parts[0], parts[3], start = start, least_bits / 8, parts[2]
     return len(numbers)

@@ -1,9 +1,7 @@
-"""Calibrates a frame, rounds it to whole photons, and lays it out as the symbols that `pixels` describes."""
+"""Calibrates a band of a frame's rows, and rounds it to whole photons. Both formats are written from the result."""
 
 import math
 from typing import NamedTuple
-
-import numpy as np
 
 from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import (
@@ -15,17 +13,16 @@ from beamloop.science.compile.simd import (
     bits,
     filled,
     filled_words,
-    lane,
+    larger,
+    load_clipped,
     load_words,
-    lowest_bit,
+    magnitude,
     multiply_high,
     outside,
     places,
     prefetch,
     rounded,
     store,
-    store_bit_pairs,
-    store_nibbles,
     where,
 )
 from beamloop.science.formats.planes import bring
@@ -39,16 +36,21 @@ from beamloop.science.reduction.photons import (
 )
 from beamloop.science.reduction.quantised_calibration import FRACTION_BITS, Rough
 
-LISTED = 3  # With two bits, the symbol that stands for the next one in a list of bytes.
+MASKED = -(2**31)
+"""The value of a pixel that was masked, saturated or flagged. Noise makes other small negative counts normal."""
 
+MASKED_CODE, LARGE_CODE = -(2**15), 2**15 - 1
+MOST_CODED = 2**14 - 1
+
+_MOST_ROUGH = 253  # Photons. More would not fit 16 bits with their fraction.
 _AHEAD, _EXACT_AHEAD = 4096, 256  # Pixels.
 
 
-class Escapes(NamedTuple):
-    """Room for a frame's escaped counts."""
+class Band(NamedTuple):
+    """The counts of consecutive pixels, followed by zeros up to a multiple of 32."""
 
-    counts: Array
-    data: Array  # The same memory, as bytes.
+    codes: Array  # int16: the count, `MASKED_CODE`, or `LARGE_CODE` for one beyond plus or minus `MOST_CODED`.
+    large: Array  # float32: the count, wherever the code is `LARGE_CODE`.
 
 
 class Drift(NamedTuple):
@@ -60,22 +62,22 @@ class Drift(NamedTuple):
 
 
 @step()
-def pack(
+def count_photons(
     frame: Raw,
     conversion: Conversion,
     rough: Rough,
     drift: Drift,
     background: float,
-    depth: int,
-    symbols: Array,
-    escapes: Escapes,
-) -> tuple[int, int]:
-    """How many bytes are now in `symbols`, and how many escaped counts they end with.
+    start: int,
+    stop: int,
+    band: Band,
+) -> None:
+    """Fill `band` with the pixels from `start`, a multiple of 32, to `stop`.
 
     Counts come from the rough constants wherever the exact ones are sure to round to the same.
     """
-    masked, n_pixels, offset = 14 if depth == 4 else 254, conversion.scale.shape[1], drift.offset
-    most = int(min(masked - 1, 2 * abs(background) + 16))
+    n_pixels, offset = conversion.scale.shape[1], drift.offset
+    most = int(min(_MOST_ROUGH, 2 * abs(background) + 16))
     origin, step, one = int(rough.pedestal_origin), int(rough.pedestal_step), 1 << FRACTION_BITS
     # Beyond these values, a word less any pedestal would overflow when it is shifted.
     reach = (2**15 - 1) >> max(rough.shift, 0)
@@ -89,11 +91,10 @@ def pack(
         len(frame.words) and rough.whole and rough.shift >= 0 and span >= 0 and not len(conversion.bad_values)
     )
     usual = conversion.factor == 1 and not len(drift.by_panel)
-    n_escapes, rough_until = 0, n_pixels - WORDS if will_do and usual and 8 * doubt < one else -1
-    size = -(-n_pixels // WORDS) * WORDS * depth // 8
+    rough_until = n_pixels - WORDS if will_do and usual and 8 * doubt < one else -1
     moved = 0
-    for pixel in range(0, n_pixels, WORDS):
-        if not pixel % _AHEAD:
+    for pixel in range(start, stop, WORDS):
+        if not (pixel - start) % _AHEAD:
             moved = bring(frame.planes, pixel, _AHEAD) - pixel
         prefetch(frame.words, pixel + moved + _AHEAD)
         sure, codes = False, filled_words(0)
@@ -107,48 +108,40 @@ def pack(
             codes = photons >> FRACTION_BITS
             unsure = outside(value, lowest, span) | above(codes, most) | ((photons & one - 1) < 2 * doubt)
             sure = not bits((unsure & (pedestal != 0)) | (gain == 0))
-            codes = where(pedestal != 0, codes, masked)
+            codes = where(pedestal != 0, codes, MASKED_CODE)
         if not sure:
-            first, n_escapes = _exact(frame, conversion, drift, pixel, masked, escapes.counts, n_escapes)
-            second, n_escapes = _exact(
-                frame, conversion, drift, pixel + WIDTH, masked, escapes.counts, n_escapes
-            )
+            first = _exact(frame, conversion, drift, pixel, band.large, pixel - start)
+            second = _exact(frame, conversion, drift, pixel + WIDTH, band.large, pixel + WIDTH - start)
             codes = as_words(first, second)
-        if depth == 8:
-            store(symbols, pixel, codes)
-        elif depth == 4:
-            store_nibbles(symbols, pixel >> 1, codes)
-        else:
-            store_bit_pairs(symbols, pixel >> 2, where(codes < LISTED, codes, LISTED))
-            listed = bits(codes >= LISTED)
-            while listed:
-                symbols[np.uint64(size)] = lane(codes, lowest_bit(listed))
-                size, listed = size + 1, listed & (listed - 1)
-    for place in range(4 * n_escapes):
-        symbols[np.uint64(size + place)] = escapes.data[place]
-    return size + 4 * n_escapes, n_escapes
+        store(band.codes, pixel - start, codes)
 
 
 @step(forceinline=True)
-def _exact(
-    frame: Raw, conversion: Conversion, drift: Drift, pixel: int, masked: int, escapes: Array, n_escapes: int
-) -> tuple[Lanes, int]:
+def count_at(band: Band, place: int) -> int:
+    """For a pixel that is not masked."""
+    return int(band.large[place]) if band.codes[place] == LARGE_CODE else int(band.codes[place])
+
+
+@step(forceinline=True)
+def _exact(frame: Raw, conversion: Conversion, drift: Drift, pixel: int, large: Array, place: int) -> Lanes:
     prefetch_constants(conversion, pixel + _EXACT_AHEAD)
     photons = to_photons(raw_lanes(frame, pixel), conversion, pixel) - drift.offset
     if len(drift.by_panel):
         photons -= _panel_drifts(drift, pixel)
     counts = rounded(photons)
     counts = where(places() < conversion.scale.shape[1] - pixel, counts, 0)
-    escaped = (counts < 0) | (counts >= masked)
-    left = bits(escaped)
-    while left:
-        escapes[n_escapes] = min(max(lane(counts, lowest_bit(left)), -(2.0**30)), 2.0**30)
-        n_escapes, left = n_escapes + 1, left & (left - 1)
-    return where(escaped, masked + 1, where(counts == counts, counts, masked)), n_escapes
+    is_large = magnitude(counts) > MOST_CODED
+    if bits(is_large):
+        store(large, place, where(counts > 2.0**30, 2.0**30, larger(counts, -(2.0**30))))
+    return where(is_large, LARGE_CODE, where(counts == counts, counts, MASKED_CODE))
 
 
 @step(forceinline=True)
 def _panel_drifts(drift: Drift, pixel: int) -> Lanes:
+    if pixel < len(drift.panel_map):
+        panel = drift.panel_map[pixel]
+        if panel >= 0 and not bits(load_clipped(drift.panel_map, pixel) != panel):
+            return filled(drift.by_panel[panel])
     drifts, before = filled(0), -1
     for place in range(min(WIDTH, len(drift.panel_map) - pixel)):
         panel = drift.panel_map[pixel + place]

@@ -1,0 +1,148 @@
+"""Interleaved rANS, the entropy coder of one tile. `tiles` describes the format, and owns the bounds of all arrays.
+
+Every state lies in `LOWEST_STATE` to 2 ** 31 - 1 between steps. `states` has 32, 64 or 128 of them.
+"""
+
+from beamloop.science.compile.integer_lanes import (
+    INTS,
+    among_8,
+    among_16,
+    choose,
+    count_true,
+    load_chosen,
+    load_ints,
+    scaled,
+    store_chosen,
+    store_ints,
+    truths_of,
+)
+from beamloop.science.compile.jit import step
+from beamloop.science.compile.simd import Lanes, prefetch
+from beamloop.science.reduction.photons import Array
+
+SIDE = 32
+TILE = SIDE * SIDE
+BINS, NO_COUNT, ESCAPE, SYMBOLS = 14, 14, 15, 16  # Symbols under `BINS` are bins of counts.
+PRECISION = 12
+TOTAL = 1 << PRECISION
+LOWEST_STATE = 1 << 15
+# Three roundings to float32 cannot undo this, and a quotient under 2 ** 19 loses less than 1 by all four.
+_SHORT = 1 - 2.0**-21
+
+
+@step(forceinline=True)
+def prepare(frequencies: Array, has_mask: bool, entries: Array) -> None:
+    """Each symbol's `frequency << PRECISION | start`. With a mask, a pixel without a count leaves the state alone."""
+    start = 0
+    for symbol in range(SYMBOLS):
+        entries[symbol] = frequencies[symbol] << PRECISION | start
+        start += frequencies[symbol]
+    if has_mask:
+        entries[NO_COUNT] = TOTAL << PRECISION
+
+
+@step(forceinline=True)
+def put_symbols(
+    symbols: Array,
+    entries: Array,
+    reciprocals: Array,
+    states: Array,
+    data: Array,
+    at: int,
+    upcoming: tuple[Array, Array, Array],
+    pixel: int,
+) -> int:
+    """Returns the new end of `data`. Meanwhile a tile's worth of `upcoming`, from `pixel` on, is prefetched."""
+    for symbol in range(SYMBOLS):
+        reciprocals[symbol] = _SHORT / max(entries[symbol] >> PRECISION, 1)
+    entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
+    factors_0, factors_1 = load_ints(reciprocals, 0), load_ints(reciprocals, SYMBOLS - INTS)
+    last, (first_array, second_array, third_array) = len(states) - 1, upcoming
+    for row in range(0, TILE, SIDE):
+        prefetch(first_array, pixel + row)
+        prefetch(second_array, pixel + row)
+        prefetch(third_array, pixel + row)
+        for column in range(0, SIDE, INTS):
+            symbol, state = load_ints(symbols, row + column), load_ints(states, (row & last) + column)
+            entry = among_16(entries_0, entries_1, symbol)
+            frequency = entry >> PRECISION
+            full = state >> 31 - PRECISION > frequency - 1
+            store_chosen(data, at, state, full)
+            state, at = choose(full, state >> 16, state), at + 2 * count_true(full)
+            quotient = scaled(state, among_16(factors_0, factors_1, symbol))  # Right, or one short.
+            rest = state - quotient * frequency
+            rest = choose(rest < frequency, rest, rest + (TOTAL - frequency))
+            store_ints(states, (row & last) + column, (quotient << PRECISION) + (entry & TOTAL - 1) + rest)
+    return at
+
+
+@step(forceinline=True)
+def put_low_bits(
+    codes: Array, symbols: Array, base: int, shift: int, states: Array, data: Array, at: int
+) -> int:
+    """Those of the counts that lie in a bin. Returns the new end of `data`."""
+    last = len(states) - 1
+    for place in range(0, TILE, INTS):
+        width, state = choose(load_ints(symbols, place) < BINS, shift, 0), load_ints(states, place & last)
+        full = state >> 31 - width > 0
+        store_chosen(data, at, state, full)
+        state, at = choose(full, state >> 16, state), at + 2 * count_true(full)
+        store_ints(states, place & last, state << width | load_ints(codes, place) - base & (1 << width) - 1)
+    return at
+
+
+@step(forceinline=True)
+def _refilled(state: Lanes, data: Array, at: int) -> tuple[Lanes, int]:
+    """Damage can make `at` negative, for good. No read begins before `data`."""
+    low = state < LOWEST_STATE
+    at -= 2 * count_true(low)
+    return choose(low, state << 16 | load_chosen(data, max(at, 0), low), state), at
+
+
+@step(forceinline=True)
+def take_symbols(
+    symbols: Array, entries: Array, tree: Array, mask: Array, states: Array, data: Array, at: int
+) -> int:
+    """Undoes `put_symbols`. `tree` is from `plant_tree`, and `mask` has a word for each row, or is empty."""
+    entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
+    half, quarters, eighths, sixteenths = tree[1], load_ints(tree, 2), load_ints(tree, 4), load_ints(tree, 8)
+    last = len(states) - 1
+    for place in range(TILE - INTS, -1, -INTS):
+        state = load_ints(states, place & last)
+        slot = state & TOTAL - 1
+        symbol = choose(slot > half, 1, 0)
+        symbol = symbol + symbol + choose(slot > among_8(quarters, symbol), 1, 0)
+        symbol = symbol + symbol + choose(slot > among_8(eighths, symbol), 1, 0)
+        symbol = symbol + symbol + choose(slot > among_8(sixteenths, symbol), 1, 0)
+        if len(mask):
+            symbol = choose(truths_of(mask[place // SIDE] >> place % SIDE), NO_COUNT, symbol)
+        entry = among_16(entries_0, entries_1, symbol)
+        state = (entry >> PRECISION) * (state >> PRECISION) + (slot - (entry & TOTAL - 1))
+        state, at = _refilled(state, data, at)
+        store_ints(states, place & last, state)
+        store_ints(symbols, place, symbol)
+    return at
+
+
+@step(forceinline=True)
+def plant_tree(frequencies: Array, tree: Array) -> None:
+    """A binary heap of the last slot before each symbol, for a search that indexes no memory by the data."""
+    start = 0
+    for symbol in range(1, SYMBOLS):
+        start += frequencies[symbol - 1]
+        node = SYMBOLS + symbol
+        while not node & 1:
+            node >>= 1
+        tree[node >> 1] = start - 1
+
+
+@step(forceinline=True)
+def take_low_bits(lows: Array, symbols: Array, shift: int, states: Array, data: Array, at: int) -> int:
+    """Undoes `put_low_bits`."""
+    last = len(states) - 1
+    for place in range(TILE - INTS, -1, -INTS):
+        width, state = choose(load_ints(symbols, place) < BINS, shift, 0), load_ints(states, place & last)
+        store_ints(lows, place, state & (1 << width) - 1)
+        state, at = _refilled(state >> width, data, at)
+        store_ints(states, place & last, state)
+    return at

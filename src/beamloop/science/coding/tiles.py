@@ -1,0 +1,354 @@
+"""Format 2 of stored pixels: tiles of counts, coded by rANS with tables that the blob holds. The format is frozen.
+
+All numbers are little-endian. A blob is:
+
+1. `HEADER`: the version, 2; the number of states, 32, 64 or 128; two zero bytes; then as uint32 the numbers of pixels,
+   columns, tables, masks and escapes, and the bytes of part 2.
+2. One Zstandard frame with a list of int32: the lowest byte of each, then the second byte of each, and so on.
+3. The coder's words, as uint16, and then its final states, as int32.
+4. The XXH3-64 of all that, as uint64.
+
+Tiles of 32 x 32 pixels cover the frame row by row, and their pixels beyond its edges are masked. The list holds:
+
+- The tables: a base, a shift from 0 to 8, and the frequencies of 16 symbols, which add up to 4096.
+- For each tile, twice the number of its table, plus 1 if it has a mask.
+- The masks, in the order of their tiles: a word for each row, whose bit `c` says that column `c` is masked.
+- The escapes, in the order of their tiles and pixels: `2 * n` for a count `n` of 0 or more, and otherwise `-2 * n - 1`.
+
+Symbol 15 stands for an escape, 14 for a masked pixel, and any other for `base + (symbol << shift) + low bits`.
+
+Decoding runs backwards: the last tile first, and in it the last pixel first. Pixel `p` of a tile, from 0 to 1023, uses
+state `p % states`, called `x`. First every pixel that the tile's mask does not name gets its symbol. That is the one
+with `start <= x % 4096 < start + frequency`, where `start` is the sum of the frequencies before it, and `x` becomes
+`frequency * (x >> 12) + x % 4096 - start`. Then, backwards again, each pixel with a symbol under 14 takes the lowest
+`shift` bits off its state. After either step, a state under `2 ** 15` becomes `x << 16 | word`, with the last word not
+yet used. At the end every word, mask and escape has been used, and every state is `2 ** 15`.
+"""
+
+import struct
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+import zstandard
+
+from beamloop.errors import Corrupt
+from beamloop.science.coding.counts import MASKED, MASKED_CODE, Band, count_at
+from beamloop.science.coding.rans import (
+    BINS,
+    ESCAPE,
+    LOWEST_STATE,
+    NO_COUNT,
+    SIDE,
+    SYMBOLS,
+    TILE,
+    TOTAL,
+    plant_tree,
+    prepare,
+    put_low_bits,
+    put_symbols,
+    take_low_bits,
+    take_symbols,
+)
+from beamloop.science.coding.tables import (
+    BASE,
+    FREQUENCIES,
+    SHIFT,
+    TABLE,
+    Levels,
+    add_sample,
+    learn,
+    level_of,
+    new_levels,
+)
+from beamloop.science.compile.integer_lanes import INTS, choose, count_true, load_ints, store_ints
+from beamloop.science.compile.jit import kernel, step
+from beamloop.science.compile.simd import aligned_zeros, bits, load_words, lowest_bit, outside, prefetch, store, where
+from beamloop.science.reduction.photons import Array
+
+VERSION = 2
+HEADER = struct.Struct("<BBxxIIIIII")
+CHECKSUM_BYTES = 8
+
+_MOST_SHIFT = 8
+_LEAST_FOR_A_MASK = 32  # Masked pixels in a tile. Fewer take less room as symbols.
+_TABLES, _TILES, _MASKS, _ESCAPES = range(4)
+
+
+class Encoder(NamedTuple):
+    """One thread's buffers for frames of one shape. Each has room for the worst frame; unused pages cost nothing."""
+
+    tables: Array  # The four parts of the list.
+    tiles: Array
+    masks: Array
+    escapes: Array
+    used: Array  # How many int32 each of those holds.
+    states: Array
+    levels: Levels
+    codes: Array  # A band's, tile by tile.
+    columns: Array  # 0 to 31.
+    symbols: Array  # Of one tile, as are the next two.
+    entries: Array
+    reciprocals: Array
+
+
+def _tiles_in(rows: int, columns: int) -> int:
+    return -(-rows // SIDE) * -(-columns // SIDE)
+
+
+def most_bytes(shape: tuple[int, int]) -> int:
+    """That `encode_band` and `finish` can write for one frame, which gives a pixel at most two words and an escape."""
+    return _tiles_in(*shape) * (4 * (TABLE + 1 + SIDE) + 8 * TILE) + 1024
+
+
+def new_encoder(shape: tuple[int, int], band_rows: int) -> Encoder:
+    n_tiles = _tiles_in(*shape)
+    return Encoder(
+        tables=np.empty(n_tiles * TABLE, np.int32),
+        tiles=np.empty(n_tiles, np.int32),
+        masks=np.empty(n_tiles * SIDE, np.int32),
+        escapes=np.empty(n_tiles * TILE, np.int32),
+        used=np.zeros(4, np.int64),
+        # More states keep the processor busier, and each takes three bytes.
+        states=aligned_zeros((128 if n_tiles > 256 else 64,), np.int32),
+        levels=new_levels(),
+        codes=aligned_zeros((_tiles_in(band_rows, shape[1]), TILE), np.int16),
+        columns=np.arange(SIDE, dtype=np.int16),
+        symbols=aligned_zeros((TILE,), np.int16),
+        entries=aligned_zeros((SYMBOLS,), np.int32),
+        reciprocals=aligned_zeros((SYMBOLS,), np.float32),
+    )
+
+
+@step()
+def begin(encoder: Encoder) -> None:
+    """Forget the frame before."""
+    encoder.used.fill(0)
+    encoder.states.fill(LOWEST_STATE)
+    encoder.levels.n_tiles.fill(0)
+
+
+@step()
+def encode_band(
+    encoder: Encoder,
+    band: Band,
+    n_rows: int,
+    n_columns: int,
+    data: Array,
+    at: int,
+    upcoming: tuple[Array, Array, Array],
+    pixel: int,
+) -> int:
+    """Append the band's words to `data`, and return their end. Only the last band's rows need not fill their tiles.
+
+    `band.codes` has 32 spare places. The arrays in `upcoming` are prefetched from `pixel` on.
+    """
+    used, levels, across = encoder.used, encoder.levels, -(-n_columns // SIDE)
+    n_tiles, tiles = -(-n_rows // SIDE) * across, encoder.tiles[used[_TILES] :]
+    for number in range(n_tiles):
+        top, left, tile = number // across * SIDE, number % across * SIDE, encoder.codes[number]
+        inside, n_masked = load_words(encoder.columns, 0) < min(n_columns - left, SIDE), 0
+        for row in range(SIDE):
+            codes = load_words(band.codes, min(top + row, n_rows - 1) * n_columns + left)
+            if left + SIDE > n_columns:
+                codes = where(inside, codes, MASKED_CODE)
+            if top + row >= n_rows:
+                codes = (codes & 0) | MASKED_CODE
+            store(tile, row * SIDE, codes)
+            n_masked += count_true(bits(codes == MASKED_CODE))
+        level, has_mask = level_of(tile), n_masked >= _LEAST_FOR_A_MASK
+        add_sample(levels, level, tile, has_mask, used[_TILES] + number)
+        tiles[number] = 2 * level + has_mask
+    for number in range(n_tiles):
+        level, has_mask = tiles[number] >> 1, bool(tiles[number] & 1)
+        if levels.n_tiles[level] >= levels.due[level]:
+            learn(levels, level, encoder.tables[used[_TABLES] : used[_TABLES] + TABLE])
+            levels.table[level] = used[_TABLES] // TABLE
+            used[_TABLES] += TABLE
+        tiles[number] = 2 * levels.table[level] + has_mask
+        table, tile = encoder.tables[levels.table[level] * TABLE :], encoder.codes[number]
+        corner = number // across * SIDE * n_columns + number % across * SIDE
+        _find_symbols(encoder, tile, table, has_mask, band, corner, n_columns)
+        if table[SHIFT]:
+            at = put_low_bits(tile, encoder.symbols, table[BASE], table[SHIFT], encoder.states, data, at)
+        prepare(table[FREQUENCIES:], has_mask, encoder.entries)
+        ahead = pixel + number * TILE
+        at = put_symbols(
+            encoder.symbols, encoder.entries, encoder.reciprocals, encoder.states, data, at, upcoming, ahead
+        )
+    used[_TILES] += n_tiles
+    return at
+
+
+@step(forceinline=True)
+def _find_symbols(
+    encoder: Encoder, tile: Array, table: Array, has_mask: bool, band: Band, corner: int, n_columns: int
+) -> None:
+    """It also lists the tile's mask and escapes. No symbol that will be coded has a frequency of zero."""
+    base, shift, used, n_bins = table[BASE], table[SHIFT], encoder.used, 1
+    while n_bins < BINS and table[FREQUENCIES + n_bins]:
+        n_bins += 1
+    for row in range(SIDE):
+        codes = load_words(tile, row * SIDE)
+        masked, beyond = codes == MASKED_CODE, outside(codes, base, (n_bins << shift) - 1)
+        symbols = where(masked, NO_COUNT, where(beyond, ESCAPE, codes - base >> shift))
+        store(encoder.symbols, row * SIDE, symbols)
+        escaped = bits(symbols == ESCAPE)
+        while escaped:
+            count = count_at(band, corner + row * n_columns + lowest_bit(escaped))
+            encoder.escapes[used[_ESCAPES]] = count << 1 ^ count >> 63
+            used[_ESCAPES] += 1
+            escaped &= escaped - 1
+    if has_mask:
+        for row in range(SIDE):
+            encoder.masks[used[_MASKS] + row] = bits(load_words(tile, row * SIDE) == MASKED_CODE)
+        used[_MASKS] += SIDE
+
+
+@step()
+def finish(encoder: Encoder, data: Array, at: int, sizes: Array) -> tuple[int, int]:
+    """Append the states, then the list's bytes. Returns the end of each; `sizes` gets what `blob` needs."""
+    for state in encoder.states:
+        for byte in range(4):
+            data[at], at = state >> 8 * byte, at + 1
+    middle, used = at, encoder.used
+    for byte in range(4):
+        for part, numbers in enumerate((encoder.tables, encoder.tiles, encoder.masks, encoder.escapes)):
+            plane = data[at:]
+            for place in range(used[part]):
+                plane[place] = numbers[place] >> 8 * byte
+            at += used[part]
+    sizes[0], sizes[1], sizes[2] = used[_TABLES] // TABLE, used[_MASKS] // SIDE, used[_ESCAPES]
+    return middle, at
+
+
+def blob(shape: tuple[int, int], n_states: int, sizes: list[int], listed: bytes, words: memoryview) -> bytes:
+    """From what `finish` left, with the list compressed."""
+    head = HEADER.pack(VERSION, n_states, shape[0] * shape[1], shape[1], *sizes, len(listed)) + listed
+    checksum = xxhash.xxh3_64(head)
+    checksum.update(words)
+    return b"".join((head, words, checksum.intdigest().to_bytes(CHECKSUM_BYTES, "little")))
+
+
+def decode(stored: memoryview) -> Array:
+    """The counts as int32. The caller has checked the number of pixels, which bounds the memory that this takes.
+
+    Raises `Corrupt`, `struct.error` or `ZstdError`. The checksum finds damage, but no bound relies on it.
+    """
+    content, checksum = stored[:-CHECKSUM_BYTES], int.from_bytes(stored[-CHECKSUM_BYTES:], "little")
+    _, n_states, n_pixels, n_columns, n_tables, n_masks, n_escapes, n_listed = HEADER.unpack_from(content)
+    if xxhash.xxh3_64_intdigest(content) != checksum:
+        raise Corrupt("A stored frame is damaged: its checksum is wrong.")
+    listed, data = content[HEADER.size :][:n_listed], content[HEADER.size + n_listed :]
+    n_tiles = _tiles_in(n_pixels // n_columns, n_columns) if n_columns and not n_pixels % n_columns else 0
+    ends = np.cumsum([n_tables * TABLE, n_tiles, n_masks * SIDE, n_escapes]).tolist()
+    if not (
+        n_states in (32, 64, 128)
+        and len(data) >= 4 * n_states
+        and 0 < n_tables <= n_tiles
+        and n_masks <= n_tiles
+        and n_escapes <= n_pixels
+        and zstandard.frame_content_size(listed) == 4 * ends[-1]
+    ):
+        raise Corrupt("A stored frame's length contradicts its header.")
+    counts = np.empty((n_pixels // n_columns, n_columns), np.int32)
+    planes = np.frombuffer(zstandard.decompress(listed), np.uint8).reshape(4, ends[-1])
+    states, work = aligned_zeros((n_states,), np.int32), aligned_zeros((4, TILE), np.int32)
+    states[:] = np.frombuffer(data[-4 * n_states :], "<i4")
+    numbers, words = np.empty(ends[-1], np.int32), np.frombuffer(data.toreadonly(), np.uint8)
+    if not _decode(planes, numbers, tuple(ends), states, words, work, counts):
+        raise Corrupt("A stored frame's symbols contradict its header.")
+    return counts
+
+
+def load_kernel() -> None:
+    """That of `decode`, by a frame of one pixel whose table has one symbol."""
+    numbers = np.zeros(TABLE + 1, "<i4")
+    numbers[FREQUENCIES] = TOTAL
+    listed = zstandard.compress(numbers.view(np.uint8).reshape(-1, 4).T.tobytes())
+    decode(memoryview(blob((1, 1), 32, [1, 0, 0], listed, np.full(32, LOWEST_STATE, "<i4").data)))
+
+
+@kernel(_nrt=False)
+def _decode(
+    planes: Array,
+    numbers: Array,
+    ends: tuple[int, ...],
+    states: Array,
+    data: Array,
+    work: Array,
+    counts: Array,
+) -> bool:
+    """Whether the blob was sound. `data` ends with the states, so a register can be loaded from any of its words."""
+    for place in range(len(numbers)):
+        low, high = planes[0, place] | planes[1, place] << 8, planes[2, place] | planes[3, place] << 8
+        numbers[place] = low | high << 16
+    tables, tiles = numbers[: ends[_TABLES]], numbers[ends[_TABLES] : ends[_TILES]]
+    masks, escapes = numbers[ends[_TILES] : ends[_MASKS]], numbers[ends[_MASKS] :]
+    symbols, lows, entries, tree = work[0], work[1], work[2], work[3]
+    at, n_masks, n_escapes = len(data) - 4 * len(states), len(masks), len(escapes)
+    across = -(-counts.shape[1] // SIDE)
+    for first in range(0, len(tables), TABLE):
+        if not _is_sound(tables[first : first + TABLE]):
+            return False
+    for number in range(len(tiles) - 1, -1, -1):
+        first, mask_rows = (tiles[number] >> 1) * TABLE, SIDE * (tiles[number] & 1)
+        if not 0 <= first < len(tables) or mask_rows > n_masks:
+            return False
+        table, mask = tables[first : first + TABLE], masks[n_masks - mask_rows : n_masks]
+        n_masks -= mask_rows
+        prepare(table[FREQUENCIES:], mask_rows > 0, entries)
+        plant_tree(table[FREQUENCIES:], tree)
+        at = take_symbols(symbols, entries, tree, mask, states, data, at)
+        if table[SHIFT]:
+            at = take_low_bits(lows, symbols, table[SHIFT], states, data, at)
+        top, left = number // across * SIDE, number % across * SIDE
+        n_escapes = _write_tile(symbols, lows, table, escapes, n_escapes, counts, top, left)
+        if n_escapes < 0:
+            return False
+    for state in states:
+        if state != LOWEST_STATE:
+            return False
+    return at == 0 and n_masks == 0 and n_escapes == 0
+
+
+@step(forceinline=True)
+def _is_sound(table: Array) -> bool:
+    left = TOTAL
+    for frequency in table[FREQUENCIES:]:
+        if frequency < 0:
+            return False
+        left -= frequency
+    return left == 0 and 0 <= table[SHIFT] <= _MOST_SHIFT
+
+
+@step(forceinline=True)
+def _write_tile(
+    symbols: Array, lows: Array, table: Array, escapes: Array, n_escapes: int, counts: Array, top: int, left: int
+) -> int:
+    """Returns how many escapes are left, or -1 if there were too few. The counts pass through `lows`."""
+    base, shift, (n_rows, n_columns) = table[BASE], table[SHIFT], counts.shape
+    low_bits = (1 << shift) - 1
+    for place in range(TILE - INTS, -1, -INTS):
+        symbol = load_ints(symbols, place)
+        count = (symbol << shift) + (load_ints(lows, place) & low_bits) + base
+        store_ints(lows, place, choose(symbol == NO_COUNT, MASKED, count))
+        escaped = bits(symbol == ESCAPE)
+        if escaped:
+            n_escapes -= count_true(escaped)
+            if n_escapes < 0:
+                return -1
+            for folded in escapes[n_escapes : n_escapes + count_true(escaped)]:
+                lows[place + lowest_bit(escaped)] = (folded & 0xFFFFFFFF) >> 1 ^ -(folded & 1)
+                escaped &= escaped - 1
+    for row in range(min(SIDE, n_rows - top)):
+        first = (top + row) * n_columns + left
+        if left + SIDE <= n_columns:
+            prefetch(counts, first - SIDE)
+            prefetch(counts, first - SIDE // 2)
+            for column in range(0, SIDE, INTS):
+                store_ints(counts, first + column, load_ints(lows, row * SIDE + column))
+        else:
+            for column in range(n_columns - left):
+                counts[top + row, left + column] = lows[row * SIDE + column]
+    return n_escapes

@@ -1,0 +1,157 @@
+"""One register of 32-bit integers as a value inside a kernel: sixteen with AVX-512, and otherwise eight.
+
+The operators wrap round, `>>` brings in zeros, and comparisons are signed. Numbers are spread over the lanes. A kernel
+steps through its arrays by `INTS`, and must give the same result for either width. No operation checks an index.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+from llvmlite import ir
+from numba import config, types
+from numba.core import cgutils, codegen
+from numba.extending import lower_builtin, type_callable
+
+from beamloop.science.compile.kernel_cache import source_digest
+from beamloop.science.compile.simd import _LAYOUTS, _Vector, _address, _call, _operation, _permuted, spread
+
+source_digest(globals())  # A change here outdates the kernels that import any of these operations.
+
+_FEATURES = (codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES).split(",")
+INTS = 16 if "+avx512f" in _FEATURES else 8
+
+_I1, _I8, _I16, _I32, _I64 = map(ir.IntType, (1, 8, 16, 32, 64))
+_INTS, _TRUTHS = _Vector("ints"), _Vector("int_truths")
+_REGISTER, _HALVES, _REALS = (ir.VectorType(it, INTS) for it in (_I32, _I16, ir.FloatType()))
+_LAYOUTS.update({_INTS: _REGISTER, _TRUTHS: ir.VectorType(_I1, INTS)})
+
+
+def _lanes(context: Any, builder: Any, signature: Any, values: Any) -> list[Any]:
+    return [
+        value if isinstance(kind, _Vector) else spread(builder, context.cast(builder, value, kind, types.int32), INTS)
+        for kind, value in zip(signature.args, values, strict=True)
+    ]
+
+
+def _operator(name: str, result: Any, emit: Callable[..., Any]) -> None:
+    symbol = getattr(operator, name)
+    type_callable(symbol)(lambda _: lambda left, right: result if _INTS in (left, right) else None)
+    for pair in ((_INTS, _INTS), (_INTS, types.Number), (types.Number, _INTS)):
+        lower_builtin(symbol, *pair)(lambda *call: emit(call[1], *_lanes(*call)))
+
+
+for _name in "add", "sub", "mul", "and_", "or_":
+    _operator(_name, _INTS, getattr(ir.IRBuilder, _name))
+_operator("lshift", _INTS, ir.IRBuilder.shl)
+_operator("rshift", _INTS, ir.IRBuilder.lshr)
+for _name, _sign in {"lt": "<", "gt": ">", "eq": "=="}.items():
+    _operator(_name, _TRUTHS, lambda b, x, y, s=_sign: b.icmp_signed(s, x, y))
+
+
+def _pointer(layout: Any, *call: Any) -> Any:
+    return call[1].bitcast(_address(*call)[0], layout.as_pointer())
+
+
+@_operation(_INTS)
+def load_ints(*call: Any) -> Any:
+    """`load_ints(array, index)`, from signed integers of up to 32 bits, or the bits of float32."""
+    layout = ir.VectorType(ir.IntType(call[2].args[0].dtype.bitwidth), INTS)
+    return call[1].sext(call[1].load(_pointer(layout, *call), align=1), _REGISTER)
+
+
+@_operation(types.none)
+def store_ints(*call: Any) -> Any:
+    """`store_ints(array, index, lanes)`, into int32."""
+    call[1].store(call[3][2], _pointer(_REGISTER, *call), align=1)
+    return call[0].get_dummy_value()
+
+
+@_operation(_INTS)
+def choose(*call: Any) -> Any:
+    """`choose(truths, if_true, if_false)`."""
+    return call[1].select(*_lanes(*call))
+
+
+@_operation(_TRUTHS)
+def truths_of(*call: Any) -> Any:
+    """`truths_of(number)`: its lowest bits, with lane 0 in the lowest."""
+    weights = ir.Constant(_REGISTER, [1 << place for place in range(INTS)])
+    return call[1].icmp_signed("==", call[1].and_(_lanes(*call)[0], weights), weights)
+
+
+@_operation(_INTS)
+def scaled(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`scaled(lanes, factors)`: the product in float32, rounded towards zero. `factors` holds bits of float32."""
+    product = builder.fmul(builder.sitofp(values[0], _REALS), builder.bitcast(values[1], _REALS))
+    return builder.fptosi(product, _REGISTER)
+
+
+def _permute(builder: Any, table: Any, places: Any) -> Any:
+    if INTS == 16:
+        return _call(builder, "x86.avx512.permvar.si.512", _REGISTER, table, places)
+    if "+avx2" in _FEATURES:
+        return _call(builder, "x86.avx2.permd", _REGISTER, table, places)
+    return _permuted(builder, table, places)
+
+
+@_operation(_INTS)
+def among_8(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`among_8(table, places)`, both lanes, for places from 0 to 7."""
+    return _permute(builder, *values)
+
+
+@_operation(_INTS)
+def among_16(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`among_16(start, end, places)`, for places from 0 to 15 in a table that was loaded at 0 and at `16 - INTS`."""
+    start, end, places = values
+    if INTS == 16:
+        return _permute(builder, start, places)
+    late = builder.icmp_signed(">", places, _REGISTER(7))
+    return builder.select(late, _permute(builder, end, places), _permute(builder, start, places))
+
+
+@_operation(types.int64)
+def count_true(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`count_true(truths)`, or the bits that are set in an int64."""
+    whole = values[0] if values[0].type == _I64 else builder.bitcast(values[0], ir.IntType(INTS))
+    return builder.ctpop(builder.zext(whole, _I64))
+
+
+def _order_for(builder: Any, truths: Any, name: str, order: Callable[[list[int]], list[int]]) -> Any:
+    """Eight places, from a table with `order(true lanes)` for every eight truth values."""
+    rows = (order([place for place in range(8) if number >> place & 1]) for number in range(256))
+    content = cgutils.make_bytearray(b"".join(bytes(row).ljust(8, b"\0") for row in rows))
+    table = builder.module.globals.get(name) or cgutils.global_constant(builder.module, name, content)
+    number = builder.zext(builder.bitcast(truths, _I8), _I64)
+    row = builder.gep(builder.bitcast(table, _I64.as_pointer()), [number])
+    return builder.zext(builder.bitcast(builder.load(row, align=1), ir.VectorType(_I8, 8)), _REGISTER)
+
+
+@_operation(types.none)
+def store_chosen(*call: Any) -> Any:
+    """`store_chosen(array, index, lanes, truths)`: the low 16 bits of the true lanes, one after another.
+
+    Rubbish follows them, up to `2 * INTS` bytes in all.
+    """
+    builder, (_, _, lanes, truths) = call[1], call[3]
+    if INTS == 16:
+        chosen = _call(builder, "x86.avx512.mask.compress.v16i32", _REGISTER, lanes, lanes, truths)
+    else:
+        chosen = _permute(builder, lanes, _order_for(builder, truths, "beamloop_chosen", list))
+    builder.store(builder.trunc(chosen, _HALVES), _pointer(_HALVES, *call), align=1)
+    return call[0].get_dummy_value()
+
+
+@_operation(_INTS)
+def load_chosen(*call: Any) -> Any:
+    """`load_chosen(array, index, truths)` undoes `store_chosen`. It reads `2 * INTS` bytes. False lanes are rubbish."""
+    builder, truths = call[1], call[3][2]
+    words = builder.zext(builder.load(_pointer(_HALVES, *call), align=1), _REGISTER)
+    if INTS == 16:
+        return _call(builder, "x86.avx512.mask.expand.v16i32", _REGISTER, words, words, truths)
+
+    def ranks(true: list[int]) -> list[int]:
+        return [sum(it < place for it in true) for place in range(8)]
+
+    return _permute(builder, words, _order_for(builder, truths, "beamloop_ranks", ranks))
