@@ -18,13 +18,12 @@ from beamloop.errors import Corrupt
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.coding import symbols, tiles
 from beamloop.science.coding.counts import MASKED as MASKED
-from beamloop.science.coding.counts import Band, Drift, count_photons
+from beamloop.science.coding.counts import Band, Drift, count_photons, new_band
 from beamloop.science.coding.rans import SIDE
 from beamloop.science.coding.symbols import Unpacked, depth_for, pack_band, symbol_bytes
-from beamloop.science.coding.tables import plain_bits
+from beamloop.science.coding.tables import plain_bits, sampling_error_bits
 from beamloop.science.coding.tiles import Encoder, begin, encode_band, finish
 from beamloop.science.compile.jit import kernel
-from beamloop.science.compile.simd import WORDS, aligned_zeros
 from beamloop.science.reduction.photons import Array, Conversion, Raw, for_frame, frame_of
 from beamloop.science.reduction.quantised_calibration import Rough
 
@@ -34,7 +33,7 @@ _BAND_PIXELS = 1 << 16  # They stay in the cache from calibration to coding.
 _LEAST_PIXELS_FOR_TILES = 1 << 14  # With fewer, the tables and states take more room than they save.
 # Format 1 has one table for many rows, so it takes at least their entropy. It takes a good deal more where that is
 # under a bit for each of its bytes. It is tried as well whenever it might be smaller by over a hundredth.
-_SPARSE_BITS, _SPARSE_FACTOR, _TOLERANCE = 0.25, 1.2, 1.01
+_SPARSE_BITS, _SPARSE_FACTOR, _TOLERANCE = 0.4, 1.2, 1.01
 
 
 class _Workspace(NamedTuple):
@@ -51,9 +50,8 @@ class Compressor:
         self._shape = shape = panel_map.shape
         self._panel_map, self._rough = panel_map.ravel(), rough
         band_rows = max(_BAND_PIXELS // (SIDE * max(shape[1], SIDE)), 1) * SIDE
-        room = (band_rows * shape[1] + WORDS,)
         self._work = _Workspace(
-            Band(aligned_zeros(room, np.int16), aligned_zeros(room, np.float32)),
+            new_band(band_rows * shape[1]),
             band_rows,
             tiles.new_encoder(shape, band_rows),
             np.empty(_PACK_BYTES + tiles.most_bytes(shape), np.uint8),
@@ -197,6 +195,7 @@ def _code_frames(
                 at = start + size
         if in_tiles:
             parts[1], parts[2] = finish(encoder, data, at, parts[4:])
+            least_bits -= 2 * sampling_error_bits(least_bits, len(panel_map))
         else:
             for byte in range(4 * n_escapes):
                 data[at + byte] = encoder.escapes[byte >> 2] >> 8 * (byte & 3)

@@ -3,16 +3,18 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import (
     WIDTH,
     WORDS,
     Lanes,
     above,
+    aligned_zeros,
     as_words,
     bits,
     filled,
-    filled_words,
     larger,
     load_clipped,
     load_words,
@@ -20,7 +22,6 @@ from beamloop.science.compile.simd import (
     multiply_high,
     outside,
     places,
-    prefetch,
     rounded,
     store,
     where,
@@ -43,7 +44,7 @@ MASKED_CODE, LARGE_CODE = -(2**15), 2**15 - 1
 MOST_CODED = 2**14 - 1
 
 _MOST_ROUGH = 253  # Photons. More would not fit 16 bits with their fraction.
-_AHEAD, _EXACT_AHEAD = 4096, 256  # Pixels.
+_CHUNK = 4096  # Pixels.
 
 
 class Band(NamedTuple):
@@ -51,6 +52,12 @@ class Band(NamedTuple):
 
     codes: Array  # int16: the count, `MASKED_CODE`, or `LARGE_CODE` for one beyond plus or minus `MOST_CODED`.
     large: Array  # float32: the count, wherever the code is `LARGE_CODE`.
+    unsure_at: Array  # Room for the vectors of one chunk that need the exact constants.
+
+
+def new_band(n_pixels: int) -> Band:
+    room = (n_pixels + WORDS,)
+    return Band(aligned_zeros(room, np.int16), aligned_zeros(room, np.float32), np.empty(_CHUNK // WORDS, np.int64))
 
 
 class Drift(NamedTuple):
@@ -91,29 +98,30 @@ def count_photons(
         len(frame.words) and rough.whole and rough.shift >= 0 and span >= 0 and not len(conversion.bad_values)
     )
     usual = conversion.factor == 1 and not len(drift.by_panel)
-    rough_until = n_pixels - WORDS if will_do and usual and 8 * doubt < one else -1
-    moved = 0
-    for pixel in range(start, stop, WORDS):
-        if not (pixel - start) % _AHEAD:
-            moved = bring(frame.planes, pixel, _AHEAD) - pixel
-        prefetch(frame.words, pixel + moved + _AHEAD)
-        sure, codes = False, filled_words(0)
-        if pixel <= rough_until:
-            prefetch(rough.pedestal, pixel + _AHEAD)
-            prefetch(rough.gain, pixel + _AHEAD)
+    rough_until = n_pixels & -WORDS if will_do and usual and 8 * doubt < one else 0
+    codes, large, unsure_at = band
+    pedestals, gains, shift, gain_step, gain_origin = rough.pedestal, rough.gain, rough.shift, rough.gain_step, rough.gain_origin
+    for first in range(start, stop, _CHUNK):
+        end, moved, n_unsure = min(first + _CHUNK, stop), bring(frame.planes, first, _CHUNK) - first, 0
+        rough_end = max(min(end, rough_until), first)
+        for pixel in range(first, rough_end, WORDS):
             value = load_words(frame.words, pixel + moved)
-            pedestal, gain = load_words(rough.pedestal, pixel), load_words(rough.gain, pixel)
+            pedestal, gain = load_words(pedestals, pixel), load_words(gains, pixel)
             adu = value - origin - pedestal * step
-            photons = multiply_high(adu << rough.shift, gain * rough.gain_step + rough.gain_origin) + lift
-            codes = photons >> FRACTION_BITS
-            unsure = outside(value, lowest, span) | above(codes, most) | ((photons & one - 1) < 2 * doubt)
-            sure = not bits((unsure & (pedestal != 0)) | (gain == 0))
-            codes = where(pedestal != 0, codes, MASKED_CODE)
-        if not sure:
-            first = _exact(frame, conversion, drift, pixel, band.large, pixel - start)
-            second = _exact(frame, conversion, drift, pixel + WIDTH, band.large, pixel + WIDTH - start)
-            codes = as_words(first, second)
-        store(band.codes, pixel - start, codes)
+            photons = multiply_high(adu << shift, gain * gain_step + gain_origin) + lift
+            counts = photons >> FRACTION_BITS
+            unsure = outside(value, lowest, span) | above(counts, most) | ((photons & one - 1) < 2 * doubt)
+            store(codes, pixel - start, where(pedestal != 0, counts, MASKED_CODE))
+            if bits((unsure & (pedestal != 0)) | (gain == 0)):
+                prefetch_constants(conversion, pixel)
+                prefetch_constants(conversion, pixel + WIDTH)
+                unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
+        for pixel in range(rough_end, end, WORDS):
+            unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
+        for pixel in unsure_at[:n_unsure]:
+            low = _exact(frame, conversion, drift, pixel, large, pixel - start)
+            high = _exact(frame, conversion, drift, pixel + WIDTH, large, pixel + WIDTH - start)
+            store(codes, pixel - start, as_words(low, high))
 
 
 @step(forceinline=True)
@@ -124,7 +132,6 @@ def count_at(band: Band, place: int) -> int:
 
 @step(forceinline=True)
 def _exact(frame: Raw, conversion: Conversion, drift: Drift, pixel: int, large: Array, place: int) -> Lanes:
-    prefetch_constants(conversion, pixel + _EXACT_AHEAD)
     photons = to_photons(raw_lanes(frame, pixel), conversion, pixel) - drift.offset
     if len(drift.by_panel):
         photons -= _panel_drifts(drift, pixel)

@@ -17,7 +17,7 @@ from beamloop.science.compile.integer_lanes import (
     truths_of,
 )
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import Lanes, prefetch
+from beamloop.science.compile.simd import Lanes, larger, load, places, prefetch, store, where
 from beamloop.science.reduction.photons import Array
 
 SIDE = 32
@@ -42,6 +42,13 @@ def prepare(frequencies: Array, has_mask: bool, entries: Array) -> None:
 
 
 @step(forceinline=True)
+def invert(frequencies: Array, has_mask: bool, reciprocals: Array) -> None:
+    """The factors that divide by the frequencies of `prepare`."""
+    used = where(places() == (NO_COUNT if has_mask else -1), TOTAL, load(frequencies, 0))
+    store(reciprocals, 0, _SHORT / larger(used, 1))
+
+
+@step(forceinline=True)
 def put_symbols(
     symbols: Array,
     entries: Array,
@@ -53,26 +60,30 @@ def put_symbols(
     pixel: int,
 ) -> int:
     """Returns the new end of `data`. Meanwhile a tile's worth of `upcoming`, from `pixel` on, is prefetched."""
-    for symbol in range(SYMBOLS):
-        reciprocals[symbol] = _SHORT / max(entries[symbol] >> PRECISION, 1)
     entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
     factors_0, factors_1 = load_ints(reciprocals, 0), load_ints(reciprocals, SYMBOLS - INTS)
-    last, (first_array, second_array, third_array) = len(states) - 1, upcoming
-    for row in range(0, TILE, SIDE):
-        prefetch(first_array, pixel + row)
-        prefetch(second_array, pixel + row)
-        prefetch(third_array, pixel + row)
-        for column in range(0, SIDE, INTS):
-            symbol, state = load_ints(symbols, row + column), load_ints(states, (row & last) + column)
+    first_array, second_array, third_array = upcoming
+    # A step waits long for its own results. Two short loops let the processor overlap more steps than one long one.
+    for first in range(0, TILE, len(states)):
+        for place in range(0, len(states), SIDE):
+            prefetch(first_array, pixel + first + place)
+            prefetch(second_array, pixel + first + place)
+            prefetch(third_array, pixel + first + place)
+            for lane in range(0, SIDE, INTS):
+                state = load_ints(states, place + lane)
+                entry = among_16(entries_0, entries_1, load_ints(symbols, first + place + lane))
+                full = state > (entry >> PRECISION << 31 - PRECISION) - 1
+                store_chosen(data, at, state, full)
+                at += 2 * count_true(full)
+                store_ints(states, place + lane, choose(full, state >> 16, state))
+        for place in range(0, len(states), INTS):
+            symbol, state = load_ints(symbols, first + place), load_ints(states, place)
             entry = among_16(entries_0, entries_1, symbol)
             frequency = entry >> PRECISION
-            full = state >> 31 - PRECISION > frequency - 1
-            store_chosen(data, at, state, full)
-            state, at = choose(full, state >> 16, state), at + 2 * count_true(full)
             quotient = scaled(state, among_16(factors_0, factors_1, symbol))  # Right, or one short.
             rest = state - quotient * frequency
             rest = choose(rest < frequency, rest, rest + (TOTAL - frequency))
-            store_ints(states, (row & last) + column, (quotient << PRECISION) + (entry & TOTAL - 1) + rest)
+            store_ints(states, place, (quotient << PRECISION) + (entry & TOTAL - 1) + rest)
     return at
 
 
@@ -106,21 +117,26 @@ def take_symbols(
     """Undoes `put_symbols`. `tree` is from `plant_tree`, and `mask` has a word for each row, or is empty."""
     entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
     half, quarters, eighths, sixteenths = tree[1], load_ints(tree, 2), load_ints(tree, 4), load_ints(tree, 8)
-    last = len(states) - 1
-    for place in range(TILE - INTS, -1, -INTS):
-        state = load_ints(states, place & last)
-        slot = state & TOTAL - 1
-        symbol = choose(slot > half, 1, 0)
-        symbol = symbol + symbol + choose(slot > among_8(quarters, symbol), 1, 0)
-        symbol = symbol + symbol + choose(slot > among_8(eighths, symbol), 1, 0)
-        symbol = symbol + symbol + choose(slot > among_8(sixteenths, symbol), 1, 0)
+    for first in range(TILE - len(states), -1, -len(states)):
+        for place in range(0, len(states), INTS):
+            slot = load_ints(states, place) & TOTAL - 1
+            symbol = choose(slot > half, 1, 0)
+            symbol = symbol + symbol + choose(slot > among_8(quarters, symbol), 1, 0)
+            symbol = symbol + symbol + choose(slot > among_8(eighths, symbol), 1, 0)
+            symbol = symbol + symbol + choose(slot > among_8(sixteenths, symbol), 1, 0)
+            store_ints(symbols, first + place, symbol)
         if len(mask):
-            symbol = choose(truths_of(mask[place // SIDE] >> place % SIDE), NO_COUNT, symbol)
-        entry = among_16(entries_0, entries_1, symbol)
-        state = (entry >> PRECISION) * (state >> PRECISION) + (slot - (entry & TOTAL - 1))
-        state, at = _refilled(state, data, at)
-        store_ints(states, place & last, state)
-        store_ints(symbols, place, symbol)
+            for place in range(first, first + len(states), INTS):
+                masked = truths_of(mask[place // SIDE] >> place % SIDE)
+                store_ints(symbols, place, choose(masked, NO_COUNT, load_ints(symbols, place)))
+        for place in range(0, len(states), INTS):
+            state, entry = load_ints(states, place), among_16(entries_0, entries_1, load_ints(symbols, first + place))
+            rest = (state & TOTAL - 1) - (entry & TOTAL - 1)
+            store_ints(states, place, (entry >> PRECISION) * (state >> PRECISION) + rest)
+        prefetch(data, at - 1024)
+        for place in range(len(states) - INTS, -1, -INTS):
+            state, at = _refilled(load_ints(states, place), data, at)
+            store_ints(states, place, state)
     return at
 
 

@@ -22,6 +22,7 @@ _FINE_LEVELS, _FINE_STEP, _COARSE_STEP = 24, 1 / 12, 1 / 4
 _LEVELS = 560  # Enough for `MOST_CODED`.
 _CELLS = 256  # Of a histogram. Two more count the pixels beyond them, and the masked ones.
 _BEYOND, _MASKED = _CELLS, _CELLS + 1
+_SAMPLE = SIDE // 2  # Pixels of a tile.
 _ESCAPE_BITS = 8  # About what an escaped count takes, besides its symbol.
 _GROWTH, _MOST_TILES_A_TABLE = 4, 512
 
@@ -70,33 +71,45 @@ def _cells_of(level: int) -> tuple[int, int]:
 
 @step(forceinline=True)
 def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: int) -> None:
-    """Pixels from every row and column of the frame's tile of this number; more of them while the level is new."""
+    """Pixels from all over the frame's tile of this number; more of them while the level is new."""
     histogram, (origin, shift) = levels.histograms[level], _cells_of(level)
     if not levels.n_tiles[level]:
         levels.due[level] = 0
         for cell in range(len(histogram)):
             histogram[cell] = 0
     levels.n_tiles[level] += 1
-    for turn in range(4 if levels.n_tiles[level] <= 16 else 1):
-        for row in range(SIDE):
-            code = tile[np.uint64(row * SIDE + (5 * row + 8 * turn + number & SIDE - 1))]
-            if code != MASKED_CODE:
-                histogram[min(np.uint64(code - origin >> shift), np.uint64(_BEYOND))] += 1
-                levels.overall[code & _CELLS - 1] += not turn
-            elif not has_mask:
-                histogram[_MASKED] += 1
-                levels.overall[_MASKED] += not turn
+    overall = levels.overall
+    for turn in range(8 if levels.n_tiles[level] <= 16 else 1):
+        first = (number + number // SIDE + turn & 1) * SIDE + (number + 4 * turn) % SIDE
+        for pair in range(_SAMPLE):
+            code = tile[np.uint64(pair * 2 * SIDE + (first + 13 * pair & 2 * SIDE - 1))]
+            cell, byte = min(np.uint64(code - origin >> shift), np.uint64(_BEYOND)), np.uint64(code & _CELLS - 1)
+            if code == MASKED_CODE:
+                if has_mask:
+                    continue
+                cell = byte = np.uint64(_MASKED)
+            histogram[cell] += 1
+            if not turn:
+                overall[byte] += 1
 
 
 @step()
 def plain_bits(levels: Levels) -> float:
     """The entropy of the tiles sampled since the last call, if one table had to serve them all."""
-    weighted, number = 0.0, 0
+    weighted, number, n_values = 0.0, 0, 0
     for cell in range(len(levels.overall)):
-        if levels.overall[cell]:
-            weighted, number = weighted + _times_log(levels.overall[cell]), number + levels.overall[cell]
+        found = levels.overall[cell]
+        if found:
+            weighted, number, n_values = weighted + _times_log(found), number + found, n_values + 1
             levels.overall[cell] = 0
-    return (_times_log(number) - weighted) * (TILE // SIDE)
+    # A sample's own entropy is too low, by half a nat for each value but one.
+    return (_times_log(number) - weighted + 0.7 * max(n_values - 1, 0)) * (TILE // _SAMPLE)
+
+
+@step()
+def sampling_error_bits(entropy_bits: float, n_pixels: int) -> float:
+    """The standard deviation of a frame's `plain_bits`, for photon noise."""
+    return math.sqrt(min(1.5 * n_pixels, 8 * max(entropy_bits, 0.0)) * (TILE // _SAMPLE))
 
 
 @step()

@@ -43,6 +43,7 @@ from beamloop.science.coding.rans import (
     SYMBOLS,
     TILE,
     TOTAL,
+    invert,
     plant_tree,
     prepare,
     put_low_bits,
@@ -63,7 +64,7 @@ from beamloop.science.coding.tables import (
 )
 from beamloop.science.compile.integer_lanes import INTS, choose, count_true, load_ints, store_ints
 from beamloop.science.compile.jit import kernel, step
-from beamloop.science.compile.simd import aligned_zeros, bits, load_words, lowest_bit, outside, prefetch, store, where
+from beamloop.science.compile.simd import aligned_zeros, bits, load_words, lowest_bit, outside, store, where
 from beamloop.science.reduction.photons import Array
 
 VERSION = 2
@@ -86,7 +87,6 @@ class Encoder(NamedTuple):
     states: Array
     levels: Levels
     codes: Array  # A band's, tile by tile.
-    columns: Array  # 0 to 31.
     symbols: Array  # Of one tile, as are the next two.
     entries: Array
     reciprocals: Array
@@ -113,7 +113,6 @@ def new_encoder(shape: tuple[int, int], band_rows: int) -> Encoder:
         states=aligned_zeros((128 if n_tiles > 256 else 64,), np.int32),
         levels=new_levels(),
         codes=aligned_zeros((_tiles_in(band_rows, shape[1]), TILE), np.int16),
-        columns=np.arange(SIDE, dtype=np.int16),
         symbols=aligned_zeros((TILE,), np.int16),
         entries=aligned_zeros((SYMBOLS,), np.int32),
         reciprocals=aligned_zeros((SYMBOLS,), np.float32),
@@ -141,24 +140,18 @@ def encode_band(
 ) -> int:
     """Append the band's words to `data`, and return their end. Only the last band's rows need not fill their tiles.
 
-    `band.codes` has 32 spare places. The arrays in `upcoming` are prefetched from `pixel` on.
+    The arrays in `upcoming` are prefetched from `pixel` on.
     """
     used, levels, across = encoder.used, encoder.levels, -(-n_columns // SIDE)
     n_tiles, tiles = -(-n_rows // SIDE) * across, encoder.tiles[used[_TILES] :]
     for number in range(n_tiles):
         top, left, tile = number // across * SIDE, number % across * SIDE, encoder.codes[number]
-        inside, n_masked = load_words(encoder.columns, 0) < min(n_columns - left, SIDE), 0
-        for row in range(SIDE):
-            codes = load_words(band.codes, min(top + row, n_rows - 1) * n_columns + left)
-            if left + SIDE > n_columns:
-                codes = where(inside, codes, MASKED_CODE)
-            if top + row >= n_rows:
-                codes = (codes & 0) | MASKED_CODE
-            store(tile, row * SIDE, codes)
-            n_masked += count_true(bits(codes == MASKED_CODE))
-        level, has_mask = level_of(tile), n_masked >= _LEAST_FOR_A_MASK
-        add_sample(levels, level, tile, has_mask, used[_TILES] + number)
-        tiles[number] = 2 * level + has_mask
+        n_masked = _cut_tile(band.codes[top * n_columns + left :], n_columns, n_rows - top, n_columns - left, tile)
+        tiles[number] = n_masked >= _LEAST_FOR_A_MASK
+    for number in range(n_tiles):
+        tiles[number] += 2 * level_of(encoder.codes[number])
+    for number in range(n_tiles):
+        add_sample(levels, tiles[number] >> 1, encoder.codes[number], bool(tiles[number] & 1), used[_TILES] + number)
     for number in range(n_tiles):
         level, has_mask = tiles[number] >> 1, bool(tiles[number] & 1)
         if levels.n_tiles[level] >= levels.due[level]:
@@ -168,16 +161,34 @@ def encode_band(
         tiles[number] = 2 * levels.table[level] + has_mask
         table, tile = encoder.tables[levels.table[level] * TABLE :], encoder.codes[number]
         corner = number // across * SIDE * n_columns + number % across * SIDE
+        prepare(table[FREQUENCIES:], has_mask, encoder.entries)
+        invert(table[FREQUENCIES:], has_mask, encoder.reciprocals)
         _find_symbols(encoder, tile, table, has_mask, band, corner, n_columns)
         if table[SHIFT]:
             at = put_low_bits(tile, encoder.symbols, table[BASE], table[SHIFT], encoder.states, data, at)
-        prepare(table[FREQUENCIES:], has_mask, encoder.entries)
         ahead = pixel + number * TILE
         at = put_symbols(
             encoder.symbols, encoder.entries, encoder.reciprocals, encoder.states, data, at, upcoming, ahead
         )
     used[_TILES] += n_tiles
     return at
+
+
+@step(forceinline=True)
+def _cut_tile(codes: Array, stride: int, height: int, width: int, tile: Array) -> int:
+    """Copy a tile from its corner on, where the frame has this many rows and columns left. Returns its masked pixels."""
+    n_masked = 0
+    if height >= SIDE and width >= SIDE:
+        for row in range(SIDE):
+            line = load_words(codes, row * stride)
+            store(tile, row * SIDE, line)
+            n_masked += count_true(bits(line == MASKED_CODE))
+        return n_masked
+    tile.fill(MASKED_CODE)
+    for row in range(min(height, SIDE)):
+        for column in range(min(width, SIDE)):
+            tile[row * SIDE + column] = codes[np.uint64(row * stride + column)]
+    return TILE  # Its edge needs a mask, which is all that the number decides.
 
 
 @step(forceinline=True)
@@ -188,12 +199,16 @@ def _find_symbols(
     base, shift, used, n_bins = table[BASE], table[SHIFT], encoder.used, 1
     while n_bins < BINS and table[FREQUENCIES + n_bins]:
         n_bins += 1
+    all_symbols, rows_with_escapes = encoder.symbols, 0
     for row in range(SIDE):
         codes = load_words(tile, row * SIDE)
         masked, beyond = codes == MASKED_CODE, outside(codes, base, (n_bins << shift) - 1)
         symbols = where(masked, NO_COUNT, where(beyond, ESCAPE, codes - base >> shift))
-        store(encoder.symbols, row * SIDE, symbols)
-        escaped = bits(symbols == ESCAPE)
+        store(all_symbols, row * SIDE, symbols)
+        rows_with_escapes |= (bits(symbols == ESCAPE) != 0) << row
+    while rows_with_escapes:
+        row, rows_with_escapes = lowest_bit(rows_with_escapes), rows_with_escapes & (rows_with_escapes - 1)
+        escaped = bits(load_words(all_symbols, row * SIDE) == ESCAPE)
         while escaped:
             count = count_at(band, corner + row * n_columns + lowest_bit(escaped))
             encoder.escapes[used[_ESCAPES]] = count << 1 ^ count >> 63
@@ -256,7 +271,8 @@ def decode(stored: memoryview) -> Array:
     states, work = aligned_zeros((n_states,), np.int32), aligned_zeros((4, TILE), np.int32)
     states[:] = np.frombuffer(data[-4 * n_states :], "<i4")
     numbers, words = np.empty(ends[-1], np.int32), np.frombuffer(data.toreadonly(), np.uint8)
-    if not _decode(planes, numbers, tuple(ends), states, words, work, counts):
+    band = aligned_zeros((SIDE, -(-n_columns // SIDE) * SIDE + 16), np.int32)  # Rows in different cache sets.
+    if not _decode(planes, numbers, tuple(ends), states, words, work, band, counts):
         raise Corrupt("A stored frame's symbols contradict its header.")
     return counts
 
@@ -277,6 +293,7 @@ def _decode(
     states: Array,
     data: Array,
     work: Array,
+    band: Array,
     counts: Array,
 ) -> bool:
     """Whether the blob was sound. `data` ends with the states, so a register can be loaded from any of its words."""
@@ -303,9 +320,11 @@ def _decode(
         if table[SHIFT]:
             at = take_low_bits(lows, symbols, table[SHIFT], states, data, at)
         top, left = number // across * SIDE, number % across * SIDE
-        n_escapes = _write_tile(symbols, lows, table, escapes, n_escapes, counts, top, left)
+        n_escapes = _write_tile(symbols, lows, table, escapes, n_escapes, band, left)
         if n_escapes < 0:
             return False
+        if not left:
+            _copy_rows(band, counts, top)
     for state in states:
         if state != LOWEST_STATE:
             return False
@@ -323,32 +342,34 @@ def _is_sound(table: Array) -> bool:
 
 
 @step(forceinline=True)
-def _write_tile(
-    symbols: Array, lows: Array, table: Array, escapes: Array, n_escapes: int, counts: Array, top: int, left: int
-) -> int:
-    """Returns how many escapes are left, or -1 if there were too few. The counts pass through `lows`."""
-    base, shift, (n_rows, n_columns) = table[BASE], table[SHIFT], counts.shape
+def _write_tile(symbols: Array, lows: Array, table: Array, escapes: Array, n_escapes: int, band: Array, left: int) -> int:
+    """Returns how many escapes are left, or -1 if there were too few."""
+    base, shift, stride = table[BASE], table[SHIFT], band.shape[1]
     low_bits = (1 << shift) - 1
-    for place in range(TILE - INTS, -1, -INTS):
-        symbol = load_ints(symbols, place)
-        count = (symbol << shift) + (load_ints(lows, place) & low_bits) + base
-        store_ints(lows, place, choose(symbol == NO_COUNT, MASKED, count))
-        escaped = bits(symbol == ESCAPE)
+    for row in range(SIDE - 1, -1, -1):
+        escaped = 0
+        for column in range(0, SIDE, INTS):
+            symbol = load_ints(symbols, row * SIDE + column)
+            count = (symbol << shift) + (load_ints(lows, row * SIDE + column) & low_bits) + base
+            store_ints(band, row * stride + left + column, choose(symbol == NO_COUNT, MASKED, count))
+            escaped |= bits(symbol == ESCAPE) << column
         if escaped:
             n_escapes -= count_true(escaped)
             if n_escapes < 0:
                 return -1
             for folded in escapes[n_escapes : n_escapes + count_true(escaped)]:
-                lows[place + lowest_bit(escaped)] = (folded & 0xFFFFFFFF) >> 1 ^ -(folded & 1)
+                band[row, left + lowest_bit(escaped)] = (folded & 0xFFFFFFFF) >> 1 ^ -(folded & 1)
                 escaped &= escaped - 1
-    for row in range(min(SIDE, n_rows - top)):
-        first = (top + row) * n_columns + left
-        if left + SIDE <= n_columns:
-            prefetch(counts, first - SIDE)
-            prefetch(counts, first - SIDE // 2)
-            for column in range(0, SIDE, INTS):
-                store_ints(counts, first + column, load_ints(lows, row * SIDE + column))
-        else:
-            for column in range(n_columns - left):
-                counts[top + row, left + column] = lows[row * SIDE + column]
     return n_escapes
+
+
+@step(forceinline=True)
+def _copy_rows(band: Array, counts: Array, top: int) -> None:
+    """Tiles are gathered in the cache first, because memory takes whole rows much faster."""
+    n_rows, n_columns = counts.shape
+    for row in range(min(SIDE, n_rows - top)):
+        source, target = band[row], counts[top + row]
+        for column in range(0, n_columns - INTS + 1, INTS):
+            store_ints(target, column, load_ints(source, column))
+        for column in range(n_columns & -INTS, n_columns):
+            target[column] = source[column]
