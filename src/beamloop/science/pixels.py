@@ -31,9 +31,8 @@ _START = struct.Struct("<BxxxI")  # Of either format: its number, and the pixels
 _PACK_BYTES = 512 << 10
 _BAND_PIXELS = 1 << 16  # They stay in the cache from calibration to coding.
 _LEAST_PIXELS_FOR_TILES = 1 << 14  # With fewer, the tables and states take more room than they save.
-# Format 1 has one table for many rows, so it takes at least their entropy. It takes a good deal more where that is
-# under a bit for each of its bytes. It is tried as well whenever it might be smaller by over a hundredth.
-_SPARSE_BITS, _SPARSE_FACTOR, _TOLERANCE = 0.4, 1.2, 1.01
+# Format 1 is tried too if format 2 takes this many times the least that it could, or under this many bits a pixel.
+_TOLERANCE, _NEARLY_EMPTY_BITS = 1.013, 0.1
 
 
 class _Workspace(NamedTuple):
@@ -85,6 +84,7 @@ class Compressor:
         """
         blobs, doubted, work = list[bytes](), list[int](), self._work
         data, layout = work.data.data, np.empty((len(numbers), 7), np.int64)
+        nearly_empty = _NEARLY_EMPTY_BITS * self._panel_map.size / 8
         zstd = self._for_lists if in_tiles else self._for_symbols
         while len(blobs) < len(numbers):
             left = numbers[len(blobs) :]
@@ -96,7 +96,7 @@ class Compressor:
                 body = bytes(bodies[place])
                 if in_tiles:
                     blob = tiles.blob(self._shape, len(work.encoder.states), sizes, body, data[start:middle])
-                    doubted += [len(blobs)] * (len(blob) > _TOLERANCE * least_bytes)
+                    doubted += [len(blobs)] * (not nearly_empty < len(blob) <= _TOLERANCE * least_bytes)
                 else:
                     blob = symbols.HEADER.pack(symbols.VERSION, sizes[0], self._panel_map.size, sizes[1]) + body
                 blobs.append(blob)
@@ -186,8 +186,7 @@ def _code_frames(
             if in_tiles:
                 upcoming = frame.words, rough.pedestal, rough.gain
                 at = encode_band(encoder, band, height, n_columns, data, at, upcoming, stop)
-                entropy = plain_bits(encoder.levels)
-                least_bits += entropy * (_SPARSE_FACTOR if entropy < _SPARSE_BITS * (stop - first) else 1)
+                least_bits += plain_bits(encoder.levels, stop - first)
             else:
                 size, n_escapes = pack_band(
                     band, first, stop, depth, data[start:], at - start, encoder.escapes, n_escapes

@@ -5,7 +5,11 @@ Every state lies in `LOWEST_STATE` to 2 ** 31 - 1 between steps. `states` has 32
 
 from beamloop.science.compile.integer_lanes import (
     INTS,
-    among_8,
+    FIRST_WORD,
+    NEXT_WORD,
+    among_8_words,
+    load_8_words,
+    load_low_words,
     among_16,
     choose,
     count_true,
@@ -62,6 +66,8 @@ def put_symbols(
     """Returns the new end of `data`. Meanwhile a tile's worth of `upcoming`, from `pixel` on, is prefetched."""
     entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
     factors_0, factors_1 = load_ints(reciprocals, 0), load_ints(reciprocals, SYMBOLS - INTS)
+    limits_0 = (entries_0 >> PRECISION << 31 - PRECISION) - 1
+    limits_1 = (entries_1 >> PRECISION << 31 - PRECISION) - 1
     first_array, second_array, third_array = upcoming
     # A step waits long for its own results. Two short loops let the processor overlap more steps than one long one.
     for first in range(0, TILE, len(states)):
@@ -71,8 +77,7 @@ def put_symbols(
             prefetch(third_array, pixel + first + place)
             for lane in range(0, SIDE, INTS):
                 state = load_ints(states, place + lane)
-                entry = among_16(entries_0, entries_1, load_ints(symbols, first + place + lane))
-                full = state > (entry >> PRECISION << 31 - PRECISION) - 1
+                full = state > among_16(limits_0, limits_1, load_ints(symbols, first + place + lane))
                 store_chosen(data, at, state, full)
                 at += 2 * count_true(full)
                 store_ints(states, place + lane, choose(full, state >> 16, state))
@@ -116,19 +121,17 @@ def take_symbols(
 ) -> int:
     """Undoes `put_symbols`. `tree` is from `plant_tree`, and `mask` has a word for each row, or is empty."""
     entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
-    half, quarters, eighths, sixteenths = tree[1], load_ints(tree, 2), load_ints(tree, 4), load_ints(tree, 8)
+    half, quarters, eighths, sixteenths = tree[4], load_8_words(tree, 2), load_8_words(tree, 1), load_8_words(tree, 8)
     for first in range(TILE - len(states), -1, -len(states)):
-        for place in range(0, len(states), INTS):
-            slot = load_ints(states, place) & TOTAL - 1
-            symbol = choose(slot > half, 1, 0)
-            symbol = symbol + symbol + choose(slot > among_8(quarters, symbol), 1, 0)
-            symbol = symbol + symbol + choose(slot > among_8(eighths, symbol), 1, 0)
-            symbol = symbol + symbol + choose(slot > among_8(sixteenths, symbol), 1, 0)
-            store_ints(symbols, first + place, symbol)
-        if len(mask):
-            for place in range(first, first + len(states), INTS):
-                masked = truths_of(mask[place // SIDE] >> place % SIDE)
-                store_ints(symbols, place, choose(masked, NO_COUNT, load_ints(symbols, place)))
+        for place in range(0, len(states), SIDE):
+            slot = load_low_words(states, place) & TOTAL - 1
+            pair = where(slot > half, FIRST_WORD + 4 * NEXT_WORD, FIRST_WORD)
+            pair = where(slot > among_8_words(quarters, pair), pair | 2 * NEXT_WORD, pair)
+            pair = where(slot > among_8_words(eighths, pair), pair | NEXT_WORD, pair)
+            symbol = where(slot > among_8_words(sixteenths, pair), pair | 1, pair) & SYMBOLS - 1
+            if len(mask):
+                symbol = where(truths_of(mask[(first + place) // SIDE]), NO_COUNT, symbol)
+            store(symbols, first + place, symbol)
         for place in range(0, len(states), INTS):
             state, entry = load_ints(states, place), among_16(entries_0, entries_1, load_ints(symbols, first + place))
             rest = (state & TOTAL - 1) - (entry & TOTAL - 1)
@@ -142,14 +145,11 @@ def take_symbols(
 
 @step(forceinline=True)
 def plant_tree(frequencies: Array, tree: Array) -> None:
-    """A binary heap of the last slot before each symbol, for a search that indexes no memory by the data."""
+    """The last slot before each even symbol, then before each odd one. A search in them indexes no memory."""
     start = 0
-    for symbol in range(1, SYMBOLS):
-        start += frequencies[symbol - 1]
-        node = SYMBOLS + symbol
-        while not node & 1:
-            node >>= 1
-        tree[node >> 1] = start - 1
+    for symbol in range(SYMBOLS):
+        tree[symbol // 2 + symbol % 2 * 8] = start - 1
+        start += frequencies[symbol]
 
 
 @step(forceinline=True)

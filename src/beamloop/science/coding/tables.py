@@ -33,7 +33,7 @@ class Levels(NamedTuple):
     due: Array  # With this many tiles, the level needs a new table.
     table: Array  # The number of its newest.
     below: Array  # Room for a histogram's running sum.
-    overall: Array  # A histogram of the lowest bytes of the sample, since `plain_bits` was last called.
+    overall: Array  # Of the sample's lowest bytes since `plain_bits` was called. Larger counts are also beyond.
 
 
 def new_levels() -> Levels:
@@ -91,19 +91,26 @@ def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: 
             histogram[cell] += 1
             if not turn:
                 overall[byte] += 1
+                if byte != code and code != MASKED_CODE:
+                    overall[_BEYOND] += 1
 
 
 @step()
-def plain_bits(levels: Levels) -> float:
-    """The entropy of the tiles sampled since the last call, if one table had to serve them all."""
-    weighted, number, n_values = 0.0, 0, 0
-    for cell in range(len(levels.overall)):
-        found = levels.overall[cell]
-        if found:
-            weighted, number, n_values = weighted + _times_log(found), number + found, n_values + 1
-            levels.overall[cell] = 0
+def plain_bits(levels: Levels, n_pixels: int) -> float:
+    """About the fewest that format 1 could take for these pixels, whose tiles were sampled since the last call.
+
+    It has one table for many rows, so it takes at least their entropy. It takes more for counts that do not fit a
+    byte, and where the entropy is too low for codes of whole bits.
+    """
+    overall, weighted, number, n_values = levels.overall, 0.0, 0, 0
+    for cell in range(len(overall)):
+        if overall[cell] and cell != _BEYOND:
+            weighted, number, n_values = weighted + _times_log(overall[cell]), number + overall[cell], n_values + 1
     # A sample's own entropy is too low, by half a nat for each value but one.
-    return (_times_log(number) - weighted + 0.7 * max(n_values - 1, 0)) * (TILE // _SAMPLE)
+    entropy = _times_log(number) - weighted + 0.7 * max(n_values - 1, 0)
+    bits = (entropy + min(4.0 * overall[_BEYOND], entropy)) * (TILE // _SAMPLE)
+    overall.fill(0)
+    return float(bits * (1 + min(max(0.6 - bits / n_pixels, 0.0), 0.35)))
 
 
 @step()

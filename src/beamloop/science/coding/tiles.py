@@ -268,7 +268,8 @@ def decode(stored: memoryview) -> Array:
         raise Corrupt("A stored frame's length contradicts its header.")
     counts = np.empty((n_pixels // n_columns, n_columns), np.int32)
     planes = np.frombuffer(zstandard.decompress(listed), np.uint8).reshape(4, ends[-1])
-    states, work = aligned_zeros((n_states,), np.int32), aligned_zeros((4, TILE), np.int32)
+    states = aligned_zeros((n_states,), np.int32)
+    work = aligned_zeros((2, TILE), np.int16), aligned_zeros((2, TILE), np.int32)
     states[:] = np.frombuffer(data[-4 * n_states :], "<i4")
     numbers, words = np.empty(ends[-1], np.int32), np.frombuffer(data.toreadonly(), np.uint8)
     band = aligned_zeros((SIDE, -(-n_columns // SIDE) * SIDE + 16), np.int32)  # Rows in different cache sets.
@@ -292,7 +293,7 @@ def _decode(
     ends: tuple[int, ...],
     states: Array,
     data: Array,
-    work: Array,
+    work: tuple[Array, Array],
     band: Array,
     counts: Array,
 ) -> bool:
@@ -302,7 +303,7 @@ def _decode(
         numbers[place] = low | high << 16
     tables, tiles = numbers[: ends[_TABLES]], numbers[ends[_TABLES] : ends[_TILES]]
     masks, escapes = numbers[ends[_TILES] : ends[_MASKS]], numbers[ends[_MASKS] :]
-    symbols, lows, entries, tree = work[0], work[1], work[2], work[3]
+    symbols, tree, lows, entries = work[0][0], work[0][1], work[1][0], work[1][1]
     at, n_masks, n_escapes = len(data) - 4 * len(states), len(masks), len(escapes)
     across = -(-counts.shape[1] // SIDE)
     for first in range(0, len(tables), TABLE):

@@ -14,12 +14,13 @@ from numba.core import cgutils, codegen
 from numba.extending import lower_builtin, type_callable
 
 from beamloop.science.compile.kernel_cache import source_digest
-from beamloop.science.compile.simd import _LAYOUTS, _Vector, _address, _call, _operation, _permuted, spread
+from beamloop.science.compile.simd import WORDS, _WORDS, _WORD_TRUTHS, _pick, _LAYOUTS, _Vector, _address, _call, _operation, _permuted, spread
 
 source_digest(globals())  # A change here outdates the kernels that import any of these operations.
 
 _FEATURES = (codegen.get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES).split(",")
 INTS = 16 if "+avx512f" in _FEATURES else 8
+FIRST_WORD, NEXT_WORD = 0x0100, 0x0202
 
 _I1, _I8, _I16, _I32, _I64 = map(ir.IntType, (1, 8, 16, 32, 64))
 _INTS, _TRUTHS = _Vector("ints"), _Vector("int_truths")
@@ -73,11 +74,10 @@ def choose(*call: Any) -> Any:
     return call[1].select(*_lanes(*call))
 
 
-@_operation(_TRUTHS)
-def truths_of(*call: Any) -> Any:
-    """`truths_of(number)`: its lowest bits, with lane 0 in the lowest."""
-    weights = ir.Constant(_REGISTER, [1 << place for place in range(INTS)])
-    return call[1].icmp_signed("==", call[1].and_(_lanes(*call)[0], weights), weights)
+@_operation(_WORD_TRUTHS)
+def truths_of(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`truths_of(int32)`: one for each of 32 words, with the first in the lowest bit."""
+    return builder.bitcast(values[0], _LAYOUTS[_WORD_TRUTHS])
 
 
 @_operation(_INTS)
@@ -95,10 +95,33 @@ def _permute(builder: Any, table: Any, places: Any) -> Any:
     return _permuted(builder, table, places)
 
 
-@_operation(_INTS)
-def among_8(_: Any, builder: Any, __: Any, values: Any) -> Any:
-    """`among_8(table, places)`, both lanes, for places from 0 to 7."""
-    return _permute(builder, *values)
+@_operation(_WORDS)
+def load_low_words(*call: Any) -> Any:
+    """`load_low_words(array, index)`: the low halves of 32 int32, as `simd`'s words."""
+    return call[1].trunc(call[1].load(_pointer(ir.VectorType(_I32, WORDS), *call), align=1), _LAYOUTS[_WORDS])
+
+
+@_operation(_WORDS)
+def load_8_words(*call: Any) -> Any:
+    """`load_8_words(array, index)`: a table of eight int16, for `among_8_words`."""
+    table = call[1].load(_pointer(ir.VectorType(_I16, 8), *call), align=1)
+    return _pick(call[1], table, table, list(range(8)) * 4)
+
+
+@_operation(_WORDS)
+def among_8_words(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`among_8_words(table, places)`, where each place is `FIRST_WORD + n * NEXT_WORD`: the numbers of its two bytes."""
+    table, places = (builder.bitcast(it, ir.VectorType(_I8, 2 * WORDS)) for it in values)
+    if "+avx512bw" in _FEATURES:
+        return builder.bitcast(_call(builder, "x86.avx512.pshuf.b.512", table.type, table, places), values[0].type)
+    size = 32 if "+avx2" in _FEATURES else 16
+    table, parts = _pick(builder, table, table, range(size)), []
+    for first in range(0, 2 * WORDS, size):
+        part = _pick(builder, places, places, range(first, first + size))
+        parts.append(_call(builder, "x86.avx2.pshuf.b", part.type, table, part) if size == 32 else _permuted(builder, table, part))
+    while len(parts) > 1:
+        parts = [_pick(builder, *parts[at : at + 2], range(2 * parts[0].type.count)) for at in range(0, len(parts), 2)]
+    return builder.bitcast(parts[0], values[0].type)
 
 
 @_operation(_INTS)
