@@ -30,9 +30,10 @@ from beamloop.science.reduction.quantised_calibration import Rough
 _START = struct.Struct("<BxxxI")  # Of either format: its number, and the pixels.
 _PACK_BYTES = 512 << 10
 _BAND_PIXELS = 1 << 16  # They stay in the cache from calibration to coding.
-_LEAST_PIXELS_FOR_TILES = 1 << 14  # With fewer, the tables and states take more room than they save.
-# Format 1 is tried too if format 2 takes this many times the least that it could, or under this many bits a pixel.
-_TOLERANCE, _NEARLY_EMPTY_BITS = 1.013, 0.1
+_LEAST_PIXELS_FOR_TILES = 1 << 16  # With fewer, the tables and states take about as much room as they save.
+# Format 1 is tried too if format 2 takes this many times the least that it could. So it is for frames that are nearly
+# empty, or whose list is a large share of the blob: their light may lie in patches, which that estimate does not see.
+_TOLERANCE, _NEARLY_EMPTY_BITS, _LARGE_LIST = 1.013, 0.1, 0.04
 
 
 class _Workspace(NamedTuple):
@@ -96,7 +97,8 @@ class Compressor:
                 body = bytes(bodies[place])
                 if in_tiles:
                     blob = tiles.blob(self._shape, len(work.encoder.states), sizes, body, data[start:middle])
-                    doubted += [len(blobs)] * (not nearly_empty < len(blob) <= _TOLERANCE * least_bytes)
+                    if not max(nearly_empty, len(body) / _LARGE_LIST) < len(blob) <= _TOLERANCE * least_bytes:
+                        doubted.append(len(blobs))
                 else:
                     blob = symbols.HEADER.pack(symbols.VERSION, sizes[0], self._panel_map.size, sizes[1]) + body
                 blobs.append(blob)

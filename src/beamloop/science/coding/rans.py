@@ -87,7 +87,7 @@ def put_symbols(
             frequency = entry >> PRECISION
             quotient = scaled(state, among_16(factors_0, factors_1, symbol))  # Right, or one short.
             rest = state - quotient * frequency
-            rest = choose(rest < frequency, rest, rest + (TOTAL - frequency))
+            rest = rest + choose(rest < frequency, 0, TOTAL - frequency)
             store_ints(states, place, (quotient << PRECISION) + (entry & TOTAL - 1) + rest)
     return at
 

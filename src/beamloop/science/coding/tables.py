@@ -12,7 +12,7 @@ import numpy as np
 from beamloop.science.coding.counts import MASKED_CODE, MOST_CODED
 from beamloop.science.coding.rans import BINS, ESCAPE, NO_COUNT, SIDE, SYMBOLS, TILE, TOTAL
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import WIDTH, filled, larger, load, total, where
+from beamloop.science.compile.simd import WIDTH, bits, filled, larger, load, load_words, total, where
 from beamloop.science.reduction.photons import Array
 
 BASE, SHIFT, FREQUENCIES, TABLE = 0, 1, 2, 2 + SYMBOLS  # The places in a table, and its length.
@@ -44,8 +44,8 @@ def new_levels() -> Levels:
 @step(forceinline=True)
 def level_of(tile: Array) -> int:
     """From the mean of a part of the tile's counts, which spots do not raise much."""
-    mean = _mean_up_to(tile, MOST_CODED, 9 * WIDTH)
-    root = math.sqrt(max(_mean_up_to(tile, mean + 4 * math.sqrt(abs(mean)) + 4, 3 * WIDTH), 0.0))
+    mean = _mean_up_to(tile, MOST_CODED, 17 * WIDTH)
+    root = math.sqrt(max(_mean_up_to(tile, mean + 4 * math.sqrt(abs(mean)) + 4, 5 * WIDTH), 0.0))
     fine = _FINE_LEVELS * _FINE_STEP
     level = root / _FINE_STEP if root < fine else _FINE_LEVELS + (root - fine) / _COARSE_STEP
     return min(int(level), _LEVELS - 1)
@@ -82,14 +82,16 @@ def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: 
     for turn in range(8 if levels.n_tiles[level] <= 16 else 1):
         first = (number + number // SIDE + turn & 1) * SIDE + (number + 4 * turn) % SIDE
         for pair in range(_SAMPLE):
-            code = tile[np.uint64(pair * 2 * SIDE + (first + 13 * pair & 2 * SIDE - 1))]
+            place = pair * 2 * SIDE + (first + 13 * pair & 2 * SIDE - 1)
+            code = tile[np.uint64(place)]
             cell, byte = min(np.uint64(code - origin >> shift), np.uint64(_BEYOND)), np.uint64(code & _CELLS - 1)
             if code == MASKED_CODE:
                 if has_mask:
                     continue
                 cell = byte = np.uint64(_MASKED)
             histogram[cell] += 1
-            if not turn:
+            # Format 1 spends next to nothing on runs, such as the rows of a dark module.
+            if not turn and bits(load_words(tile, place & -SIDE) != code):
                 overall[byte] += 1
                 if byte != code and code != MASKED_CODE:
                     overall[_BEYOND] += 1
@@ -108,9 +110,9 @@ def plain_bits(levels: Levels, n_pixels: int) -> float:
             weighted, number, n_values = weighted + _times_log(overall[cell]), number + overall[cell], n_values + 1
     # A sample's own entropy is too low, by half a nat for each value but one.
     entropy = _times_log(number) - weighted + 0.7 * max(n_values - 1, 0)
-    bits = (entropy + min(4.0 * overall[_BEYOND], entropy)) * (TILE // _SAMPLE)
+    least = (entropy + min(4.0 * overall[_BEYOND], entropy)) * (TILE // _SAMPLE)
     overall.fill(0)
-    return float(bits * (1 + min(max(0.6 - bits / n_pixels, 0.0), 0.35)))
+    return float(least * (1 + min(max(0.6 - least / n_pixels, 0.0), 0.35)))
 
 
 @step()

@@ -64,7 +64,7 @@ from beamloop.science.coding.tables import (
 )
 from beamloop.science.compile.integer_lanes import INTS, choose, count_true, load_ints, store_ints
 from beamloop.science.compile.jit import kernel, step
-from beamloop.science.compile.simd import aligned_zeros, bits, load_words, lowest_bit, outside, store, where
+from beamloop.science.compile.simd import WIDTH, total, load, aligned_zeros, bits, filled_words, load_words, lowest_bit, outside, store, where
 from beamloop.science.reduction.photons import Array
 
 VERSION = 2
@@ -146,8 +146,8 @@ def encode_band(
     n_tiles, tiles = -(-n_rows // SIDE) * across, encoder.tiles[used[_TILES] :]
     for number in range(n_tiles):
         top, left, tile = number // across * SIDE, number % across * SIDE, encoder.codes[number]
-        n_masked = _cut_tile(band.codes[top * n_columns + left :], n_columns, n_rows - top, n_columns - left, tile)
-        tiles[number] = n_masked >= _LEAST_FOR_A_MASK
+        onwards = band.codes[top * n_columns + left :]
+        tiles[number] = _cut_tile(onwards, n_columns, n_rows - top, n_columns - left, tile, encoder.symbols)
     for number in range(n_tiles):
         tiles[number] += 2 * level_of(encoder.codes[number])
     for number in range(n_tiles):
@@ -175,20 +175,21 @@ def encode_band(
 
 
 @step(forceinline=True)
-def _cut_tile(codes: Array, stride: int, height: int, width: int, tile: Array) -> int:
-    """Copy a tile from its corner on, where the frame has this many rows and columns left. Returns its masked pixels."""
-    n_masked = 0
+def _cut_tile(codes: Array, stride: int, height: int, width: int, tile: Array, room: Array) -> bool:
+    """Copy a tile from its corner on, where the frame has this many rows and columns left. Returns if it needs a mask."""
     if height >= SIDE and width >= SIDE:
+        masked = filled_words(0)  # In each column.
         for row in range(SIDE):
             line = load_words(codes, row * stride)
             store(tile, row * SIDE, line)
-            n_masked += count_true(bits(line == MASKED_CODE))
-        return n_masked
+            masked = masked - where(line == MASKED_CODE, filled_words(-1), 0)
+        store(room, 0, masked)
+        return bool(total(load(room, 0) + load(room, WIDTH)) >= _LEAST_FOR_A_MASK)
     tile.fill(MASKED_CODE)
     for row in range(min(height, SIDE)):
         for column in range(min(width, SIDE)):
             tile[row * SIDE + column] = codes[np.uint64(row * stride + column)]
-    return TILE  # Its edge needs a mask, which is all that the number decides.
+    return True
 
 
 @step(forceinline=True)
@@ -199,16 +200,15 @@ def _find_symbols(
     base, shift, used, n_bins = table[BASE], table[SHIFT], encoder.used, 1
     while n_bins < BINS and table[FREQUENCIES + n_bins]:
         n_bins += 1
-    all_symbols, rows_with_escapes = encoder.symbols, 0
+    symbols, highest = encoder.symbols, filled_words(0)
     for row in range(SIDE):
         codes = load_words(tile, row * SIDE)
         masked, beyond = codes == MASKED_CODE, outside(codes, base, (n_bins << shift) - 1)
-        symbols = where(masked, NO_COUNT, where(beyond, ESCAPE, codes - base >> shift))
-        store(all_symbols, row * SIDE, symbols)
-        rows_with_escapes |= (bits(symbols == ESCAPE) != 0) << row
-    while rows_with_escapes:
-        row, rows_with_escapes = lowest_bit(rows_with_escapes), rows_with_escapes & (rows_with_escapes - 1)
-        escaped = bits(load_words(all_symbols, row * SIDE) == ESCAPE)
+        line = where(masked, NO_COUNT, where(beyond, ESCAPE, codes - base >> shift))
+        store(symbols, row * SIDE, line)
+        highest = where(line > highest, line, highest)
+    for row in range(SIDE if bits(highest == ESCAPE) else 0):
+        escaped = bits(load_words(symbols, row * SIDE) == ESCAPE)
         while escaped:
             count = count_at(band, corner + row * n_columns + lowest_bit(escaped))
             encoder.escapes[used[_ESCAPES]] = count << 1 ^ count >> 63
@@ -348,12 +348,11 @@ def _write_tile(symbols: Array, lows: Array, table: Array, escapes: Array, n_esc
     base, shift, stride = table[BASE], table[SHIFT], band.shape[1]
     low_bits = (1 << shift) - 1
     for row in range(SIDE - 1, -1, -1):
-        escaped = 0
         for column in range(0, SIDE, INTS):
             symbol = load_ints(symbols, row * SIDE + column)
             count = (symbol << shift) + (load_ints(lows, row * SIDE + column) & low_bits) + base
             store_ints(band, row * stride + left + column, choose(symbol == NO_COUNT, MASKED, count))
-            escaped |= bits(symbol == ESCAPE) << column
+        escaped = bits(load_words(symbols, row * SIDE) == ESCAPE)
         if escaped:
             n_escapes -= count_true(escaped)
             if n_escapes < 0:

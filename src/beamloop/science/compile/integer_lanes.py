@@ -64,7 +64,9 @@ def load_ints(*call: Any) -> Any:
 @_operation(types.none)
 def store_ints(*call: Any) -> Any:
     """`store_ints(array, index, lanes)`, into int32."""
-    call[1].store(call[3][2], _pointer(_REGISTER, *call), align=1)
+    # Without the fence, storing a choice can become a masked store, which is very slow on some processors.
+    lanes = _call(call[1], f"arithmetic.fence.v{INTS}f32", _REALS, call[1].bitcast(call[3][2], _REALS))
+    call[1].store(lanes, _pointer(_REALS, *call), align=1)
     return call[0].get_dummy_value()
 
 
