@@ -9,6 +9,7 @@ import zstandard
 
 from beamloop.adapters.export import deflate, huffman
 from beamloop.science import pixels
+from beamloop.science.coding.symbols import HEADER
 
 
 def blob_of(counts):
@@ -18,7 +19,7 @@ def blob_of(counts):
     escaped = ~masked & ((counts < 0) | (counts > 253))
     symbols = np.where(masked, 254, np.where(escaped, 255, counts)).astype(np.uint8)
     body = np.pad(symbols, (0, -len(counts) % 32)).tobytes() + counts[escaped].astype("<i4").tobytes()
-    return pixels._HEADER.pack(1, 8, len(counts), escaped.sum()) + zstandard.compress(body)
+    return HEADER.pack(1, 8, len(counts), escaped.sum()) + zstandard.compress(body)
 
 
 def frames(shape):

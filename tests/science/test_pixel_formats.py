@@ -17,6 +17,7 @@ import pytest
 import xxhash
 import zstandard
 from llvmlite import binding
+from scipy.stats import poisson
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import ROW, RowFlag
@@ -30,7 +31,7 @@ from tests.science.frames import add_spots, jungfrau, jungfrau_words
 
 PINNED = Path(__file__).with_name("pixels_in_format_2.bin")
 PINNED_SHAPE = (70, 150)
-SHAPE = (400, 531)
+SHAPE = (500, 531)
 
 
 def stored(frames, calibration=None, mask=None, modules=(1, 1), drifts=None, **fields):
@@ -75,15 +76,22 @@ KINDS = {
     "empty": lambda rng: np.zeros(SHAPE),
     "constant": lambda rng: np.full(SHAPE, 300),
     "masked whole": lambda rng: np.full(SHAPE, MASKED),
-    **{f"water x {x}": lambda rng, x=x: rng.poisson(spots(rng, x * water(), 20, 400)) for x in (0.05, 1, 40, 2e3)},
+    **{
+        f"water x {x}": lambda rng, x=x: rng.poisson(spots(rng, x * water(), 20, 400))
+        for x in (0.05, 1, 40, 2e3)
+    },
     **{f"flat {x}": lambda rng, x=x: rng.poisson(x, SHAPE) for x in (1e-3, 0.2, 1, 8, 30, 54, 16383, 1e6)},
     **{f"noise {x}": lambda rng, x=x: np.rint(rng.normal(0, x, SHAPE)) for x in (0.3, 5, 2e4)},
     "far below zero": lambda rng: rng.poisson(3, SHAPE) - 16386,
     "spots alone": lambda rng: rng.poisson(spots(rng, np.zeros(SHAPE), 200, 400)),
-    "a dark half": lambda rng: rng.poisson(13.0 * (ROWS > 340)),
+    "a dark half": lambda rng: rng.poisson(13.0 * (ROWS > 440)),
     "multiples of ten": lambda rng: 10 * rng.poisson(water()),
-    "extremes": lambda rng: rng.choice([-(2**30), -32768, -16384, -16383, 0, 16383, 16384, 32767, 2**30], SHAPE),
-    "gaps": lambda rng: np.where((ROWS % 212 > 194) | (COLUMNS % 194 > 186), MASKED, rng.poisson(20 * water())),
+    "extremes": lambda rng: rng.choice(
+        [-(2**30), -32768, -16384, -16383, 0, 16383, 16384, 32767, 2**30], SHAPE
+    ),
+    "gaps": lambda rng: np.where(
+        (ROWS % 212 > 194) | (COLUMNS % 194 > 186), MASKED, rng.poisson(20 * water())
+    ),
     **{
         f"masked {x}": lambda rng, x=x: np.where(rng.random(SHAPE) < x, MASKED, rng.poisson(water()))
         for x in (0.003, 0.03, 0.5)
@@ -108,14 +116,13 @@ def test_every_kind_of_frame_comes_back_exactly_and_is_at_most_a_hundredth_large
     assert len(chosen) <= 1.01 * len(old)
 
 
-@pytest.mark.parametrize("level", [0.3, 1, 10, 40])
-def test_photon_noise_takes_little_more_than_its_entropy(level):
-    from scipy.stats import poisson
-
+@pytest.mark.parametrize(("level", "most"), [(0.3, 1.025), (1, 1.025), (10, 1.025), (40, 1.05)])
+def test_photon_noise_takes_little_more_than_its_entropy(level, most):
+    """The entropy knows each pixel's own mean. On a bright ring, that changes within a tile by more than the noise."""
     mean = level * water((1024, 1024))
     counts = np.random.default_rng(2).poisson(mean)
     (blob,) = stored([counts.astype(np.uint16)], background=mean.mean())
-    assert len(blob) < 1.025 * -poisson.logpmf(counts, mean).sum() / np.log(256)
+    assert len(blob) < most * -poisson.logpmf(counts, mean).sum() / np.log(256)
 
 
 @pytest.mark.parametrize("shape", [(1, 1), (1, 5000), (5000, 1), (31, 33), (32, 32), (65, 2049), (2100, 33)])
@@ -141,11 +148,12 @@ def test_gain_stages_saturation_and_the_mask():
     words = jungfrau_words(rng, counts, calibration)
     words[50:60, 50:60] = 0xC000
     (blob,) = stored([words], calibration, mask, background=1.3, solvent=2)
-    assert blob[0] == 2 and (decompress(blob, SHAPE) == np.where(mask | (words == 0xC000), MASKED, counts)).all()
+    wrong_by = abs(decompress(blob, SHAPE) - np.where(mask | (words == 0xC000), MASKED, counts))
+    assert blob[0] == 2 and (wrong_by <= (counts > 700)).all()  # The last stage has about one ADU a photon.
 
 
 def test_each_frame_has_its_own_energy_and_each_module_its_own_drift():
-    rng, shape = np.random.default_rng(6), (300, 510)
+    rng, shape = np.random.default_rng(6), (540, 510)
     panels = tiled_geometry(shape, 0.1, 100, 8000, (2, 3)).panel_map
     counts, drifts = rng.poisson(water(shape), (3, *shape)), rng.uniform(-2, 2, (3, 6)).astype(np.float32)
     energies, offsets = np.array([8000, 10_000, 6000]), np.array([0.7, 0, -0.6])
@@ -166,7 +174,9 @@ def pinned_counts():
     """Low, bright, negative, large and masked counts, from integers alone."""
     noise = np.array([xxhash.xxh3_64_intdigest(b"%d" % place) for place in range(70 * 150)], np.uint64)
     ones = np.unpackbits(noise.view(np.uint8)).reshape(*PINNED_SHAPE, 64).astype(np.int32)
-    counts = np.where(np.arange(150) < 64, ones[..., :4].sum(2), 7 * ones.sum(2) + ones[..., 9]).astype(np.int32)
+    counts = np.where(np.arange(150) < 64, ones[..., :4].sum(2), 7 * ones.sum(2) + ones[..., 9]).astype(
+        np.int32
+    )
     counts[40:43], counts[3, 3], counts[9, 5:9] = MASKED, MASKED, [-1, -70_000, 2**30, 99]
     return counts
 
@@ -259,12 +269,17 @@ def forged(rng, blob):
     match rng.integers(7):
         case 0:
             place = rng.integers(1, 7)
-            fields[place] = int(rng.choice([*odd, fields[place] + 1, 35, 75])) % (256 if place == 1 else 2**32)
+            fields[place] = int(rng.choice([*odd, fields[place] + 1, 35, 75])) % (
+                256 if place == 1 else 2**32
+            )
         case 1:
             numbers[rng.integers(18 * fields[4] + 15)] = rng.choice(odd)
         case 2:  # A table that still adds up.
             first = 18 * rng.integers(fields[4])
-            numbers[first + 1 : first + 18] = rng.integers(9), *rng.multinomial(4096, rng.dirichlet([0.1] * 16))
+            numbers[first + 1 : first + 18] = (
+                rng.integers(9),
+                *rng.multinomial(4096, rng.dirichlet([0.1] * 16)),
+            )
         case 3:
             numbers[rng.integers(len(numbers), size=3)] ^= 1 << int(rng.integers(31))
         case 4:

@@ -1,8 +1,8 @@
 """Stored pixels: whole photon counts, compressed without further loss.
 
 A blob starts with its format's number, and has its number of pixels at byte 4. Most are in the format of
-`coding.tiles`, which comes close to the entropy of photon noise. That of `coding.symbols` is the older one, and is still
-written where it is smaller: for tiny frames, nearly empty ones, and counts that are not like noise.
+`coding.tiles`, which comes close to the entropy of photon noise. That of `coding.symbols` is the older one. It is
+still written for small frames, and where it is smaller: nearly empty ones, and counts that are not like noise.
 """
 
 import struct
@@ -30,7 +30,7 @@ from beamloop.science.reduction.quantised_calibration import Rough
 _START = struct.Struct("<BxxxI")  # Of either format: its number, and the pixels.
 _PACK_BYTES = 512 << 10
 _BAND_PIXELS = 1 << 16  # They stay in the cache from calibration to coding.
-_LEAST_PIXELS_FOR_TILES = 1 << 16  # With fewer, the tables and states take about as much room as they save.
+_LEAST_PIXELS_FOR_TILES = 1 << 18  # With fewer, they save a few hundredths at most, and take twice the time.
 # Format 1 is tried too if format 2 takes this many times the least that it could. So it is for frames that are nearly
 # empty, or whose list is a large share of the blob: their light may lie in patches, which that estimate does not see.
 _TOLERANCE, _NEARLY_EMPTY_BITS, _LARGE_LIST = 1.013, 0.1, 0.04
@@ -89,7 +89,9 @@ class Compressor:
         zstd = self._for_lists if in_tiles else self._for_symbols
         while len(blobs) < len(numbers):
             left = numbers[len(blobs) :]
-            count = _code_frames(*source, self._rough, self._panel_map, self._shape, left, in_tiles, work, layout)
+            count = _code_frames(
+                *source, self._rough, self._panel_map, self._shape, left, in_tiles, work, layout
+            )
             parts = layout[:count].tolist()
             views: Any = [data[middle:stop] for _, middle, stop, *_ in parts]
             bodies: Any = [zstd.compress(views[0])] if count == 1 else zstd.multi_compress_to_buffer(views)
@@ -100,7 +102,9 @@ class Compressor:
                     if not max(nearly_empty, len(body) / _LARGE_LIST) < len(blob) <= _TOLERANCE * least_bytes:
                         doubted.append(len(blobs))
                 else:
-                    blob = symbols.HEADER.pack(symbols.VERSION, sizes[0], self._panel_map.size, sizes[1]) + body
+                    blob = (
+                        symbols.HEADER.pack(symbols.VERSION, sizes[0], self._panel_map.size, sizes[1]) + body
+                    )
                 blobs.append(blob)
         return blobs, doubted
 
@@ -176,7 +180,10 @@ def _code_frames(
             return place
         row, frame, parts = rows[numbers[place]], frame_of(frames, numbers[place]), layout[place]
         on_the_ring = row["background"] + row["solvent"]
-        depth, own = depth_for(row["background"], on_the_ring), for_frame(conversion, row["photon_ev"], -np.inf)
+        depth, own = (
+            depth_for(row["background"], on_the_ring),
+            for_frame(conversion, row["photon_ev"], -np.inf),
+        )
         n_drifts = drifts.shape[1] if row["flags"] & RowFlag.MODULE_DRIFT.value else 0
         drift = Drift(row["offset"], drifts[numbers[place], :n_drifts], panel_map)
         at, n_escapes, least_bits = start + (0 if in_tiles else symbol_bytes(len(panel_map), depth)), 0, 0.0
@@ -187,7 +194,7 @@ def _code_frames(
             count_photons(frame, own, rough, drift, on_the_ring, first, stop, band)
             if in_tiles:
                 upcoming = frame.words, rough.pedestal, rough.gain
-                at = encode_band(encoder, band, height, n_columns, data, at, upcoming, stop)
+                at = encode_band(encoder, band, height, n_columns, data, at, upcoming, stop, 64 // depth)
                 least_bits += plain_bits(encoder.levels, stop - first)
             else:
                 size, n_escapes = pack_band(

@@ -50,14 +50,18 @@ _CHUNK = 4096  # Pixels.
 class Band(NamedTuple):
     """The counts of consecutive pixels, followed by zeros up to a multiple of 32."""
 
-    codes: Array  # int16: the count, `MASKED_CODE`, or `LARGE_CODE` for one beyond plus or minus `MOST_CODED`.
+    codes: (
+        Array  # int16: the count, `MASKED_CODE`, or `LARGE_CODE` for one beyond plus or minus `MOST_CODED`.
+    )
     large: Array  # float32: the count, wherever the code is `LARGE_CODE`.
     unsure_at: Array  # Room for the vectors of one chunk that need the exact constants.
 
 
 def new_band(n_pixels: int) -> Band:
     room = (n_pixels + WORDS,)
-    return Band(aligned_zeros(room, np.int16), aligned_zeros(room, np.float32), np.empty(_CHUNK // WORDS, np.int64))
+    return Band(
+        aligned_zeros(room, np.int16), aligned_zeros(room, np.float32), np.empty(_CHUNK // WORDS, np.int64)
+    )
 
 
 class Drift(NamedTuple):
@@ -100,7 +104,13 @@ def count_photons(
     usual = conversion.factor == 1 and not len(drift.by_panel)
     rough_until = n_pixels & -WORDS if will_do and usual and 8 * doubt < one else 0
     codes, large, unsure_at = band
-    pedestals, gains, shift, gain_step, gain_origin = rough.pedestal, rough.gain, rough.shift, rough.gain_step, rough.gain_origin
+    pedestals, gains, shift, gain_step, gain_origin = (
+        rough.pedestal,
+        rough.gain,
+        rough.shift,
+        rough.gain_step,
+        rough.gain_origin,
+    )
     for first in range(start, stop, _CHUNK):
         end, moved, n_unsure = min(first + _CHUNK, stop), bring(frame.planes, first, _CHUNK) - first, 0
         rough_end = max(min(end, rough_until), first)

@@ -4,17 +4,17 @@ Every state lies in `LOWEST_STATE` to 2 ** 31 - 1 between steps. `states` has 32
 """
 
 from beamloop.science.compile.integer_lanes import (
-    INTS,
     FIRST_WORD,
+    INTS,
     NEXT_WORD,
     among_8_words,
-    load_8_words,
-    load_low_words,
     among_16,
     choose,
     count_true,
+    load_8_words,
     load_chosen,
     load_ints,
+    load_low_words,
     scaled,
     store_chosen,
     store_ints,
@@ -121,7 +121,12 @@ def take_symbols(
 ) -> int:
     """Undoes `put_symbols`. `tree` is from `plant_tree`, and `mask` has a word for each row, or is empty."""
     entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
-    half, quarters, eighths, sixteenths = tree[4], load_8_words(tree, 2), load_8_words(tree, 1), load_8_words(tree, 8)
+    half, quarters, eighths, sixteenths = (
+        tree[4],
+        load_8_words(tree, 2),
+        load_8_words(tree, 1),
+        load_8_words(tree, 8),
+    )
     for first in range(TILE - len(states), -1, -len(states)):
         for place in range(0, len(states), SIDE):
             slot = load_low_words(states, place) & TOTAL - 1
@@ -133,7 +138,10 @@ def take_symbols(
                 symbol = where(truths_of(mask[(first + place) // SIDE]), NO_COUNT, symbol)
             store(symbols, first + place, symbol)
         for place in range(0, len(states), INTS):
-            state, entry = load_ints(states, place), among_16(entries_0, entries_1, load_ints(symbols, first + place))
+            state, entry = (
+                load_ints(states, place),
+                among_16(entries_0, entries_1, load_ints(symbols, first + place)),
+            )
             rest = (state & TOTAL - 1) - (entry & TOTAL - 1)
             store_ints(states, place, (entry >> PRECISION) * (state >> PRECISION) + rest)
         prefetch(data, at - 1024)

@@ -16,7 +16,18 @@ import zstandard
 from beamloop.errors import Corrupt
 from beamloop.science.coding.counts import MASKED, MASKED_CODE, Band, count_at
 from beamloop.science.compile.jit import kernel, step
-from beamloop.science.compile.simd import WORDS, above, bits, lane, load_words, lowest_bit, store, store_bit_pairs, store_nibbles, where
+from beamloop.science.compile.simd import (
+    WORDS,
+    above,
+    bits,
+    lane,
+    load_words,
+    lowest_bit,
+    store,
+    store_bit_pairs,
+    store_nibbles,
+    where,
+)
 from beamloop.science.reduction.photons import Array
 
 VERSION = 1

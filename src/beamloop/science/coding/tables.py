@@ -33,7 +33,9 @@ class Levels(NamedTuple):
     due: Array  # With this many tiles, the level needs a new table.
     table: Array  # The number of its newest.
     below: Array  # Room for a histogram's running sum.
-    overall: Array  # Of the sample's lowest bytes since `plain_bits` was called. Larger counts are also beyond.
+    overall: (
+        Array  # Of the sample's lowest bytes since `plain_bits` was called. Larger counts are also beyond.
+    )
 
 
 def new_levels() -> Levels:
@@ -70,13 +72,15 @@ def _cells_of(level: int) -> tuple[int, int]:
 
 
 @step(forceinline=True)
-def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: int) -> None:
-    """Pixels from all over the frame's tile of this number; more of them while the level is new."""
+def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: int, run: int) -> None:
+    """Pixels from all over the frame's tile of this number; more of them while the level is new.
+
+    `run` is 8, 16 or 32: so many equal pixels in a row would cost format 1 next to nothing.
+    """
     histogram, (origin, shift) = levels.histograms[level], _cells_of(level)
     if not levels.n_tiles[level]:
         levels.due[level] = 0
-        for cell in range(len(histogram)):
-            histogram[cell] = 0
+        histogram.fill(0)
     levels.n_tiles[level] += 1
     overall = levels.overall
     for turn in range(8 if levels.n_tiles[level] <= 16 else 1):
@@ -84,14 +88,19 @@ def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: 
         for pair in range(_SAMPLE):
             place = pair * 2 * SIDE + (first + 13 * pair & 2 * SIDE - 1)
             code = tile[np.uint64(place)]
-            cell, byte = min(np.uint64(code - origin >> shift), np.uint64(_BEYOND)), np.uint64(code & _CELLS - 1)
+            cell, byte = (
+                min(np.uint64(code - origin >> shift), np.uint64(_BEYOND)),
+                np.uint64(code & _CELLS - 1),
+            )
             if code == MASKED_CODE:
                 if has_mask:
                     continue
                 cell = byte = np.uint64(_MASKED)
             histogram[cell] += 1
-            # Format 1 spends next to nothing on runs, such as the rows of a dark module.
-            if not turn and bits(load_words(tile, place & -SIDE) != code):
+            if (
+                not turn
+                and bits(load_words(tile, place & -SIDE) != code) >> (place % SIDE & -run) & (1 << run) - 1
+            ):
                 overall[byte] += 1
                 if byte != code and code != MASKED_CODE:
                     overall[_BEYOND] += 1
@@ -107,7 +116,11 @@ def plain_bits(levels: Levels, n_pixels: int) -> float:
     overall, weighted, number, n_values = levels.overall, 0.0, 0, 0
     for cell in range(len(overall)):
         if overall[cell] and cell != _BEYOND:
-            weighted, number, n_values = weighted + _times_log(overall[cell]), number + overall[cell], n_values + 1
+            weighted, number, n_values = (
+                weighted + _times_log(overall[cell]),
+                number + overall[cell],
+                n_values + 1,
+            )
     # A sample's own entropy is too low, by half a nat for each value but one.
     entropy = _times_log(number) - weighted + 0.7 * max(n_values - 1, 0)
     least = (entropy + min(4.0 * overall[_BEYOND], entropy)) * (TILE // _SAMPLE)

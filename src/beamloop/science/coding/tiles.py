@@ -64,7 +64,19 @@ from beamloop.science.coding.tables import (
 )
 from beamloop.science.compile.integer_lanes import INTS, choose, count_true, load_ints, store_ints
 from beamloop.science.compile.jit import kernel, step
-from beamloop.science.compile.simd import WIDTH, total, load, aligned_zeros, bits, filled_words, load_words, lowest_bit, outside, store, where
+from beamloop.science.compile.simd import (
+    WIDTH,
+    aligned_zeros,
+    bits,
+    filled_words,
+    load,
+    load_words,
+    lowest_bit,
+    outside,
+    store,
+    total,
+    where,
+)
 from beamloop.science.reduction.photons import Array
 
 VERSION = 2
@@ -110,7 +122,7 @@ def new_encoder(shape: tuple[int, int], band_rows: int) -> Encoder:
         escapes=np.empty(n_tiles * TILE, np.int32),
         used=np.zeros(4, np.int64),
         # More states keep the processor busier, and each takes three bytes.
-        states=aligned_zeros((128 if n_tiles > 256 else 64,), np.int32),
+        states=aligned_zeros((128,), np.int32),
         levels=new_levels(),
         codes=aligned_zeros((_tiles_in(band_rows, shape[1]), TILE), np.int16),
         symbols=aligned_zeros((TILE,), np.int16),
@@ -137,10 +149,11 @@ def encode_band(
     at: int,
     upcoming: tuple[Array, Array, Array],
     pixel: int,
+    run: int,
 ) -> int:
     """Append the band's words to `data`, and return their end. Only the last band's rows need not fill their tiles.
 
-    The arrays in `upcoming` are prefetched from `pixel` on.
+    The arrays in `upcoming` are prefetched from `pixel` on. `run` is for `add_sample`.
     """
     used, levels, across = encoder.used, encoder.levels, -(-n_columns // SIDE)
     n_tiles, tiles = -(-n_rows // SIDE) * across, encoder.tiles[used[_TILES] :]
@@ -151,7 +164,14 @@ def encode_band(
     for number in range(n_tiles):
         tiles[number] += 2 * level_of(encoder.codes[number])
     for number in range(n_tiles):
-        add_sample(levels, tiles[number] >> 1, encoder.codes[number], bool(tiles[number] & 1), used[_TILES] + number)
+        add_sample(
+            levels,
+            tiles[number] >> 1,
+            encoder.codes[number],
+            bool(tiles[number] & 1),
+            used[_TILES] + number,
+            run,
+        )
     for number in range(n_tiles):
         level, has_mask = tiles[number] >> 1, bool(tiles[number] & 1)
         if levels.n_tiles[level] >= levels.due[level]:
@@ -176,7 +196,7 @@ def encode_band(
 
 @step(forceinline=True)
 def _cut_tile(codes: Array, stride: int, height: int, width: int, tile: Array, room: Array) -> bool:
-    """Copy a tile from its corner on, where the frame has this many rows and columns left. Returns if it needs a mask."""
+    """Copy a tile from its corner on, with this many rows and columns left. Returns whether it needs a mask."""
     if height >= SIDE and width >= SIDE:
         masked = filled_words(0)  # In each column.
         for row in range(SIDE):
@@ -343,7 +363,9 @@ def _is_sound(table: Array) -> bool:
 
 
 @step(forceinline=True)
-def _write_tile(symbols: Array, lows: Array, table: Array, escapes: Array, n_escapes: int, band: Array, left: int) -> int:
+def _write_tile(
+    symbols: Array, lows: Array, table: Array, escapes: Array, n_escapes: int, band: Array, left: int
+) -> int:
     """Returns how many escapes are left, or -1 if there were too few."""
     base, shift, stride = table[BASE], table[SHIFT], band.shape[1]
     low_bits = (1 << shift) - 1

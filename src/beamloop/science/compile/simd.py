@@ -40,32 +40,32 @@ def aligned_zeros(shape: tuple[int, ...], dtype: npt.DTypeLike) -> npt.NDArray[A
     return room[-room.ctypes.data % 64 :][:size].view(dtype).reshape(shape)
 
 
-class _Vector(types.Type):  # type: ignore[misc]
+class Vector(types.Type):  # type: ignore[misc]
     pass
 
 
-_FLOATS, _TRUTHS, _WORDS, _WORD_TRUTHS = map(_Vector, ("floats", "truths", "words", "word_truths"))
+_FLOATS, _TRUTHS, WORD_LANES, WORD_TRUTHS = map(Vector, ("floats", "truths", "words", "word_truths"))
 
 
 def _vector_of(element: Any, count: int = WIDTH) -> Any:
     return ir.VectorType(element, count)
 
 
-_LAYOUTS = {
+LAYOUTS = {
     _FLOATS: _vector_of(ir.FloatType()),
     _TRUTHS: _vector_of(_I1),
-    _WORDS: _vector_of(_I16, WORDS),
-    _WORD_TRUTHS: _vector_of(_I1, WORDS),
+    WORD_LANES: _vector_of(_I16, WORDS),
+    WORD_TRUTHS: _vector_of(_I1, WORDS),
 }
 
 
-@register_model(_Vector)
+@register_model(Vector)
 class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
     def __init__(self, manager: Any, kind: Any) -> None:
-        super().__init__(manager, kind, _LAYOUTS[kind])
+        super().__init__(manager, kind, LAYOUTS[kind])
 
 
-def _pick(builder: Any, one: Any, other: Any, places: Iterable[int]) -> Any:
+def pick(builder: Any, one: Any, other: Any, places: Iterable[int]) -> Any:
     """These lanes of `one` followed by `other`."""
     indices = list(places)
     return builder.shuffle_vector(one, other, ir.Constant(_vector_of(_I32, len(indices)), indices))
@@ -73,25 +73,25 @@ def _pick(builder: Any, one: Any, other: Any, places: Iterable[int]) -> Any:
 
 def spread(builder: Any, value: Any, count: int) -> Any:
     blank = ir.Constant(_vector_of(value.type, count), ir.Undefined)
-    return _pick(builder, builder.insert_element(blank, value, _I32(0)), blank, [0] * count)
+    return pick(builder, builder.insert_element(blank, value, _I32(0)), blank, [0] * count)
 
 
 def _numbers_among(*kinds: Any) -> Any:
-    return _WORDS if _WORDS in kinds or _WORD_TRUTHS in kinds else _FLOATS
+    return WORD_LANES if WORD_LANES in kinds or WORD_TRUTHS in kinds else _FLOATS
 
 
 def _lanes(context: Any, builder: Any, signature: Any, values: Any) -> list[Any]:
-    words = _numbers_among(signature.return_type, *signature.args) == _WORDS
+    words = _numbers_among(signature.return_type, *signature.args) == WORD_LANES
     element, count = (types.int16, WORDS) if words else (types.float32, WIDTH)
     return [
         value
-        if isinstance(kind, _Vector)
+        if isinstance(kind, Vector)
         else spread(builder, context.cast(builder, value, kind, element), count)
         for kind, value in zip(signature.args, values, strict=True)
     ]
 
 
-def _call(builder: Any, name: str, result: Any, *values: Any) -> Any:
+def call_llvm(builder: Any, name: str, result: Any, *values: Any) -> Any:
     kind = ir.FunctionType(result, [value.type for value in values])
     return builder.call(cgutils.get_or_insert_function(builder.module, kind, f"llvm.{name}"), values)
 
@@ -109,16 +109,20 @@ for _name, _sign in {"lt": "<", "le": "<=", "gt": ">", "ge": ">=", "eq": "==", "
     # As in Python, a comparison with NaN is false, except that NaN differs from everything.
     _compare = ir.IRBuilder.fcmp_unordered if _name == "ne" else ir.IRBuilder.fcmp_ordered
     _operator(getattr(operator, _name), _FLOATS, _TRUTHS, lambda b, x, y, f=_compare, s=_sign: f(b, s, x, y))
-    _operator(getattr(operator, _name), _WORDS, _WORD_TRUTHS, lambda b, x, y, s=_sign: b.icmp_signed(s, x, y))
+    _operator(
+        getattr(operator, _name), WORD_LANES, WORD_TRUTHS, lambda b, x, y, s=_sign: b.icmp_signed(s, x, y)
+    )
 for _name, _emit in {"sub": "sub", "mul": "mul", "lshift": "shl", "rshift": "ashr"}.items():
-    _operator(getattr(operator, _name), _WORDS, _WORDS, getattr(ir.IRBuilder, _emit))
-_operator(operator.add, _WORDS, _WORDS, lambda b, x, y: _call(b, f"sadd.sat.v{WORDS}i16", x.type, x, y))
-for _kind in _TRUTHS, _WORDS, _WORD_TRUTHS:
+    _operator(getattr(operator, _name), WORD_LANES, WORD_LANES, getattr(ir.IRBuilder, _emit))
+_operator(
+    operator.add, WORD_LANES, WORD_LANES, lambda b, x, y: call_llvm(b, f"sadd.sat.v{WORDS}i16", x.type, x, y)
+)
+for _kind in _TRUTHS, WORD_LANES, WORD_TRUTHS:
     _operator(operator.and_, _kind, _kind, ir.IRBuilder.and_)
     _operator(operator.or_, _kind, _kind, ir.IRBuilder.or_)
 
 
-def _operation(result: Any) -> Callable[[Callable[..., Any]], Any]:
+def operation(result: Any) -> Callable[[Callable[..., Any]], Any]:
     """Turn a function that emits code into one that kernels call, with arguments of any types.
 
     A `result` of None is floats or words, whichever the arguments are.
@@ -139,7 +143,7 @@ def _operation(result: Any) -> Callable[[Callable[..., Any]], Any]:
     return define
 
 
-def _address(context: Any, builder: Any, signature: Any, values: Any) -> tuple[Any, Any, Any]:
+def address_of(context: Any, builder: Any, signature: Any, values: Any) -> tuple[Any, Any, Any]:
     """For the arguments (array, index): the element's address, the index, and the size of the array."""
     if signature.args[0].layout != "C":
         raise TypeError("lanes come from contiguous arrays")
@@ -151,28 +155,32 @@ def _address(context: Any, builder: Any, signature: Any, values: Any) -> tuple[A
 def _as_floats(builder: Any, stored: Any, dtype: Any) -> Any:
     if dtype == types.float32:
         return stored
-    floats = (builder.sitofp if dtype.signed else builder.uitofp)(stored, _LAYOUTS[_FLOATS])
+    floats = (builder.sitofp if dtype.signed else builder.uitofp)(stored, LAYOUTS[_FLOATS])
     return _fenced(builder, floats)
 
 
 def _as_words(builder: Any, stored: Any) -> Any:
-    return _fenced(builder, builder.zext(stored, _LAYOUTS[_WORDS])) if stored.type.element == _I8 else stored
+    return (
+        _fenced(builder, builder.zext(stored, LAYOUTS[WORD_LANES])) if stored.type.element == _I8 else stored
+    )
 
 
 def _fenced(builder: Any, lanes: Any) -> Any:
-    floats = builder.bitcast(lanes, _LAYOUTS[_FLOATS])
-    return builder.bitcast(_call(builder, f"arithmetic.fence.v{WIDTH}f32", floats.type, floats), lanes.type)
+    floats = builder.bitcast(lanes, LAYOUTS[_FLOATS])
+    return builder.bitcast(
+        call_llvm(builder, f"arithmetic.fence.v{WIDTH}f32", floats.type, floats), lanes.type
+    )
 
 
 def _read(count: int, context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    address = _address(context, builder, signature, values)[0]
+    address = address_of(context, builder, signature, values)[0]
     layout = _vector_of(context.get_data_type(signature.args[0].dtype), count)
     return builder.load(builder.bitcast(address, layout.as_pointer()), align=1)
 
 
 def _read_clipped(context: Any, builder: Any, signature: Any, values: Any) -> Any:
     layout = _vector_of(context.get_data_type(signature.args[0].dtype), WIDTH)
-    address, index, size = _address(context, builder, signature, values)
+    address, index, size = address_of(context, builder, signature, values)
     stored = cgutils.alloca_once(builder, layout)
     inside = builder.and_(
         builder.icmp_signed(">=", index, _I64(0)),
@@ -201,7 +209,9 @@ def _copy_inside(module: Any) -> Any:
         target, source, index, size, element_bytes = function.args
         first, stop = (
             builder.mul(
-                _call(builder, "smin.i64", _I64, _call(builder, "smax.i64", _I64, end, _I64(0)), _I64(WIDTH)),
+                call_llvm(
+                    builder, "smin.i64", _I64, call_llvm(builder, "smax.i64", _I64, end, _I64(0)), _I64(WIDTH)
+                ),
                 element_bytes,
             )
             for end in (builder.neg(index), builder.sub(size, index))
@@ -212,40 +222,40 @@ def _copy_inside(module: Any) -> Any:
     return function
 
 
-@_operation(_FLOATS)
+@operation(_FLOATS)
 def load(*call: Any) -> Any:
     """`load(array, index)`: from that place in the flattened array on. All sixteen must exist."""
     return _as_floats(call[1], _read(WIDTH, *call), call[2].args[0].dtype)
 
 
-@_operation(_FLOATS)
+@operation(_FLOATS)
 def load_clipped(*call: Any) -> Any:
     """Like `load`, with zero for places before the start or past the end."""
     return _as_floats(call[1], _read_clipped(*call), call[2].args[0].dtype)
 
 
-@_operation(_WORDS)
+@operation(WORD_LANES)
 def load_words(*call: Any) -> Any:
     """Like `load`, for 32 elements of 8 or 16 bits."""
     return _as_words(call[1], _read(WORDS, *call))
 
 
-@_operation(_WORDS)
+@operation(WORD_LANES)
 def as_words(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`as_words(first, second)`: twice sixteen floats, which must be whole and in range."""
     return builder.trunc(
-        builder.fptosi(_pick(builder, values[0], values[1], range(WORDS)), _vector_of(_I32, WORDS)),
-        _LAYOUTS[_WORDS],
+        builder.fptosi(pick(builder, values[0], values[1], range(WORDS)), _vector_of(_I32, WORDS)),
+        LAYOUTS[WORD_LANES],
     )
 
 
-@_operation(_WORDS)
+@operation(WORD_LANES)
 def filled_words(*call: Any) -> Any:
     """`filled_words(number)`."""
     return _lanes(*call)[0]
 
 
-@_operation(None)
+@operation(None)
 def fenced(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """The same lanes, but the compiler forgets where they came from.
 
@@ -255,13 +265,13 @@ def fenced(_: Any, builder: Any, __: Any, values: Any) -> Any:
     return _fenced(builder, values[0])
 
 
-@_operation(_WORD_TRUTHS)
+@operation(WORD_TRUTHS)
 def above(*call: Any) -> Any:
     """`above(one, other)`, with both taken as unsigned."""
     return call[1].icmp_unsigned(">", *_lanes(*call))
 
 
-@_operation(_WORD_TRUTHS)
+@operation(WORD_TRUTHS)
 def outside(*call: Any) -> Any:
     """`outside(words, lowest, span)`: not within `lowest` to `lowest + span`, all taken as unsigned."""
     builder, (words, lowest, span) = call[1], _lanes(*call)
@@ -270,46 +280,46 @@ def outside(*call: Any) -> Any:
     return builder.icmp_signed(">", builder.sub(words, lowest), span)
 
 
-@_operation(_WORDS)
+@operation(WORD_LANES)
 def multiply_high(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`multiply_high(one, other)` is `one * other >> 16`, without wrapping."""
     wide = _vector_of(_I32, WORDS)
     product = builder.mul(*(builder.sext(value, wide) for value in values))
-    return builder.trunc(builder.ashr(product, ir.Constant(wide, 16)), _LAYOUTS[_WORDS])
+    return builder.trunc(builder.ashr(product, ir.Constant(wide, 16)), LAYOUTS[WORD_LANES])
 
 
 def _store_narrow(depth: int) -> Any:
     def store_narrow(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         """`(bytes, index, words)`: the words fill the lowest `depth` bits of each byte, then the next, and so on."""
         words, count = values[2], WORDS * depth // 8
-        parts = [_pick(builder, words, words, range(at, at + count)) for at in range(0, WORDS, count)]
+        parts = [pick(builder, words, words, range(at, at + count)) for at in range(0, WORDS, count)]
         packed = reduce(
             builder.or_, (builder.shl(part, part.type(depth * n)) for n, part in enumerate(parts))
         )
         return _write(context, builder, signature, values, builder.trunc(packed, _vector_of(_I8, count)))
 
-    return _operation(types.none)(store_narrow)
+    return operation(types.none)(store_narrow)
 
 
 store_bit_pairs, store_nibbles = _store_narrow(2), _store_narrow(4)
 
 
-@_operation(_FLOATS)
+@operation(_FLOATS)
 def look_up(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`look_up(table, places)`, both lanes. A place outside 0 to 15 gives an arbitrary lane of the table."""
     indices = builder.fptosi(values[1], _vector_of(_I32))
     if _has_wide_registers():
-        return _permuted(builder, values[0], indices)
+        return permuted(builder, values[0], indices)
     # A table that fills two registers would be read through memory, lane by lane.
     halves = range(WIDTH // 2), range(WIDTH // 2, WIDTH)
-    tables, parts = ([_pick(builder, it, it, half) for half in halves] for it in (values[0], indices))
-    found = ([_permuted(builder, table, part) for part in parts] for table in tables)
-    low, high = (_pick(builder, first, second, range(WIDTH)) for first, second in found)
+    tables, parts = ([pick(builder, it, it, half) for half in halves] for it in (values[0], indices))
+    found = ([permuted(builder, table, part) for part in parts] for table in tables)
+    low, high = (pick(builder, first, second, range(WIDTH)) for first, second in found)
     in_low = builder.icmp_signed("==", builder.and_(indices, indices.type(WIDTH // 2)), indices.type(0))
     return builder.select(in_low, low, high)
 
 
-def _permuted(builder: Any, table: Any, indices: Any) -> Any:
+def permuted(builder: Any, table: Any, indices: Any) -> Any:
     found, indices = table, builder.and_(indices, indices.type(table.type.count - 1))
     for place in map(_I32, range(table.type.count)):
         entry = builder.extract_element(table, builder.extract_element(indices, place))
@@ -322,7 +332,7 @@ def _has_wide_registers() -> bool:
     return "+avx512f" in (binding.get_host_cpu_features().flatten() if named is None else named)
 
 
-@_operation(types.none)
+@operation(types.none)
 def store(context: Any, builder: Any, signature: Any, values: Any) -> Any:
     """`store(array, index, lanes)`. Into an array of integers, the values must be whole and in range."""
     dtype, lanes = signature.args[0].dtype, values[2]
@@ -337,7 +347,7 @@ def store(context: Any, builder: Any, signature: Any, values: Any) -> Any:
 
 
 def _write(context: Any, builder: Any, signature: Any, values: Any, lanes: Any) -> Any:
-    address, _, _ = _address(context, builder, signature, values)
+    address, _, _ = address_of(context, builder, signature, values)
     builder.store(lanes, builder.bitcast(address, lanes.type.as_pointer()), align=1)
     return context.get_dummy_value()
 
@@ -345,91 +355,91 @@ def _write(context: Any, builder: Any, signature: Any, values: Any, lanes: Any) 
 def _prefetch_with(locality: int) -> Any:
     def prefetch(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         """`(array, index)`: start bringing it into the cache. Any index is safe."""
-        address = builder.bitcast(_address(context, builder, signature, values)[0], cgutils.voidptr_t)
-        _call(builder, "prefetch.p0", ir.VoidType(), address, _I32(0), _I32(locality), _I32(1))
+        address = builder.bitcast(address_of(context, builder, signature, values)[0], cgutils.voidptr_t)
+        call_llvm(builder, "prefetch.p0", ir.VoidType(), address, _I32(0), _I32(locality), _I32(1))
         return context.get_dummy_value()
 
-    return _operation(types.none)(prefetch)
+    return operation(types.none)(prefetch)
 
 
 prefetch = _prefetch_with(2)
 prefetch_once = _prefetch_with(0)  # For what is read once, and should displace nothing else.
 
 
-@_operation(_FLOATS)
+@operation(_FLOATS)
 def filled(*call: Any) -> Any:
     """`filled(number)`."""
     return _lanes(*call)[0]
 
 
-@_operation(_FLOATS)
+@operation(_FLOATS)
 def places(*_: Any) -> Any:
     """0, 1, ... 15."""
     return ir.Constant(_vector_of(ir.FloatType()), list(map(float, range(WIDTH))))
 
 
-@_operation(None)
+@operation(None)
 def where(*call: Any) -> Any:
     """`where(truths, if_true, if_false)`."""
     return call[1].select(*_lanes(*call))
 
 
-@_operation(_FLOATS)
+@operation(_FLOATS)
 def larger(*call: Any) -> Any:
     """`larger(one, other)`. Where `one` is NaN, `other`."""
     one, other = _lanes(*call)
     return call[1].select(call[1].fcmp_ordered(">", one, other), one, other)
 
 
-@_operation(_FLOATS)
+@operation(_FLOATS)
 def multiply_add(*call: Any) -> Any:
     """`multiply_add(a, b, c)` is a * b + c. Its last bit depends on the machine."""
-    return _call(call[1], f"fmuladd.v{WIDTH}f32", _vector_of(ir.FloatType()), *_lanes(*call))
+    return call_llvm(call[1], f"fmuladd.v{WIDTH}f32", _vector_of(ir.FloatType()), *_lanes(*call))
 
 
 def _shifted_by(steps: int) -> Any:
     def shifted(_: Any, builder: Any, __: Any, values: Any) -> Any:
         """`(before, lanes)`: the last `steps` lanes of `before`, then all but those of `lanes`."""
         count = values[0].type.count
-        return _pick(builder, values[0], values[1], range(count - steps, 2 * count - steps))
+        return pick(builder, values[0], values[1], range(count - steps, 2 * count - steps))
 
-    return _operation(None)(shifted)
+    return operation(None)(shifted)
 
 
 shifted, shifted_twice = _shifted_by(1), _shifted_by(2)
 
 
-@_operation(types.float32)
+@operation(types.float32)
 def lane(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`lane(lanes, place)`."""
     value = builder.extract_element(*values)
     return builder.sitofp(value, ir.FloatType()) if value.type == _I16 else value
 
 
-@_operation(types.float32)
+@operation(types.float32)
 def total(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """The sum, added in the same order on every machine."""
     lanes, span = values[0], WIDTH
     while span := span // 2:
-        lanes = builder.fadd(lanes, _pick(builder, lanes, lanes, (place ^ span for place in range(WIDTH))))
+        lanes = builder.fadd(lanes, pick(builder, lanes, lanes, (place ^ span for place in range(WIDTH))))
     return builder.extract_element(lanes, _I32(0))
 
 
-@_operation(types.int64)
+@operation(types.int64)
 def bits(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """Truth values as a number, with lane 0 in the lowest bit."""
     return builder.zext(builder.bitcast(values[0], ir.IntType(values[0].type.count)), _I64)
 
 
-@_operation(types.int64)
+@operation(types.int64)
 def lowest_bit(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """The place of the lowest bit that is set in a number."""
     return builder.cttz(values[0], cgutils.false_bit)
 
 
 def _in_each_lane(name: str) -> Any:
-    return _operation(_FLOATS)(
-        lambda _, builder, __, x: _call(builder, f"{name}.v{WIDTH}f32", x[0].type, x[0])
+    return operation(_FLOATS)(
+        lambda _, builder, __, x: call_llvm(builder, f"{name}.v{WIDTH}f32", x[0].type, x[0])
     )
 
 
