@@ -38,8 +38,8 @@ def stored(frames, calibration=None, mask=None, modules=(1, 1), drifts=None, **f
     """The blobs of these frames. Without a calibration, their values are photons, and may be negative."""
     frames = np.asarray(frames)
     shape = frames.shape[1:]
-    geometry = tiled_geometry(shape, 0.1, 100, 8000, modules)
     calibration = calibration or Calibration(np.zeros(shape), np.full(shape, 1000 / 8000), 8000)
+    geometry = tiled_geometry(shape, 0.1, 100, calibration.photon_energy_ev, modules)
     converter = Converter(geometry, calibration, np.zeros(shape, bool) if mask is None else mask)
     rows = np.zeros(len(frames), ROW)
     for name, value in fields.items():
@@ -148,8 +148,8 @@ def test_gain_stages_saturation_and_the_mask():
     words = jungfrau_words(rng, counts, calibration)
     words[50:60, 50:60] = 0xC000
     (blob,) = stored([words], calibration, mask, background=1.3, solvent=2)
-    wrong_by = abs(decompress(blob, SHAPE) - np.where(mask | (words == 0xC000), MASKED, counts))
-    assert blob[0] == 2 and (wrong_by <= (counts > 700)).all()  # The last stage has about one ADU a photon.
+    assert blob[0] == 2
+    assert (decompress(blob, SHAPE) == np.where(mask | (words == 0xC000), MASKED, counts)).all()
 
 
 def test_each_frame_has_its_own_energy_and_each_module_its_own_drift():

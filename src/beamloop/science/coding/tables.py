@@ -88,10 +88,8 @@ def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: 
         for pair in range(_SAMPLE):
             place = pair * 2 * SIDE + (first + 13 * pair & 2 * SIDE - 1)
             code = tile[np.uint64(place)]
-            cell, byte = (
-                min(np.uint64(code - origin >> shift), np.uint64(_BEYOND)),
-                np.uint64(code & _CELLS - 1),
-            )
+            cell = min(np.uint64(code - origin >> shift), np.uint64(_BEYOND))
+            byte = np.uint64(code & _CELLS - 1)
             if code == MASKED_CODE:
                 if has_mask:
                     continue
