@@ -9,6 +9,7 @@ With --cores, each edge node and its lanes get so many, and the archive gets the
 that it is given and keeps only their tables, unless --keep is given. Without an archive the edge is told that all is
 archived, so that it trims. --edges and --archives count machines, and --logs and --archive-logs the nodes on each.
 
+The warm-up counts only for the checks. It should last until the edge trims: before that, all its memory is fresh.
 Afterwards each offered frame must be acknowledged, and each acknowledged one must lie on two edge machines and two of
 the archive, with the right hit flag. Every stored byte must pass its checksum. `whole_machine` adds the ledger.
 """
@@ -58,7 +59,6 @@ from beamloop.storage.upkeep.scrub import Scrub
 from benchmarks.pipeline import scenario
 
 POOL_FRAMES, BLOCK_FRAMES = 40, 4
-WARM_UP_S = 3.0  # It counts for the checks, and not for the figures.
 LANE_FRAMES = 1 << 32  # Each lane has so many frame numbers.
 DRAIN_S = 60.0
 
@@ -162,7 +162,7 @@ async def send(cluster_file, number, options, barrier):
             if not blocks_per_s:
                 await lane.flush(options.blocks_in_flight)
             due_s = count / blocks_per_s if blocks_per_s else time.monotonic() - began
-            if due_s > WARM_UP_S + options.seconds:
+            if due_s > options.warm_up_s + options.seconds:
                 break
             if (early_s := began + due_s - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
@@ -238,7 +238,7 @@ async def measure(cluster_file, options):
             await asyncio.to_thread(barrier.wait, 300)
             pids = {name: process.pid for name, process in supervisor.processes.items()}
             pids |= {f"lane{number}": pid for number, pid in enumerate(pool._processes)}
-            await asyncio.sleep(WARM_UP_S)
+            await asyncio.sleep(options.warm_up_s)
             before, watch.lags_s = {name: cpu_s(pid) for name, pid in pids.items()}, [0.0]
             await asyncio.sleep(options.seconds)
             used = {name: cpu_s(pid) - before[name] for name, pid in pids.items()}
@@ -290,8 +290,8 @@ def report(cluster, options, lanes, used, lag_s):
             faults.append(f"{lacking} acknowledged frames lack two {role} copies")
     if offered > frames.size:
         faults.append(f"{offered - frames.size} of {offered} frames were not acknowledged")
-    timed = (blocks[:, 2] > WARM_UP_S) & (blocks[:, 2] <= WARM_UP_S + options.seconds)
-    hits, waits_s = hit(frames[timed]).sum(), (blocks[:, 2] - blocks[:, 1])[blocks[:, 1] > WARM_UP_S]
+    timed = (blocks[:, 2] > options.warm_up_s) & (blocks[:, 2] <= options.warm_up_s + options.seconds)
+    hits, waits_s = hit(frames[timed]).sum(), (blocks[:, 2] - blocks[:, 1])[blocks[:, 1] > options.warm_up_s]
     rate, by_role = hits / options.seconds / options.edges, {}
     for name, seconds in used.items():
         by_role[role] = by_role.get(role := name.rstrip("0123456789"), 0) + 1000 * seconds / hits
@@ -332,9 +332,9 @@ def main(options):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    defaults = {"side": 2048, "hits": 0.6, "seconds": 10.0, "hits-per-s": 0.0, "cores": 0, "disk-gib": 8.0}
+    defaults = {"side": 2048, "hits": 0.6, "seconds": 10.0, "hits-per-s": 0.0, "cores": 0, "disk-gib": 6.0}
     defaults |= {"edges": 2, "lanes-per-edge": 2, "archives": 2, "blocks-in-flight": 24}
-    defaults |= {"logs": 1, "archive-logs": 1}
+    defaults |= {"warm-up-s": 6.0, "logs": 1, "archive-logs": 1}
     for option, default in {
         **defaults,
         "seed": random.randrange(10**9),

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -15,6 +16,7 @@ from beamloop.net import wire
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.corruption import corruption_alarms
 from beamloop.net.transport.channel import Tls, TlsChannel
+from beamloop.net.transport.sockets import path_is_free
 from beamloop.net.transport.tls_loop import CompiledTls
 from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.storage.batch import Batch
@@ -22,6 +24,7 @@ from beamloop.storage.protocol import CopyBatches
 from tests.net.test_hosts import EchoForTest, echo_router, run  # noqa: F401
 from tests.storage.site import records_for
 
+SO_MAX_PACING_RATE = 47
 BATCHES = [Batch.of(BatchId(5, n), [records_for(3 * n, 3)]) for n in range(2)]
 PARTS = tuple(part for batch in BATCHES for part in batch.parts())
 
@@ -84,6 +87,20 @@ def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path,
             socket.socket.shutdown(near.socket, socket.SHUT_RDWR)
             with pytest.raises(OSError, match=r"closed|ended|EOF"):
                 far.fill(memoryview(got[0]))
+
+
+def test_a_path_is_free_while_the_peer_is_slow_to_read_and_not_while_the_network_is_slow():
+    def after_filling(bytes_per_s):
+        with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sock:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+            sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, bytes_per_s)
+            sock.connect(listener.getsockname())
+            assert path_is_free(sock)
+            sock.send(bytes(8 << 20), socket.MSG_DONTWAIT)
+            time.sleep(0.5)
+            return path_is_free(sock)
+
+    assert after_filling(1 << 30) and not after_filling(2000)
 
 
 def test_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, monkeypatch):  # noqa: F811

@@ -9,7 +9,7 @@ from typing import Any, NoReturn, TypeVar
 
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable, WrongRequest
 from beamloop.net.corruption import note_corruption
-from beamloop.net.host import Connection, Host
+from beamloop.net.host import Connection, Host, has_free_path
 from beamloop.net.wire import Buffer, Message, Packet
 
 log = logging.getLogger(__name__)
@@ -120,6 +120,10 @@ class Caller:
         self._numbers = itertools.cycle(range(1, 1 << 16))
         self._waiting: dict[int, asyncio.Future[Packet | Unreachable]] = {}
         self._heard_at = 0.0
+
+    @property
+    def path_is_free(self) -> bool:
+        return has_free_path(self._connection)
 
     async def call(self, request: Message, reply: type[M], *payload: Buffer, timeout_s: float) -> M:
         """Raises `Refused` if the peer declined, and `Unreachable` if the outcome is unknown."""

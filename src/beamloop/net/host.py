@@ -36,6 +36,11 @@ class Connection(Protocol):
         """Safe to repeat. What was queued may still be delivered."""
 
 
+def has_free_path(connection: Connection | None) -> bool:
+    """Whether it is known that the network holds up nothing which was sent. Only a real bulk connection can tell."""
+    return getattr(connection, "path_is_free", False)
+
+
 class Disk(Protocol):
     """One folder. A name such as `inner/file` lies in a folder within it, which is made when it is first written to.
 

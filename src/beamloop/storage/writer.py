@@ -224,6 +224,8 @@ class Writer:
             delay = _Delay.STOPPED
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE
+        elif partner.copies.path_is_free:  # A processor is short, and putting copies off would only add work.
+            delay = _Delay.NONE
         else:
             delay, self._late_at = _Delay.NETWORK, now
         if delay == _Delay.STOPPED:

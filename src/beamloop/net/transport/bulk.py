@@ -17,6 +17,7 @@ from beamloop.net import wire
 from beamloop.net.corruption import note_corruption
 from beamloop.net.transport.channel import Channel
 from beamloop.net.transport.inbox import Inbox
+from beamloop.net.transport.sockets import path_is_free
 from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS
 
 log = logging.getLogger(__name__)
@@ -49,6 +50,10 @@ class BulkConnection:
         self._taken = threading.Condition()
         self._untaken_packets = self._untaken_bytes = 0  # Under that lock.
         threading.Thread(target=self._run, name=f"read {peer}", daemon=True).start()
+
+    @property
+    def path_is_free(self) -> bool:
+        return path_is_free(self._channel.socket)
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
         if self._unsent_bytes > wire.MAX_UNSENT_BYTES and not self.inbox.ended:

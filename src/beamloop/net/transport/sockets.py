@@ -4,6 +4,7 @@ import errno
 import ipaddress
 import logging
 import socket
+import struct
 
 from beamloop.config.api import names_loopback
 from beamloop.errors import InputError
@@ -12,6 +13,8 @@ from beamloop.model.addresses import is_host, split_address
 log = logging.getLogger(__name__)
 
 FRAME_BUFFER_BYTES = 2 << 20
+# Of Linux's `tcp_info`: the segment size, the segments in flight, the unsent bytes and the peer's window.
+_TCP_INFO = struct.Struct("16xI4xI116xI80xI")
 _EVERY_INTERFACE = "0.0.0.0"
 
 
@@ -74,6 +77,22 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for option, value in ((socket.TCP_KEEPIDLE, 10), (socket.TCP_KEEPINTVL, 5), (socket.TCP_KEEPCNT, 4)):
         sock.setsockopt(socket.IPPROTO_TCP, option, value)
+
+
+def path_is_free(sock: socket.socket) -> bool:
+    """Whether the network holds nothing up: it has delivered what it was given, or the peer reads too slowly.
+
+    False if that is not known.
+    """
+    try:
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        segment_bytes, in_flight, unsent_bytes, window_bytes = _TCP_INFO.unpack(info)
+    except (OSError, struct.error):
+        return False
+    delivered = (
+        not unsent_bytes and in_flight <= 2
+    )  # The peer may put off its acknowledgement of the last two.
+    return bool(delivered or window_bytes < (in_flight + 1) * segment_bytes)
 
 
 def tune_for_frames(sock: socket.socket) -> None:

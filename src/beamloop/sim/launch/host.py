@@ -13,7 +13,7 @@ from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.errors import Unreachable
 from beamloop.net.access import addresses_across, credentials_of, folder_of, membership_of
 from beamloop.net.calls import running_background
-from beamloop.net.host import Connection, Digest, Disk, Handler
+from beamloop.net.host import Connection, Digest, Disk, Handler, has_free_path
 from beamloop.net.real import CONNECT_TIMEOUT_S, RealHost, spawn
 from beamloop.net.wire import Buffer, Message, Packet, as_bytes
 from beamloop.sim.launch.conditions import POLL_S, Conditions, Routes, Told
@@ -101,6 +101,10 @@ class _Cuttable:
         self._held: deque[Callable[[], None]] = deque()
         self._arrived: Packet | Unreachable | None = None
         self._closed = False
+
+    @property
+    def path_is_free(self) -> bool:
+        return not self._held and has_free_path(self._connection)
 
     def send(self, message: Message, *payload: Buffer, call: int = 0) -> None:
         self._when_healed(lambda: self._connection.send(message, *payload, call=call))
