@@ -2,10 +2,14 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from beamloop.control.instrument import MAX_SERIES
-from tests.control.bench import Bench
+from beamloop.sim.virtual.world import VirtualHost
+from beamloop.storage.client import LogClient
+from tests.control.bench import Bench, Instrument
+from tests.ledger.hutch import frame_records
 
 AWAY = [["store0"], ["agent0", "agent1"], ["store0", "agent0", "agent1"]]
 
@@ -81,6 +85,109 @@ def test_the_runs_of_a_counter_that_has_lost_its_memory_are_not_used_again(away)
             bench.world.start(name)
         await bench.until(lambda: bench.instrument.armings[-1].run)
         assert bench.instrument.armings[-1].run > max(filter(None, used))
+
+    bench.run(story)
+
+
+async def lose_counter(bench):
+    """It starts again, and knows none of the series so far."""
+    bench.world.kill("instrument")
+    forgotten = len(bench.instrument.armings)
+    bench.instrument.series = lambda: Instrument.series(bench.instrument)[forgotten:]
+    await asyncio.sleep(0.5)
+    bench.world.start("instrument")
+
+
+@pytest.mark.parametrize("armed_again", [False, True])
+@pytest.mark.parametrize("dead", [[], ["edge1"]], ids=["all-edges", "dead-edge"])
+@pytest.mark.parametrize("away", AWAY, ids="+".join)
+def test_series_that_a_counter_has_forgotten_get_their_epochs_from_their_saved_frames(
+    away, dead, armed_again
+):
+    bench = Bench()
+    bench.check = lambda: None  # Nobody saw the last counts.
+
+    async def story():
+        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+        await take_away(bench, away)
+        if away == AWAY[0]:
+            bench.world.partition(["instrument"], AWAY[1])
+        saved = []
+        for first in (0, 5000, None, 7, 0, 0, 0, 0, 0, 0, 0, 0):  # One series has no frame.
+            await arm(bench, each_s=0.7)
+            for block in [*range(1, 12), 0] if first is not None else []:  # The first comes last.
+                frames = first + 10 * block + np.arange(10)
+                await log.save(frame_records(frames, run := bench.instrument.armings[-1].run))
+                saved += [(run, frame) for frame in frames.tolist()]
+        bench.instrument.turn("jet_um", 9.0)
+        await lose_counter(bench)
+        for name in dead:
+            bench.world.power_loss(name)
+        if armed_again:
+            bench.instrument.restart()
+        bench.world.heal()
+        for name in away:
+            bench.world.start(name)
+        await bench.until(lambda: all(bench.map.locate(*it) for it in saved[::-10]), within_s=8)
+        assert {bench.map.locate(*it).kind for it in saved} == {"transition"}
+        await arm(bench, each_s=3)
+        assert (bench.map.current.run, bench.map.current.kind) == (bench.instrument.armings[-1].run, "steady")
+        assert all([it.open_ended for it in bench.map.epochs if it.run == run][-1] for run in dict(saved))
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    "clock_errors_s", [(0, -39), (0, -1000), (6e8, 0), (0, 6e8), (1, 6e8, 1.2e9)], ids=str
+)
+def test_no_run_with_saved_frames_is_used_again_however_wrong_the_agents_clocks_are(
+    clock_errors_s, monkeypatch
+):
+    bench, error_s = Bench(), clock_errors_s[0]
+    bench.check = lambda: None
+    monkeypatch.setattr(VirtualHost, "unix_time", lambda _: 1.8e9 + bench.world.now() + error_s)
+
+    async def story():
+        nonlocal error_s
+        log, saved = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge")), []
+        for later_error_s in clock_errors_s[1:]:
+            await take_away(bench, AWAY[1])
+            error_s = later_error_s
+            for _ in range(150):
+                await arm(bench, each_s=0.2)
+                if (run := bench.instrument.armings[-4:][0].run) and run not in saved:
+                    await log.save(frame_records(np.arange(5), run))
+                    saved.append(run)
+            await lose_counter(bench)
+            bench.instrument.restart()
+            for name in AWAY[1]:
+                bench.world.start(name)
+            await bench.until(lambda: bench.instrument.armings[-1].run)
+            assert len(saved) > 140 and bench.instrument.armings[-1].run > max(saved)
+        await bench.until(lambda: all(bench.map.locate(run, 4) for run in saved))
+
+    bench.run(story)
+
+
+def test_a_stray_sender_among_the_runs_that_are_left_out_holds_up_no_series():
+    bench = Bench()
+    bench.check = lambda: None
+
+    async def story():
+        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+        await take_away(bench, AWAY[1])
+        for run, frame in ((3, 0), (3, 10**12), (4, 1 << 62), (10**6, 0)):
+            await log.save(frame_records(np.array([frame]), run, hit=False))
+        await lose_counter(bench)
+        bench.instrument.restart()
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await bench.until(lambda: bench.instrument.armings[-1].run, within_s=2)
+        await bench.until(
+            lambda: bench.map.current.kind == "steady" and bench.map.current.run > 4, within_s=2
+        )
+        assert bench.map.current.run == bench.instrument.armings[-1].run < 1000
+        assert all(it.leap or bench.map.final_end(it) - it.first_frame < 10**6 for it in bench.map.epochs)
 
     bench.run(story)
 

@@ -19,6 +19,7 @@ from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer, Stored
 from beamloop.control.agent.counter import saved_frames
 from beamloop.control.agent.counter.dating import Dating
+from beamloop.control.agent.counter.forgotten_series import ForgottenSeries
 from beamloop.control.agent.counter.run_permits import RunPermits
 from beamloop.control.agent.counter.timestamps import OutageDating
 from beamloop.control.agent.devices import Devices
@@ -119,7 +120,7 @@ class AgentLeader:
             if self.sequencer.changes.committed < 0:  # The rest takes an inherited head for committed.
                 await self.committer.flush()
             tasks.create_task(mover.keep_surveying())
-            tasks.create_task(self._keep_reading(mover, OutageDating(self._host, cluster, self.sequencer)))
+            tasks.create_task(self._keep_reading(cluster, mover))
             tasks.create_task(
                 saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images)
             )
@@ -156,14 +157,16 @@ class AgentLeader:
         except TimeoutError:
             raise Unreachable("The knobs have not been read since the command arrived.") from None
 
-    async def _keep_reading(self, mover: Mover, outages: OutageDating) -> NoReturn:
+    async def _keep_reading(self, cluster: Cluster, mover: Mover) -> NoReturn:
+        outages = OutageDating(self._host, cluster, self.sequencer)
+        forgotten = ForgottenSeries(self._host, cluster, self.sequencer, self._permits)
         if self.sequencer.timeline.epoch is None:
             await mover.surveyed.wait()  # The first epoch needs a reduction version.
         beat_at = 0.0
         while True:
             self.sequencer.changes.check_bound()
             began = self._host.now()
-            counted = await self._read_counter(mover, outages)
+            counted = await self._read_counter(mover, outages, forgotten)
             await self._read_knobs()
             if self.sequencer.changes.uncommitted or (
                 counted and (self.sequencer.steady or began >= beat_at)
@@ -181,7 +184,7 @@ class AgentLeader:
                     await self._read_now.wait()
             self._read_now.clear()
 
-    async def _read_counter(self, mover: Mover, outages: OutageDating) -> bool:
+    async def _read_counter(self, mover: Mover, outages: OutageDating, forgotten: ForgottenSeries) -> bool:
         sequencer, sent, sent_unix_s = self.sequencer, self._host.now(), self._host.unix_time()
         try:
             permit = self._permits.permit()
@@ -196,10 +199,15 @@ class AgentLeader:
                 self._permits.on_not_listening(self._host.now())
             self._note("counter", f"The frame counter cannot be read: {error}")
             return False
-        self._note("counter", None)
         self._note("images", self._devices.images_trouble)
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
-            return await self._read_counter(mover, outages)
+            return await self._read_counter(mover, outages, forgotten)
+        try:
+            listed = await forgotten.added_to(listed, self._devices.numbering, span.received)
+        except Unreachable as error:
+            self._note("counter", f"The next series waits. {error}")
+            return False
+        self._note("counter", None)
         await outages.prepare(listed, span)
         with self._permits.noting(self._devices.numbering, span, sent_unix_s):
             sequencer.counting.on_counter(listed, span)

@@ -1,12 +1,15 @@
 """Lets the frame counter number its series, so that saving never waits for the agents or the store. Pure.
 
 One counter has the permit at a time. It assigns at most `RUNS_A_SECOND` by itself. So when another answers in its
-place, the runs that the time would have allowed are left out, and two series never share one.
+place, the runs that the time would have allowed are left out, and two series never share one. A successor
+knows that time only by wall clocks, so it also leaves out the runs that `forgotten_series` finds beyond those.
 """
 
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager
+
+from msgspec.structs import replace
 
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.sequencer import Sequencer
@@ -15,6 +18,7 @@ from beamloop.control.instrument import AGENT_WAIT_S, RUNS_A_SECOND, Numbering, 
 from beamloop.control.log.other_pasts import highest_possible_run
 
 CLOCKS_AGREE_WITHIN_S = 10.0  # Those of two agents.
+LEAST_LEFT_OUT = round(RUNS_A_SECOND * CLOCKS_AGREE_WITHIN_S)  # By an agent that never read the last counter.
 
 
 class RunPermits:
@@ -45,13 +49,30 @@ class RunPermits:
         if self._one_counter:
             self._ended_by = min(self._ended_by, now)
 
+    def goes_by_clocks(self, numbering: Numbering | None) -> bool:
+        """Whether `run_floor` rests on two agents' wall clocks, and so may be too low."""
+        return self._idle_until is None and self._head.counter.name != (
+            numbering.counter if numbering else ""
+        )
+
+    def run_floor(self, numbering: Numbering | None, now: float) -> int:
+        """The highest run that any counter before the one that has just answered can have assigned."""
+        name, next_run = (numbering.counter, numbering.next_run) if numbering else ("", 0)
+        run_floor, is_another = self._head.counter.run_floor, name != self._head.counter.name
+        return max(run_floor, self._highest_run(now), next_run) if is_another else run_floor
+
+    def leave_out(self, run: int) -> None:
+        """An earlier counter has used this run."""
+        self._head.counter = replace(self._head.counter, run_floor=max(self._head.counter.run_floor, run))
+        self._timeline.run_floor = max(self._timeline.run_floor, run)
+
     @contextmanager
     def noting(self, numbering: Numbering | None, span: Span, sent_unix_s: float) -> Iterator[None]:
         """Goes around the counting of a reading. Runs may have to be left out before it, and noted after it."""
         head, timeline = self._head, self._timeline
         name, next_run = (numbering.counter, numbering.next_run) if numbering else ("", 0)
         if is_another := name != head.counter.name:
-            run_floor = max(head.counter.run_floor, self._highest_run(span.received), next_run)
+            run_floor = self.run_floor(numbering, span.received)
             head.counter = PermittedCounter(name, run_floor + 1, sent_unix_s, run_floor)
             timeline.run_floor = max(timeline.run_floor, run_floor)
         # One that has rivals may go on for that long after another has taken over.
@@ -71,7 +92,8 @@ class RunPermits:
         if not counter.name:
             return 0
         if self._idle_until is None:
-            return highest_possible_run(counter.next_run, counter.unix_s, unix_s + CLOCKS_AGREE_WITHIN_S)
+            by_clocks = highest_possible_run(counter.next_run, counter.unix_s, unix_s + CLOCKS_AGREE_WITHIN_S)
+            return max(by_clocks, counter.next_run + LEAST_LEFT_OUT)
         return (
             counter.next_run
             - 1
