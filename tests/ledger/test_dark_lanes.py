@@ -72,6 +72,49 @@ def test_a_lane_that_was_taken_out_of_use_is_not_blamed_with_one_that_dies(site)
     site.run(story)
 
 
+@pytest.mark.parametrize("after_s", [3, 6])
+def test_nor_is_it_blamed_if_that_one_dies_soon_after(site, after_s):
+    async def story():
+        await asyncio.sleep(4)
+        site.weights = [1, 1, 0]
+        await asyncio.sleep(after_s)
+        site.dead = {0}
+        seen = await alarms_during(site, 8)
+        assert "from lane 0 has" in seen[15] and not any("lane 2" in alarm for alarm in seen)
+
+    site.run(story)
+
+
+def test_a_lane_that_is_taken_out_of_use_is_not_blamed_for_frames_that_were_being_lost_before(site):
+    async def story():
+        site.dead = {0}
+        await asyncio.sleep(8)
+        site.weights = [1, 2, 0]
+        assert not any("lane 2" in alarm for alarm in await alarms_during(site, 12))
+
+    site.run(story)
+
+
+def test_a_lane_that_dies_again_at_once_is_named_again(site):
+    async def story():
+        await asyncio.sleep(3)
+        for dead in ({1}, set(), {1}):
+            await asyncio.sleep(1 if dead else 4)
+            site.dead = dead
+        assert "from lane 1 has" in (await alarms_during(site, 4))[-1]
+
+    site.run(story)
+
+
+def test_a_lane_that_dies_a_second_after_the_ledgers_first_heard_it_is_named(site):
+    async def story():
+        await asyncio.sleep(0.7)
+        site.dead = {1}
+        assert "from lane 1 has" in (await alarms_during(site, 5))[-1]
+
+    site.run(story)
+
+
 def test_an_idle_detector_raises_nothing(site):
     async def story():
         await asyncio.sleep(4)

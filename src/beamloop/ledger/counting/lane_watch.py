@@ -1,7 +1,7 @@
 """Names a lane that has stopped while the detector goes on, and whose frames no other lane has taken over. No I/O.
 
 Silence alone says nothing, since lanes may be uneven, idle or no longer used. A lane is *dark* only if it has been
-silent for much longer than it usually is, and if at least half its share of the frames since then is absent.
+silent for much longer than it usually is, and if the absent frames have risen since by at least half its share.
 Time counts only while the map grows.
 """
 
@@ -21,8 +21,11 @@ LEAST_SILENCE_LOOKS = 8
 USUAL_GAPS = (
     8  # A lane may be silent for so many of its mean gaps. Whole looks make those half a look too long.
 )
+# The absent frames show the loss of a busy lane plainly, even if few of its gaps are known.
+BUSY_SHARE, BUSY_PATIENCE_LOOKS = 0.1, 14
 ON_THEIR_WAY_LOOKS = 4  # Newer frames are not yet absent.
 MEMORY_LOOKS = 40  # Of shares and of absent frames. A lane that is not missed for so long is forgotten.
+BEFORE_LOOKS = 16  # They show how much was absent before a lane fell silent.
 MEMORY_GAPS = 10
 MOST_NAMED = 8
 
@@ -32,6 +35,8 @@ class _Lane:
     heard_at: int  # A look.
     frames: float = 0.0  # Decaying, as is the sum over all lanes.
     share: float = 0.0  # Of all frames, when it was last heard.
+    absent_before: float = 0.0  # The share of all frames that was absent then, unless through this lane.
+    dark_at: float = -math.inf  # The latest such look.
     gaps: int = 0
     mean_gap: float = 0.0  # In looks.
 
@@ -71,18 +76,18 @@ class LaneWatch:
         if not self._frontiers or frontier > self._frontiers[-1]:
             self._frontiers.append(frontier)
             self._looks += 1
-        self._hear()
+        self._hear(books)
         self._dark = {}
         for number, lane in list(self._lanes.items()):
             silence, patience = self._looks - lane.heard_at, lane.patience
-            if silence < patience:
+            if silence < (min(patience, BUSY_PATIENCE_LOOKS) if lane.share >= BUSY_SHARE else patience):
                 continue
             first = self._frontiers[-min(silence, len(self._frontiers))]
             absent = _absent_share(books, first, self._frontiers[-1 - ON_THEIR_WAY_LOOKS])
-            if lane.gaps and absent >= lane.share / 2:
-                self._dark[number] = absent
-            elif silence > patience + MEMORY_LOOKS:
-                del self._lanes[number]
+            if lane.gaps and absent - lane.absent_before >= (1 - lane.absent_before) * lane.share / 2:
+                self._dark[number], lane.dark_at = absent, self._looks
+            elif silence >= patience + (0 if absent < lane.share / 8 else MEMORY_LOOKS):
+                del self._lanes[number]  # Others have taken its frames over.
 
     def alarm(self) -> str:
         """Empty unless a lane is dark."""
@@ -95,7 +100,7 @@ class LaneWatch:
             "the detector's frames are absent. Check that the sender runs, and that it reaches the edge nodes."
         )
 
-    def _hear(self) -> None:
+    def _hear(self, books: Sequence[EpochEntries]) -> None:
         if not self._arrived:
             return
         counts, self._arrived = np.bincount(np.concatenate(self._arrived)), []
@@ -109,8 +114,15 @@ class LaneWatch:
                 lane.learn(gap)
             lane.heard_at = self._looks
         total = sum(lane.frames for lane in self._lanes.values())
+        first, end = (
+            self._frontiers[max(len(self._frontiers) - 1 - ago, 0)]
+            for ago in (ON_THEIR_WAY_LOOKS + BEFORE_LOOKS, ON_THEIR_WAY_LOOKS)
+        )
+        absent = _absent_share(books, first, end)
         for lane in map(self._lanes.__getitem__, heard):
             lane.share = lane.frames / total
+            if self._looks > lane.dark_at + ON_THEIR_WAY_LOOKS + BEFORE_LOOKS:
+                lane.absent_before = absent
 
 
 def _absent_share(books: Sequence[EpochEntries], first: Place, end: Place) -> float:
