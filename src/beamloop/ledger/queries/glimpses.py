@@ -15,9 +15,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.control.instrument import RUNS_A_SECOND
 from beamloop.control.steering import AskSetting, PresentSetting
 from beamloop.errors import Refused, Unreachable
-from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
+from beamloop.ledger.ledger_state import PLAUSIBLE_AHEAD_S, UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
@@ -42,6 +43,7 @@ AGENT_WITHIN_S = 0.1
 Index = Callable[[Sequence[Hit], float], Awaitable[list[bool]]]
 """Whether each of the first hits has a lattice, for as many as can be tried in this many seconds."""
 
+_NO_FRAMES = Glimpse(0, None, None, 0, UNKNOWN_AGE_S)
 _FRAME = np.dtype([("run", "i8"), ("frame", "i8"), ("lot", "i4"), ("row", "i4"), ("hit", "?"), ("beam", "?")])
 
 
@@ -80,10 +82,12 @@ class Glimpses:
         if not self._accounts.following.caught_up():
             raise Refused("It has not read all that the edge nodes hold.")
         if not self._arrived:
-            return Glimpse(0, None, None, 0, UNKNOWN_AGE_S)
+            return _NO_FRAMES
         times, lots = zip(*self._arrived, strict=True)
         rate_hz = (epoch and epoch.rate_hz) or self._accounts.tally.grid.rate_hz
-        frames = _distinct_frames(lots)[-math.ceil(SPAN_S * rate_hz) :]
+        frames = self._without_strays(_distinct_frames(lots), rate_hz)[-math.ceil(SPAN_S * rate_hz) :]
+        if not len(frames):
+            return _NO_FRAMES
         hits = frames[frames["hit"] & frames["beam"]]
         hit_rate = len(hits) / with_beam if (with_beam := int(frames["beam"].sum())) else None
         lattices: list[bool] = []
@@ -101,6 +105,23 @@ class Glimpses:
         )
         age_s = self._age_s(int(frames["run"][-1]), int(frames["frame"][-1]), times[frames["lot"][-1]])
         return Glimpse(len(frames), hit_rate, yield_, len(lattices), age_s)
+
+    def _without_strays(self, frames: Table, rate_hz: float) -> Table:
+        """Leaves out those that the detector cannot have reached since the last watermark.
+
+        After a long outage that says little, so those that lie far beyond most others are left out too.
+        """
+        known, runs, numbers = self._accounts.map, frames["run"], frames["frame"]
+        if (mark := known.watermark) and known.heard_at is not None:
+            unread_s = self._host.now() - known.heard_at + mark.lag_s
+            reach = mark.captured + 2 * rate_hz * (unread_s + PLAUSIBLE_AHEAD_S)
+            last_run = mark.run + math.ceil(RUNS_A_SECOND * unread_s)
+            frames = frames[(runs <= last_run) & ((runs != mark.run) | (numbers <= reach))]
+        if not len(frames):
+            return frames
+        run, number = frames[["run", "frame"]][len(frames) // 2].item()
+        is_near = (frames["run"] == run) & (frames["frame"] <= number + MAX_KEPT_S * rate_hz)
+        return frames[is_near | (frames["run"] < run)]
 
     def _screened(self, lots: Sequence[Records], sample: Table, epoch: Epoch) -> list[Hit]:
         """The hits of the sample that are neither salt nor ice."""
