@@ -74,8 +74,8 @@ class Function:
 
 
 class Beamline(Site):
-    def __init__(self, **functions):
-        super().__init__()
+    def __init__(self, racks=None, **functions):
+        super().__init__(edges=len(racks or "abc"), racks=racks)
         self.functions, self.captured, self.beat = functions, 0, 0
         self.epochs = [Epoch(0, "steady", 1, 0, None, {}, tagging=Tagging(("off", "on"), "frame", (0, 1)))]
         self.cluster = replace(
@@ -345,5 +345,21 @@ def test_sums_of_another_past_are_not_shown_after_a_backup_is_put_back(kind):
         assert list(shown) == list(right.epochs) == ([0, 1] if kind == "steady" else [0])
         for number, mean in shown.items():
             assert mean.complete and mean.mean == pytest.approx(site.usable(number).mean())
+
+    site.play(story)
+
+
+def test_a_dead_rack_holds_up_no_second_that_lacks_a_frame():
+    site = Beamline(racks="aabb", every=Function())
+
+    async def story():
+        for node in site.edges[2:]:
+            site.world.power_loss(node.name)
+        await site.beam(4, withheld={10})
+        await site.end_epoch()
+        await asyncio.sleep(60)
+        metric = (await site.shown())["every"]
+        assert (metric.trouble, metric.epochs[0].missing) == ("", 1)
+        assert metric.epochs[0].frames == len(site.usable(0)) - 1
 
     site.play(story)

@@ -19,6 +19,7 @@ from beamloop.model.user_metrics import Population
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
 from beamloop.storage.client import LogClient
+from beamloop.storage.copies import enough_answered, failure_domains
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
 
@@ -134,7 +135,8 @@ class Frames:
             await self._ranges.locate(AskRange(epoch.run, frames.start, frames.stop)), lots.append
         )
         second = await self._host.offload(self._joined, lots, epoch, frames)
-        if second.missing and len(silent := sorted(self._ranges.silent)) > 1:
+        silent = sorted(self._ranges.silent)
+        if second.missing and not enough_answered(silent, failure_domains(edges)):
             raise Unreachable(f"It waits for the edge nodes {', '.join(silent)}, which are not answering.")
         return replace(second, read_s=self._host.now() - began)
 
