@@ -9,6 +9,7 @@ import math
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
@@ -33,10 +34,10 @@ MOST_NAMED = 8
 @dataclass(slots=True)
 class _Lane:
     heard_at: int  # A look.
+    steady_from: int  # The look since which it has not been silent for long.
     frames: float = 0.0  # Decaying, as is the sum over all lanes.
     share: float = 0.0  # Of all frames, when it was last heard.
     absent_before: float = 0.0  # The share of all frames that was absent then, unless through this lane.
-    dark_at: float = -math.inf  # The latest such look.
     gaps: int = 0
     mean_gap: float = 0.0  # In looks.
 
@@ -85,7 +86,7 @@ class LaneWatch:
             first = self._frontiers[-min(silence, len(self._frontiers))]
             absent = _absent_share(books, first, self._frontiers[-1 - ON_THEIR_WAY_LOOKS])
             if lane.gaps and absent - lane.absent_before >= (1 - lane.absent_before) * lane.share / 2:
-                self._dark[number], lane.dark_at = absent, self._looks
+                self._dark[number] = absent
             elif silence >= patience + (0 if absent < lane.share / 8 else MEMORY_LOOKS):
                 del self._lanes[number]  # Others have taken its frames over.
 
@@ -108,20 +109,22 @@ class LaneWatch:
         for lane in self._lanes.values():
             lane.frames *= 1 - 1 / MEMORY_LOOKS
         for number in heard:
-            lane = self._lanes.setdefault(number, _Lane(self._looks))
+            lane = self._lanes.setdefault(number, _Lane(self._looks, self._looks))
             lane.frames += int(counts[number])
             if (gap := self._looks - lane.heard_at) and number not in self._dark:
                 lane.learn(gap)
+            if gap > ON_THEIR_WAY_LOOKS:
+                lane.steady_from = self._looks
             lane.heard_at = self._looks
         total = sum(lane.frames for lane in self._lanes.values())
-        first, end = (
-            self._frontiers[max(len(self._frontiers) - 1 - ago, 0)]
-            for ago in (ON_THEIR_WAY_LOOKS + BEFORE_LOOKS, ON_THEIR_WAY_LOOKS)
-        )
-        absent = _absent_share(books, first, end)
+        # Only a loss that has lasted is expected to go on.
+        agos = (ON_THEIR_WAY_LOOKS + looks for looks in (BEFORE_LOOKS, BEFORE_LOOKS // 2, 0))
+        places = [self._frontiers[max(len(self._frontiers) - 1 - ago, 0)] for ago in agos]
+        halves = [_absent_share(books, first, end) for first, end in pairwise(places)]
+        absent = min(sum(halves) / 2, 2 * min(halves))
         for lane in map(self._lanes.__getitem__, heard):
             lane.share = lane.frames / total
-            if self._looks > lane.dark_at + ON_THEIR_WAY_LOOKS + BEFORE_LOOKS:
+            if self._looks > lane.steady_from + ON_THEIR_WAY_LOOKS + BEFORE_LOOKS:
                 lane.absent_before = absent
 
 
