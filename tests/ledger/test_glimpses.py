@@ -64,17 +64,19 @@ def test_a_frame_that_is_saved_twice_counts_once_and_yield_is_unknown_without_an
     hutch.run(story)
 
 
+@pytest.mark.parametrize("store_is_away", [False, True])
 @pytest.mark.parametrize(("run", "first"), [(1, 10**9), (3, 0), (10**6, 0)])
-def test_frames_under_numbers_that_a_sender_has_made_up_stay_out(run, first):
+def test_frames_under_numbers_that_a_sender_has_made_up_stay_out(run, first, store_is_away):
     hutch = Hutch()
 
     async def story():
-        hutch.world.power_loss("store0")
+        if store_is_away:
+            hutch.world.power_loss("store0")
         await asyncio.sleep(5)
         await hutch.log.save(frame_records(first + np.arange(150), run, hit=True))
         await asyncio.sleep(0.1)
         assert (await glimpse(hutch)).hit_rate == pytest.approx(0.3, abs=0.02)
-        if run != 3:  # With no other frames, that could be a series that was armed in the outage.
+        if run == 1 or not store_is_away:  # Otherwise they could be a series that was armed in the outage.
             hutch.beam_on = False
             await asyncio.sleep(3)
             await hutch.log.save(frame_records(first + np.arange(150), run, hit=True))

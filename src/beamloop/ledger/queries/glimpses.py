@@ -15,7 +15,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.control.instrument import RUNS_A_SECOND
 from beamloop.control.steering import AskSetting, PresentSetting
 from beamloop.errors import Refused, Unreachable
 from beamloop.ledger.ledger_state import PLAUSIBLE_AHEAD_S, UNKNOWN_AGE_S, LedgerState
@@ -115,13 +114,13 @@ class Glimpses:
         if (mark := known.watermark) and known.heard_at is not None:
             unread_s = self._host.now() - known.heard_at + mark.lag_s
             reach = mark.captured + 2 * rate_hz * (unread_s + PLAUSIBLE_AHEAD_S)
-            last_run = mark.run + math.ceil(RUNS_A_SECOND * unread_s)
+            last_run = mark.run + 1 if unread_s < MAP_CURRENT_S else math.inf
             frames = frames[(runs <= last_run) & ((runs != mark.run) | (numbers <= reach))]
         if not len(frames):
             return frames
         run, number = frames[["run", "frame"]][len(frames) // 2].item()
         is_near = (frames["run"] == run) & (frames["frame"] <= number + MAX_KEPT_S * rate_hz)
-        return frames[is_near | (frames["run"] < run)]
+        return frames.compress(is_near | (frames["run"] < run))
 
     def _screened(self, lots: Sequence[Records], sample: Table, epoch: Epoch) -> list[Hit]:
         """The hits of the sample that are neither salt nor ice."""
