@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from beamloop.config.cluster import Node
 from beamloop.sim.virtual import World
 from beamloop.storage.service import Storage
@@ -9,9 +11,11 @@ from tests.storage.site import records_for
 
 
 class Tier:
-    def __init__(self, n_nodes):
+    def __init__(self, n_nodes, machines=None):
         self.world, self.storages = World(0), {}
-        self.nodes = [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(n_nodes)]
+        self.nodes = [
+            Node(f"edge{n}", "edge", f"edge{n}:1", machines and machines[n]) for n in range(n_nodes)
+        ]
 
     async def start(self):
         for node in self.nodes:
@@ -51,6 +55,38 @@ def test_a_partner_that_stops_is_left_quickly_even_when_copies_have_been_slow():
         return await tier.save_for(2)
 
     assert tier.world.run(story()) < 0.3
+
+
+@pytest.mark.parametrize("machines", ["aab", "aabb", "aaabbb"])
+def test_a_stall_of_the_other_machine_does_not_put_both_copies_on_this_one(machines):
+    tier, others = Tier(len(machines), machines), [f"edge{n}" for n, it in enumerate(machines) if it == "b"]
+
+    async def story():
+        await tier.start()
+        for name in others:
+            tier.world.pause(name)
+        saving = asyncio.create_task(tier.save_for(1))
+        await asyncio.sleep(0.7)
+        for name in others:
+            tier.world.resume(name)
+        return await saving
+
+    assert tier.world.run(story()) < 1.1  # A connection to a paused node is tried again after 1 s.
+    assert not tier.storages["edge1"].log.batches
+
+
+@pytest.mark.parametrize(("machines", "within_s"), [("aabb", 1.5), ("aabbcc", 0.3)])
+def test_saving_goes_on_when_a_machine_of_several_nodes_loses_its_power(machines, within_s):
+    tier = Tier(len(machines), machines)
+
+    async def story():
+        await tier.start()
+        for name in ("edge2", "edge3"):
+            tier.world.power_loss(name)
+        return await tier.save_for(3)
+
+    assert tier.world.run(story()) < within_s
+    assert bool(tier.storages["edge1"].log.batches) == ("c" not in machines)
 
 
 def test_repair_does_not_add_to_copies_that_are_merely_slow():

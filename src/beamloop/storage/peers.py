@@ -129,9 +129,13 @@ class Peers:
     def partners(self) -> list[str]:
         """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges.
 
-        One that is merely slow gives way only to another that is as far away.
+        One that is merely slow gives way only to another that is as far away. Those on this machine are left out
+        while another machine accepts copies, however long it stalls: only a poll that fails shows that it is away.
         """
-        now = self._host.now()
+        now, peers = self._host.now(), [*self.by_name.values()]
+        elsewhere = [peer for peer in peers if self._separations[peer.node.name][1]]
+        if any(peer.accepting for peer in elsewhere):
+            peers = elsewhere
 
         def merit(peer: Peer) -> tuple[bool, bool, bool, tuple[bool, ...], bool]:
             return (
@@ -142,7 +146,7 @@ class Peers:
                 now >= peer.shunned_until,
             )
 
-        return [peer.node.name for peer in sorted(self.by_name.values(), key=merit, reverse=True)]
+        return [peer.node.name for peer in sorted(peers, key=merit, reverse=True)]
 
     def separation(self, peer: Peer) -> tuple[bool, ...]:
         """The greater it is, the less likely the peer is to fail together with this node.
