@@ -8,12 +8,14 @@ import pytest
 
 from beamloop.sim.seeded.changes import CHANGES_FROM
 from beamloop.sim.seeded.faults import ROWS_FROM
+from beamloop.sim.seeded.machines import MACHINES_FROM
 from beamloop.sim.seeded.run import HARSH_FROM
 from beamloop.sim.seeded.sweep import failures_of
 
 # 22929 once ended a ledger that was renewing its results. In 3942 and 8903 a knob is turned twice during a move.
 # In the last two, coverage once fell when the store and the ledgers were lost together.
 SEEDS = [*range(8), 22929, 3942, 8903, HARSH_FROM + 8, HARSH_FROM + 19]
+SEEDS += [MACHINES_FROM, MACHINES_FROM + 12]  # Machines of several nodes die whole.
 SEEDS += [CHANGES_FROM, CHANGES_FROM + 1]  # Nodes are added and retired.
 SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # The edge may lack network or disk. In one, rows go ahead at once.
 

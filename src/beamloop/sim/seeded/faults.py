@@ -65,16 +65,16 @@ class Faults:
             await asyncio.sleep(self._random.choice((0.05, 0.3)) * self._random.uniform(0.5, 1.5))
 
     @asynccontextmanager
-    async def stopped(self, node: Node) -> AsyncIterator[None]:
-        """Kills it once no other fault keeps it down, and starts it again afterwards."""
-        while node.name in self._stopped:
+    async def stopped(self, *nodes: Node, kind: str = "kill") -> AsyncIterator[None]:
+        """Stops them at one instant, once no other fault keeps any down, and starts them again afterwards."""
+        while self._stopped.intersection(names := [node.name for node in nodes]):
             await asyncio.sleep(0.05)
-        self.log.append(
-            line := {"t": self._world.now(), "until_t": None, "kind": "kill", "target": node.name}
-        )
-        with self._stop("kill", node, [node.name], {}):
+        lines = [{"t": self._world.now(), "until_t": None, "kind": kind, "target": name} for name in names]
+        self.log += lines
+        with self._stop(kind, nodes[0], names, {}):
             yield
-        line["until_t"] = self._world.now()
+        for line in lines:
+            line["until_t"] = self._world.now()
 
     async def _disasters(self, count: int, for_s: float) -> None:
         """Whole roles go at one instant, with their disks, and often again before all have recovered."""

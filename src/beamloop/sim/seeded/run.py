@@ -22,6 +22,7 @@ from beamloop.edge.protocol import ROWS_AHEAD_AFTER_S
 from beamloop.errors import Unreachable
 from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.model.records import FRAME_KINDS, Kind, RowFlag, Table
+from beamloop.model.results import STALE_AFTER_S
 from beamloop.net.host import Disk, Host
 from beamloop.sim import scenario
 from beamloop.sim.checks import Record, Report, judge
@@ -36,6 +37,7 @@ from beamloop.sim.seeded.faults import ROWS_FROM, Faults, Focus
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
+from beamloop.sim.seeded.machines import MACHINES_FROM, MachineDeaths, with_shared_machines
 from beamloop.sim.seeded.outages import Outages
 from beamloop.sim.seeded.sources import BadSources
 from beamloop.sim.seeded.standins import CELL, ChancyIndexer
@@ -105,7 +107,7 @@ class _WatchedFile(VirtualFile):
 class _Run:
     def __init__(self, seed: int, focus: Focus) -> None:
         self._world = world = World(seed)
-        self._cluster = cluster = _draw_cluster(world.random)
+        self._cluster = cluster = with_shared_machines(_draw_cluster(world.random), seed)
         world.data = cluster.experiment_path
         self._traffic = scenario.Traffic(
             lane_weights=tuple(world.random.uniform(0.1, 1) for _ in cluster.nodes("edge")),
@@ -114,7 +116,7 @@ class _Run:
             late_prob=world.random.choice((0, 0.05)),
         )
         self._disasters, self._index_s = 0, 0.03
-        if HARSH_FROM <= seed < CHANGES_FROM or (seed >= CHANGES_FROM and seed % 2):
+        if HARSH_FROM <= seed < MACHINES_FROM or (seed >= MACHINES_FROM and seed % 2):
             self._disasters = world.random.choice((1, 1, 2, 3))
             self._index_s = world.random.choice((0.03, 0.03, 0.3))
             self._traffic = replace(
@@ -137,6 +139,7 @@ class _Run:
         self._blindness = Blindness(world, changes.everyone, self._faults.log)
         self._outages = Outages(world, cluster, self._detector, self._program, self._faults.log)
         self._control_outages = ControlOutages(world, cluster, self._detector, self._faults)
+        self._machines = MachineDeaths(world, cluster, self._detector, self._faults)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -189,6 +192,7 @@ class _Run:
                 "An outage of the store or the agents costs no frame and no setting",
                 self._control_outages.breaches,
             ),
+            breaches("The death of a machine costs no frame", self._machines.breaches),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -231,6 +235,7 @@ class _Run:
                 trouble.create_task(self._blindness.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._outages.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._control_outages.amid_other_faults(TROUBLE_S))
+                trouble.create_task(self._machines.amid_other_faults(TROUBLE_S))
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
         except TimeoutError:
@@ -241,6 +246,7 @@ class _Run:
             await self._outages.alone(self._changes.keepers())
         if not self._stuck and world.seed < CHANGES_FROM:  # It goes by the nodes of the cluster file.
             await self._control_outages.alone(clients.final)
+            await self._machines.alone(self._change_leaders)
         detector.stop()
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)
@@ -249,6 +255,13 @@ class _Run:
             await self._sources.read_alarms()
             return await clients.final()
         return []
+
+    async def _change_leaders(self) -> None:
+        """Every agent and ledger starts afresh, and results must be fresh again."""
+        for role in ("agent", "ledger"):
+            async with self._faults.stopped(*self._cluster.nodes(role)):
+                await asyncio.sleep(2 * STALE_AFTER_S)
+        await self._within(RECOVERY_S, "results stayed stale without a machine", self._fresh)
 
     async def _meddle(self) -> None:
         """Changes by hand, and restarts of the detector."""
