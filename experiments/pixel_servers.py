@@ -42,7 +42,6 @@ from beamloop.storage.segments import parity
 from benchmarks.pixel_path import (
     BLOCK_FRAMES,
     POOL_FRAMES,
-    WARM_UP_S,
     Beforehand,
     pool_of,
     prepare,
@@ -128,7 +127,7 @@ class Stream:
             for count in counts:
                 slot = free.get()
                 due_s = count / blocks_per_s if blocks_per_s else time.monotonic() - began
-                if due_s > WARM_UP_S + options.seconds:
+                if due_s > options.warm_up_s + options.seconds:
                     free.put(slot)
                     break
                 time.sleep(max(began + due_s - time.monotonic(), 0))
@@ -260,7 +259,7 @@ def main(options, folder):
         key: sum(value for its, value in found if its == key) for key in ("server", "archive", "archived")
     }
     assert total["archived"] == 2 * len(hits) * bool(options.archives)
-    timed = (saved_s > WARM_UP_S) & (saved_s <= WARM_UP_S + options.seconds)
+    timed = (saved_s > options.warm_up_s) & (saved_s <= options.warm_up_s + options.seconds)
     print(
         f"{hits[timed].sum() / options.seconds / options.edges:.0f} hits/s a machine;",
         "acknowledged p50 {:.0f}, p99 {:.0f} ms;".format(
@@ -274,7 +273,7 @@ def main(options, folder):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     defaults = {"side": 2048, "hits": 0.6, "seconds": 10.0, "hits-per-s": 0.0, "cores": 2, "edges": 2}
-    defaults |= {"lanes-per-edge": 2, "archives": 2, "seed": random.randrange(10**9)}
+    defaults |= {"lanes-per-edge": 2, "archives": 2, "warm-up-s": 6.0, "seed": random.randrange(10**9)}
     for option, default in {**defaults, "data": tempfile.gettempdir()}.items():
         parser.add_argument(f"--{option}", type=type(default), default=default)
     parser.add_argument("--beforehand", action="store_true")
