@@ -38,3 +38,9 @@ gap rested on very few gaps. The patience now allows for how many there were.
 
 The path from a lane to its edge node is not probed. A lane that loses it sends elsewhere, or is named as a lane.
 Pixels that the archive has lost are in its alarm, but not in the epochs' results.
+
+## Lanes that were named wrongly, or late
+
+A lane that was taken out of use was blamed for any frames that went absent in the next 12 s. Now it is forgotten once its patience has passed with nothing absent, and only a rise in absent frames counts.
+Taking the last 4 s as the level before missed a lane that had been dead in them (seed 10000001), and the lower of two 2 s halves named a lane by chance. The level is their mean, but at most twice the lower.
+A ledger that knew only four gaps of a busy lane waited 4.8 s for it (seed 10000021), so a lane with a tenth of the frames is waited for 3.5 s at most.

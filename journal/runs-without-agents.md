@@ -32,4 +32,16 @@ Three edge nodes, etcd, 1,000 frames a second, network namespaces on four shared
 | The store's quorum, for 60 s | 0.7 s | 0 | 65,593 of 65,593 | 1.1 s after the quorum |
 | The machines of both agents, both ledgers and two store nodes, for 20 s | 0.6 s | 0 | 27,999 of 27,999 | 4.6 s after they were switched on |
 
-Not done: finding, on the edge nodes, the runs of a counter that restarted before any agent read it. They cannot be told from a stray sender's, and their first frame is unknown.
+## A counter that forgets
+
+At first, the series of a counter that restarted before any agent had read it were saved but never counted. A successor also knew only by wall clocks how many runs to
+leave out. With a clock 39 s behind, it gave run 28 to a new series though runs up to 148 had frames. Once wrong clocks had driven the numbers to their ceiling, it left out none.
+
+| Option | Outcome |
+|---|---|
+| The counter writes its series to a disk | Not built. `serve_counter` has no folder, and the counter's machine may be what is lost |
+| Read every row of the runs that are left out | Not built. A minute at 10 kHz and 60% hits is 700 MB, and the next series waits unsaved meanwhile |
+| Narrow a range on each edge node to each run's first and last frame | Chosen. A few calls for each run. Where clocks decide, the search goes on while runs lie within 100 of each other |
+
+A stray sender whose run lies among those cannot be told from a series, and gets a transition. So nothing is searched while the current series goes on, or a stray run would end it.
+On real processes, as above, with three series armed while both agents were off and the counter then restarted: 19,625 of 19,625 frames were counted, 10,320 of them in the three series.
