@@ -304,7 +304,7 @@ def test_forged_blobs_never_make_the_decoder_leave_its_arrays(monkeypatch):
     monkeypatch.setattr(tiles, "_decode", decode_guarded)
     for _ in range(int(os.environ.get("FORGED_BLOBS", 2000))):
         try:
-            assert decompress(forged(rng, blob), PINNED_SHAPE).shape == PINNED_SHAPE
+            (decompress, pixels.unpack)[rng.integers(2)](forged(rng, blob), PINNED_SHAPE)
         except Corrupt as error:
             assert "stored frame" in str(error)
     assert verdicts.count(False) > 1000

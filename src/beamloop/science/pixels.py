@@ -113,7 +113,7 @@ def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[
     """Photon counts, with `MASKED` for pixels that have none. Raises `Corrupt` for anything but a whole blob."""
     with _format_of(blob, shape) as version:
         if version == tiles.VERSION:
-            return tiles.decode(memoryview(blob)).reshape(shape)
+            return tiles.decode(memoryview(blob))[0].reshape(shape)
         frame = symbols.unpack(memoryview(blob))
     counts = frame.small.astype(np.int32)
     counts[frame.masked] = MASKED
@@ -126,7 +126,10 @@ def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
     with _format_of(blob, shape) as version:
         if version == symbols.VERSION:
             return symbols.unpack(memoryview(blob))
-        return symbols.narrowed(tiles.decode(memoryview(blob)).ravel())
+        counts, small = map(np.ravel, tiles.decode(memoryview(blob), in_bytes=True))
+    rare = symbols.places_from(tiles.NOT_SMALL, small)
+    found = counts[rare]
+    return Unpacked(small, rare[found == MASKED], rare[found != MASKED], found[found != MASKED])
 
 
 def load_kernels() -> None:

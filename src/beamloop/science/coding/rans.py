@@ -117,9 +117,20 @@ def _refilled(state: Lanes, data: Array, at: int) -> tuple[Lanes, int]:
 
 @step(forceinline=True)
 def take_symbols(
-    symbols: Array, entries: Array, tree: Array, mask: Array, states: Array, data: Array, at: int
+    symbols: Array,
+    entries: Array,
+    tree: Array,
+    mask: Array,
+    states: Array,
+    data: Array,
+    at: int,
+    output: Array,
+    pixel: int,
 ) -> int:
-    """Undoes `put_symbols`. `tree` is from `plant_tree`, and `mask` has a word for each row, or is empty."""
+    """Undoes `put_symbols`. `tree` is from `plant_tree`, and `mask` has a word for each row, or is empty.
+
+    Meanwhile a tile's worth of `output`, from `pixel` on, is prefetched, unless that is negative.
+    """
     entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
     half, quarters, eighths, sixteenths = (
         tree[4],
@@ -129,6 +140,9 @@ def take_symbols(
     )
     for first in range(TILE - len(states), -1, -len(states)):
         for place in range(0, len(states), SIDE):
+            if pixel >= 0:
+                prefetch(output, pixel + first + place)
+                prefetch(output, pixel + first + place + SIDE // 2)
             slot = load_low_words(states, place) & TOTAL - 1
             pair = where(slot > half, FIRST_WORD + 4 * NEXT_WORD, FIRST_WORD)
             pair = where(slot > among_8_words(quarters, pair), pair | 2 * NEXT_WORD, pair)

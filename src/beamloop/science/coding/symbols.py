@@ -102,29 +102,12 @@ def unpack(blob: memoryview) -> Unpacked:
     symbols = _one_a_byte(symbols.view(np.uint64), depth).view(np.uint8) if depth < 8 else symbols.copy()
     symbols, escape = symbols[:n_pixels], 15 if depth == 4 else 255
     if depth == 2:
-        symbols[_counted(_places_from(_LISTED, symbols), n_listed)] = listed
-    rare, counts = _places_from(escape - 1, symbols), escaped_counts.view("<i4")
+        symbols[_counted(places_from(_LISTED, symbols), n_listed)] = listed
+    rare, counts = places_from(escape - 1, symbols), escaped_counts.view("<i4")
     counted = symbols[rare] == escape
     escaped = _counted(np.flatnonzero(counted), n_escapes)
     counted[escaped] = counts != MASKED
     return Unpacked(symbols, rare[~counted], rare[counted], counts[counts != MASKED])
-
-
-def narrowed(counts: npt.NDArray[np.int32]) -> Unpacked:
-    """For a flat frame of counts."""
-    small = _clipped(counts)
-    rare = _places_from(255, small)
-    masked = counts[rare] == MASKED
-    return Unpacked(small, rare[masked], rare[~masked], counts[rare[~masked]])
-
-
-@kernel()
-def _clipped(counts: Array) -> Array:
-    """255 for every count that is not from 0 to 254."""
-    small = np.empty(len(counts), np.uint8)
-    for place in range(len(counts)):
-        small[place] = min(np.uint32(counts[place]), np.uint32(255))
-    return small
 
 
 def _counted(places: Array, expected: int) -> Array:
@@ -134,7 +117,7 @@ def _counted(places: Array, expected: int) -> Array:
 
 
 @kernel()
-def _places_from(least: int, symbols: Array) -> Array:
+def places_from(least: int, symbols: Array) -> Array:
     """Of the symbols that are this high or higher."""
     places, count, whole = np.empty(len(symbols), np.int32), 0, len(symbols) - len(symbols) % WORDS
     for first in range(0, whole, WORDS):

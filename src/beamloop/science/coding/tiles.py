@@ -82,6 +82,7 @@ from beamloop.science.reduction.photons import Array
 VERSION = 2
 HEADER = struct.Struct("<BBxxIIIIII")
 CHECKSUM_BYTES = 8
+NOT_SMALL = 255
 
 _MOST_SHIFT = 8
 _LEAST_FOR_A_MASK = 32  # Masked pixels in a tile. Fewer take less room as symbols.
@@ -265,9 +266,10 @@ def blob(shape: tuple[int, int], n_states: int, sizes: list[int], listed: bytes,
     return b"".join((head, words, checksum.intdigest().to_bytes(CHECKSUM_BYTES, "little")))
 
 
-def decode(stored: memoryview) -> Array:
-    """The counts as int32. The caller has checked the number of pixels, which bounds the memory that this takes.
+def decode(stored: memoryview, in_bytes: bool = False) -> tuple[Array, Array]:
+    """The counts as int32, and an empty array. The caller has checked the number of pixels, which bounds the memory.
 
+    With `in_bytes` the second array has the counts as uint8, and the first is set only where that is `NOT_SMALL`.
     Raises `Corrupt`, `struct.error` or `ZstdError`. The checksum finds damage, but no bound relies on it.
     """
     content, checksum = stored[:-CHECKSUM_BYTES], int.from_bytes(stored[-CHECKSUM_BYTES:], "little")
@@ -287,15 +289,16 @@ def decode(stored: memoryview) -> Array:
     ):
         raise Corrupt("A stored frame's length contradicts its header.")
     counts = np.empty((n_pixels // n_columns, n_columns), np.int32)
+    small = np.empty((len(counts) * in_bytes, n_columns), np.uint8)
     planes = np.frombuffer(zstandard.decompress(listed), np.uint8).reshape(4, ends[-1])
     states = aligned_zeros((n_states,), np.int32)
     work = aligned_zeros((2, TILE), np.int16), aligned_zeros((2, TILE), np.int32)
     states[:] = np.frombuffer(data[-4 * n_states :], "<i4")
     numbers, words = np.empty(ends[-1], np.int32), np.frombuffer(data.toreadonly(), np.uint8)
     band = aligned_zeros((SIDE, -(-n_columns // SIDE) * SIDE + 16), np.int32)  # Rows in different cache sets.
-    if not _decode(planes, numbers, tuple(ends), states, words, work, band, counts):
+    if not _decode(planes, numbers, tuple(ends), states, words, work, band, counts, small):
         raise Corrupt("A stored frame's symbols contradict its header.")
-    return counts
+    return counts, small
 
 
 def load_kernel() -> None:
@@ -316,6 +319,7 @@ def _decode(
     work: tuple[Array, Array],
     band: Array,
     counts: Array,
+    small: Array,
 ) -> bool:
     """Whether the blob was sound. `data` ends with the states, so a register can be loaded from any of its words."""
     for place in range(len(numbers)):
@@ -337,15 +341,16 @@ def _decode(
         n_masks -= mask_rows
         prepare(table[FREQUENCIES:], mask_rows > 0, entries)
         plant_tree(table[FREQUENCIES:], tree)
-        at = take_symbols(symbols, entries, tree, mask, states, data, at)
+        top, left = number // across * SIDE, number % across * SIDE
+        pixel = -1 if len(small) else top * counts.shape[1] + left * SIDE
+        at = take_symbols(symbols, entries, tree, mask, states, data, at, counts, pixel)
         if table[SHIFT]:
             at = take_low_bits(lows, symbols, table[SHIFT], states, data, at)
-        top, left = number // across * SIDE, number % across * SIDE
         n_escapes = _write_tile(symbols, lows, table, escapes, n_escapes, band, left)
         if n_escapes < 0:
             return False
         if not left:
-            _copy_rows(band, counts, top)
+            _copy_rows(band, counts, small, top)
     for state in states:
         if state != LOWEST_STATE:
             return False
@@ -386,12 +391,18 @@ def _write_tile(
 
 
 @step(forceinline=True)
-def _copy_rows(band: Array, counts: Array, top: int) -> None:
+def _copy_rows(band: Array, counts: Array, small: Array, top: int) -> None:
     """Tiles are gathered in the cache first, because memory takes whole rows much faster."""
     n_rows, n_columns = counts.shape
     for row in range(min(SIDE, n_rows - top)):
         source, target = band[row], counts[top + row]
-        for column in range(0, n_columns - INTS + 1, INTS):
-            store_ints(target, column, load_ints(source, column))
-        for column in range(n_columns & -INTS, n_columns):
+        if len(small):
+            line = small[top + row]
+            for column in range(n_columns):
+                line[column] = min(np.uint32(source[column]), np.uint32(NOT_SMALL))
+        for column in range(0, n_columns - SIDE + 1, SIDE):
+            if not len(small) or bits(load_words(small, (top + row) * n_columns + column) == NOT_SMALL):
+                for lane in range(0, SIDE, INTS):
+                    store_ints(target, column + lane, load_ints(source, column + lane))
+        for column in range(n_columns & -SIDE, n_columns):
             target[column] = source[column]
