@@ -174,6 +174,8 @@ CASES |= {
     "wiped-in-a-surge": NARROW | {"plan": f"2:narrow:{EDGES}:25,14:wipe:edge0:1", "expect": "lost pixels"},
     # A node is retired while it owes second copies.
     "retired-in-a-surge": NARROW | {"plan": f"2:narrow:{EDGES}:20", "changes": "12:retire:edge0"},
+    # The disks fill, and are trimmed, while second copies are owed.
+    "full-in-a-surge": NARROW | {"plan": f"2:narrow:{EDGES}:25,14:kill:edge1:1", "edge_gib": 0.03},
     "slow-disks": NARROW | {"plan": f"2:slow:{EDGES}:25", "expect": "lost pixels", "export_at_s": 18},
     # One edge disk after another is lost, and repaired without the archive.
     "no-link": {"plan": f"0:kill:{ARCHIVES}:40,4:wipe:edge0:0.1,34:wipe:edge1:0.1", "seconds": 42},

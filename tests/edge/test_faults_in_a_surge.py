@@ -10,6 +10,7 @@ from beamloop.edge.lane import Lane
 from beamloop.edge.packing import Packed
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.holdings import Holdings
+from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.model.records import Kind
 from beamloop.storage.window import Window
 from beamloop.storage.writer import Writer
@@ -94,6 +95,23 @@ def test_a_window_shrinks_when_its_copies_time_out():
     for key in range(10):
         window.failed(key)
     assert window.size_bytes == pytest.approx(1000)
+
+
+def test_a_record_is_sent_again_if_its_node_returns_the_raw_block_too_and_then_dies():
+    outbox, record = Outbox(5.0, 1 << 30), Packed(None, [memoryview(bytes(100))])
+    late, other = (Channel(node, credit_bytes=1, troubled=False) for node in range(2))
+    outbox.channels += [late, other]
+    outbox.add(block := Block(0, 1, info_for(0, 1), np.zeros((1, 2, 2)), 1000, 0.0))
+    assert outbox.assign([late], 0.0)
+    outbox.find_overdue(1.5)
+    assert outbox.assign([other], 1.5)
+    outbox.returned(late, 0, record, 1.6)
+    late.troubled = True
+    assert outbox.assign([other], 1.6) == [(other, block)]
+    outbox.returned(other, 0, record, 1.7)
+    outbox.closed(other, 1.8, by_lane=False)
+    late.troubled = False
+    assert outbox.assign([late], 1.9) == [(late, block)]
 
 
 @pytest.mark.parametrize("under_way", [False, True])

@@ -174,6 +174,8 @@ class Outbox:
             self.held.add(self._awaited.pop(ticket)[0])
         if block := self.held.unreduced.get(ticket):
             self.held.add_record(block, record, now)
+        elif not any(it.owes_answer(ticket) or ticket in it.kept for it in self.channels):
+            self._send_again(ticket, now)  # Its record may be on this channel too, and is awaited no more.
         return block
 
     def refused(self, channel: Channel, ticket: int, now: float) -> None:
