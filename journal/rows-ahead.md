@@ -60,6 +60,24 @@ At 30 times the disks, one block takes a disk 0.35 s, and rows and commands wait
 Records keep the order of the reducer's queue. An order by age would be a second class, and with small hits it is the whole records that keep results fresh. That is reasoning, not a run.
 Sending raw when the reducer is behind stays, since frames-in-place.md measured a gain. Its two rules that had none above the noise are gone.
 
+## Faults in a surge
+
+None of the above struck a node while the network was full. These runs do: four machines in virtual time, 7 times the network for 13 s, and lanes whose memory
+lasts 1.3 s. The first node fails 5 s into the surge. The figures are the hits that keep a copy, and each row adds to those above it.
+
+| Change | Paused for 3 s | Restarted after 1 s |
+|---|---|---|
+| None. The lane called its node late for as long as that owed a copy which the lane had taken back, so it sent everything across the full network, also after the surge | 92.3% | 97.5% |
+| Such a node is avoided only while it shows no progress. Copies that time out shrink the window. A full lane first drops records that were once synced | 97.9% | 88.8% |
+| A batch that was begun as a usual one is called kept too, once its copy waits for the network. Before, it held the lane's window for 15 s | | 100% |
+| A lane forgets its window when a node's connections end. 92% of new frames are then acknowledged within 1 s after the surge, against 75% | 97.9% | 100% |
+
+Raw blocks went straight to the partner whenever no save was late, ahead of all deferred copies. Returning all of them while copies are deferred cut their p99 to a
+counted row from 1.43 to 0.05 s. With a restart, it saved the frames of a neighbouring lane, of which 5 to 29% had been counted.
+
+A slow node leaves its partner for one that another node uses, which halves both. So after a fault, about half of the network carries acknowledged pixels, against 84%.
+Going back when such a move had gained nothing did not raise that, and was removed.
+
 ## What remains
 
 - When processors are short, whole frames are dropped. Finding peaks first needs the reducer split in two, with a second queue for compressing.
