@@ -15,11 +15,11 @@ from tests.adapters.test_dectris import Beamline
 def slow_nodes(monkeypatch):
     save, turns = Writer.save, defaultdict(asyncio.Lock)
 
-    async def slowly(writer, pieces):
+    async def slowly(writer, pieces, **how):
         if pieces[0].kind == Kind.FRAMES:
             async with turns[writer]:
                 await asyncio.sleep(0.04 * sum(len(piece.rows) for piece in pieces))
-        return await save(writer, pieces)
+        return await save(writer, pieces, **how)
 
     monkeypatch.setattr(Writer, "save", slowly)
 
