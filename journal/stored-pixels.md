@@ -1,5 +1,7 @@
 # Storing hits as entropy-coded photon counts
 
+This is the first format. Large frames now get [another](pixels-at-the-entropy.md).
+
 ## The problem
 
 At 60% hits, pixels are nearly all that the edge writes, copies and sends, four times over. Their size sets the disks and
