@@ -19,6 +19,8 @@ from benchmarks.verdicts.cases import (
     OPEN,
     REAL_SPEED,
     REAL_TRUST,
+    SHIFT_SPEED,
+    SHIFT_TRUST,
     SIZES,
     SPEED,
     TRUST,
@@ -37,6 +39,8 @@ SUITES = {
     "trust": TRUST,
     "odd-trust": ODD_TRUST,
     "odd-speed": ODD_SPEED,
+    "shift-speed": SHIFT_SPEED,
+    "shift-trust": SHIFT_TRUST,
     "long-lags": LONG_LAGS,
     "open": OPEN,
     "link-speed": WITHOUT_CENTRE_SPEED,
@@ -45,6 +49,7 @@ SUITES = {
 ALLOWED_SHARE, REMADE_SHARE = 0.05, 0.01
 LATE_S, STEP_S = 15.0, 3.0
 DEADLINES_S = 2, 3, 5, 6
+FIRST_MOVES = 5  # Of a whole shift. Their times are given apart.
 
 
 def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
@@ -58,7 +63,7 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
             cells[-1] += f" (late {' / '.join(late)})"
             if never := sum(map(math.isinf, times_s)):
                 cells[-1] += f" ({never} never)"
-            met &= case.name in {it.name for it in SIZES + LONG_LAGS} or math.isfinite(
+            met &= case.name in {it.name for it in SIZES + LONG_LAGS + SHIFT_SPEED} or math.isfinite(
                 judged if case.start.longest_s else p99
             )
             if case.targets_s and metric != "index_rate":
@@ -104,6 +109,7 @@ def main() -> int:
         "--only", default="", help="the cases whose name has a match of this regular expression"
     )
     parser.add_argument("--stays", type=float, help="seconds, in place of each case's own")
+    parser.add_argument("--moves", type=int, help="in a shift, for each case that has more than one")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth case, from number I")
     parser.add_argument("--undeclared", action="store_true", help="declare no upset_s, in place of 1.2 s")
@@ -140,15 +146,20 @@ def main() -> int:
                 case = replace(case, declared_s=None)
             if options.stays:
                 case = replace(case, start=replace(case.start, seconds=options.stays, longest_s=0.0))
+            if options.moves and case.changes_a_run > 1:
+                case = replace(case, changes_a_run=options.moves)
             runs = range(math.ceil(options.changes * case.share / case.changes_a_run))
             how = options.seed, not options.centre_only, options.every_look, not options.whole_ledger
             jobs.append((suite, case, [pool.submit(play, case, run, *how) for run in runs]))
         for suite, case, runs in jobs:
-            changes = [change for run in runs for change in run.result()]
+            apart = FIRST_MOVES if suite == "shift-speed" else 0
+            changes = [change for run in runs for change in run.result()[apart:]]
             is_timed = all(change.due("yield_") for change in changes)
             row, met = (speed_row if is_timed else trust_row)(case, changes)
             all_met &= met or suite == "open"
             print(f"{'ok  ' if met else 'MISS'} {case.name:34} {row}", flush=True)
+            if first := [change for run in runs for change in run.result()[:apart]]:
+                print(f"     {'its first moves':34} {speed_row(case, first)[0]}", flush=True)
     return 0 if all_met else 1
 
 

@@ -57,6 +57,11 @@ def roughen_and_slow(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, sigma=0.3, tau_s=3)
 
 
+def roughen_now_and_then(setting: Setting, random: np.random.Generator) -> Setting:
+    is_rough = random.random() < 1 / 8
+    return replace(setting, sigma=0.3 if is_rough else 0.1, tau_s=3 if is_rough else 0.5)
+
+
 def dip(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, upset=-0.69)
 
@@ -110,6 +115,7 @@ class Case:
     rate_hz: float = 10_000
     changes_a_run: int = 14
     quiet_moves: int = 0  # Up to this many moves that change nothing come first, unwatched.
+    least_quiet_moves: int = 0  # So many more.
     share: float = 1.0  # Of the number of changes that its suite asks for.
     targets_s: tuple[float, float] | None = None  # For hit rate and yield.
     quantile: float = 0.99
@@ -357,6 +363,45 @@ ODD_SPEED = [
     ),
 ]
 
+# Whole shifts with nothing declared.
+_SHIFT = {"changes_a_run": 50, "declared_s": None}
+_EXTRUDER = {"rate_hz": 300, "hit_probs": (0.1, 0.3), **_SHIFT}
+_TRAINS = {"train_hz": 10.0, "slot_factors": tuple(np.linspace(1.6, 0.4, 1000))}
+SHIFT_SPEED = [
+    Case("calm, 2 times", _USUAL, twofold_hits, targets_s=(3, 3), **_SHIFT),
+    Case("calm, 1.5 times", _USUAL, partial(scale_hits, 1.5), targets_s=(16, 16), quantile=0.9, **_SHIFT),
+    Case("calm, 1.3 times", _USUAL, partial(scale_hits, 1.3), targets_s=(16, 16), quantile=0.6, **_SHIFT),
+    replace(ODD_SPEED[1], name="38% over 18 s, 2 times", **_SHIFT),
+    Case("link down, 2 times", _USUAL, twofold_hits, replace(BUILT_IN, slots=0), targets_s=(3, 3), **_SHIFT),
+    Case("edge crash, 2 times", _jet(late_share=0.4), twofold_hits, targets_s=(3, 3), **_SHIFT),
+]
+SHIFT_TRUST = [
+    Case("extruder, 30% over 4 s", _jet(sigma=0.3, tau_s=4, afresh=True, repeat_frames=3), **_EXTRUDER),
+    Case("extruder that slips", _jet(tau_s=2, step_gap_s=20, repeat_frames=6, move_s=1.0), **_EXTRUDER),
+    Case("extruder that lags", _jet(upset_sigma=0.4, upset_s=(2, 8), repeat_frames=3), **_EXTRUDER),
+    Case("trains that differ by 40%", _jet(sigma=0.4, tau_s=0.05, **_TRAINS), **_SHIFT),
+    Case("trains, and a drift", _jet(**_TRAINS, **_LCLS), **_SHIFT),
+    *(Case(f"a scan that flies back after {it} s", _jet(flyback_s=it), **_SHIFT) for it in (1.3, 7, 37)),
+    *(
+        Case(f"a scan of {it} s that restarts at each move", _jet(flyback_s=it, restarts=True), **_SHIFT)
+        for it in (4, 20)
+    ),
+    *(
+        Case(f"halved at one move in {1 / share:.0f}, back over {it} s", jet, **_SHIFT)
+        for it, share in [(2, 0.125), (3, 0.05)]
+        for jet in [_jet(**_DIP, upset_s=(it, it), upset_share=share)]
+    ),
+    Case("one move in eight makes it rough and slow", _USUAL, roughen_now_and_then, **_SHIFT),
+]
+# No rule bounds these by 5% once fears have faded. Each is one move in over twenty.
+LATE_SURPRISES = [
+    Case(f"after 20 calm moves, the first to {name}", jet, step, changes_a_run=1, least_quiet_moves=20)
+    for name, jet, step in [
+        ("roughen and slow it", _USUAL, roughen_and_slow),
+        ("halve it for 3 s", _jet(upset_s=(3, 3)), dip),
+    ]
+]
+
 # A new slurry takes a minute to reach the beam.
 _LAG, _FEW_HITS = {"move_s": 60.0, "seconds": 30, "longest_s": 0}, {"rate_hz": 400, "hit_probs": (0.08, 0.15)}
 LONG_LAGS = [
@@ -405,4 +450,4 @@ WITHOUT_CENTRE_SPEED = [
 ]
 WITHOUT_CENTRE_TRUST = [Case(name, _USUAL, no_effect, centre) for name, centre in _ABSENT_CENTRES.items()]
 
-OPEN = [Case("overload of ten times", _jet(shed_share=0.9), twofold_hits)]
+OPEN = [Case("overload of ten times", _jet(shed_share=0.9), twofold_hits), *LATE_SURPRISES]

@@ -52,6 +52,8 @@ class Setting:
     pump: float = 0.0  # The amplitude of a swing at 0.3 Hz.
     clog: float = 0.0  # The loss in a second, of a nozzle that clears every 15 s.
     raster_s: float = 0.0  # The time for a row that is three times as dense in its middle.
+    flyback_s: float = 0.0  # The time for a row whose density rises threefold, before the scan flies back.
+    restarts: bool = False  # Pump, clog and scan begin anew at each move.
     dropout_gap_s: float = 0.0
     dropout_s: float = 0.3
     repeat_frames: float = 1.0
@@ -73,7 +75,7 @@ class Setting:
     def has_one_rate(self) -> bool:
         """Whether `true_hit_rate` is what its intervals should hold."""
         habits = self.burst_gap_s, self.flicker_s, self.clog, self.pump, self.upset, self.upset_sigma
-        return not any((self.drift, self.slow_sigma, self.trace, self.flip_gap_s, *habits))
+        return not any((self.drift, self.slow_sigma, self.trace, self.flip_gap_s, self.flyback_s, *habits))
 
 
 @dataclass(frozen=True)
@@ -145,11 +147,14 @@ class Jet:
 
     def _habits(self, setting: Setting, steps: int) -> np.ndarray:
         """For each `STEP_S`, the factor from what the jet does whether or not anything is moved."""
-        random, times_s = self.habit_random, self.clock_s + np.arange(steps) * STEP_S
+        random = self.habit_random
+        times_s = (0.0 if setting.restarts else self.clock_s) + np.arange(steps) * STEP_S
         self.clock_s = times_s[-1]
         factor = np.exp(setting.pump * np.sin(2 * np.pi * 0.3 * times_s) - setting.clog * (times_s % 15))
         if setting.raster_s:
             factor *= 1 - 0.5 * np.cos(2 * np.pi * times_s / setting.raster_s)
+        if setting.flyback_s:
+            factor *= 0.5 + times_s / setting.flyback_s % 1
         if setting.flicker_s:
             tosses = (times_s / setting.flicker_s).astype(int)
             factor *= 2.0 * random.integers(2, size=tosses[-1] - tosses[0] + 1)[tosses - tosses[0]]

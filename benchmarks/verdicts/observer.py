@@ -24,9 +24,12 @@ class Question(NamedTuple):
     upset: Callable[[np.ndarray], np.ndarray] = np.zeros_like  # Of the time since the move.
     swings: tuple[float, float] = (0.0, 1.0)  # A wander that the move adds.
     before_s: float = 15.0
+    factor: float = 2.0  # Of the change.
 
 
 QUESTIONS = [
+    *(Question(f"nothing, against {it} times", CALM, factor=it) for it in (2, 1.5, 1.3)),
+    Question("on 38% over 18 s, nothing", DRIFTING),
     Question("halved for 2 s", CALM, lambda t: np.log(0.5) * (t < 2)),
     Question("halved for 3 s", CALM, lambda t: np.log(0.5) * (t < 3)),
     Question("halved, back over 3 s", CALM, lambda t: np.log(0.5) * np.exp(-t / 3)),
@@ -42,19 +45,19 @@ QUESTIONS = [
 
 
 def share_called(question: Question, by_s: float, random: np.random.Generator) -> float:
-    """Of twofold changes at 10 kHz, over the benchmark's hit rates, `by_s` after the setting settled."""
+    """Of changes at 10 kHz, over the benchmark's hit rates, `by_s` after the setting settled."""
     seen_s = by_s - SETTLE_S - EDGE_S - PUBLISH_S
     times_s = np.r_[np.arange(-question.before_s, 0, BIN_S) - GAP_S, np.arange(0, seen_s, BIN_S)] + BIN_S / 2
     after, apart_s = times_s > 0, abs(times_s[:, None] - times_s)
     jet, swings = (size**2 * np.exp(-apart_s / time_s) for size, time_s in (question.jet, question.swings))
-    harmless, changed = [], []
+    harmless, changed, factors = [], [], (1 / question.factor, question.factor)
     for hit_prob in Case.hit_probs:
         # The 1 is for the level before the move, which nobody knows.
         noise = 1 + jet + np.eye(len(times_s)) * (1 - hit_prob) / (hit_prob * Case.rate_hz * BIN_S)
         null = multivariate_normal(
             after * question.upset(after * times_s), noise + swings * np.outer(after, after)
         )
-        changes = [multivariate_normal(after * np.log(factor), noise) for factor in (0.5, 2)]
+        changes = [multivariate_normal(after * np.log(factor), noise) for factor in factors]
         for truth, found in (null, harmless), (changes[0], changed), (changes[1], changed):
             logs = truth.rvs(DRAWS, random)
             found.append(np.logaddexp(*(each.logpdf(logs) for each in changes)) - null.logpdf(logs))
@@ -66,9 +69,9 @@ def share_called(question: Question, by_s: float, random: np.random.Generator) -
 
 def main() -> None:
     random = np.random.default_rng(1)
-    print("| The harmless move | Changes called by 2 s | 3 s | 5 s |")
+    print("| The harmless move | Changes called by 2 s | 3 s | 5 s | 15 s |")
     for question in QUESTIONS:
-        shares = (f"{share_called(question, by_s, random):.1%}" for by_s in (2, 3, 5))
+        shares = (f"{share_called(question, by_s, random):.1%}" for by_s in (2, 3, 5, 15))
         print(f"| {question.name} | {' | '.join(shares)} |", flush=True)
 
 

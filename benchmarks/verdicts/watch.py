@@ -61,7 +61,7 @@ def play(
         shift = Shift(case.indexer, shift_seed, case.rate_hz, at_hutch, every_look, case.declared_s)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
     shift.watching = every_look
-    for _ in range(1 + run % (case.quiet_moves + 1)):
+    for _ in range(1 + case.least_quiet_moves + run % (case.quiet_moves + 1)):
         for _ in shift.run(setting):
             pass
     changes = []

@@ -37,6 +37,7 @@ WIDEST_SHOWN = (
 HOPEFUL_SHARE = 0.05  # More data may show that the drift lies in this lowest share of what is believed now.
 ROUTE_DEVIATIONS = 2.0  # By which a call must hold on the less exact of two routes that conflict.
 
+OPPOSITE: dict[Call, Call] = {"better": "worse", "worse": "better"}
 _ANYTHING = Errors.normal(ANY_VARIANCE)
 
 
@@ -81,6 +82,11 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
         standard = STANDARDS[metric]
         if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
             standard = YIELD_AFTER_A_FACTOR
+            if (
+                calls["hit_rate"] in ("better", "worse")
+                and calls["index_rate"] != OPPOSITE[calls["hit_rate"]]
+            ):
+                change = change.without_fear()  # The hit rate's call has ruled it out.
         margin = config.resolution_margin if metric == "resolution" else config.rate_margin
         calls[metric], found = _call(change, standard, margin, standing[metric], terms)
         nothing_now, nothing_before = (each.estimates[metric].none_seen for each in (new, old))
@@ -116,6 +122,9 @@ class _Change(NamedTuple):
     ends: Estimate  # With the errors of the two levels alone.
     gap: Errors  # How far it may have gone by itself in between.
     ratio: Estimate  # With both.
+
+    def without_fear(self) -> "_Change":
+        return _Change(self.ends.without_fear(), self.gap, self.ratio.without_fear())
 
 
 def _on_both_routes(pair: Pair, metric: str, ends: Estimate) -> _Change:

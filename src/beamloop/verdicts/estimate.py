@@ -25,12 +25,11 @@ CHANGE_ODDS, INTERVAL_ODDS = 20.0, 100.0
 ANY_VARIANCE = 100.0  # Of a value that could be anything.
 
 # Where the truth may lie if it is not the value tested: a weight, and a distance either way and a spread in units of
-# `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest. Changes between the small
-# and the twofold look most like a rough jet, so a test that is to be quick for a twofold change lets them wait.
+# `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest.
 _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
-_AT_THE_EFFECT = np.array(
-    [(0.02, 0, 0.2), (0.02, 0, 1), (0.66, 1, 0.07), (0.11, 1.9, 0.45), (0.16, 3.3, 1), (0.03, 0, 4)]
-)
+# For a test that must be quick for a twofold change. Weight near 1.5 times is what lets a rough jet pass for a change,
+# so ordinary changes get a quarter of it. journal/ordinary-changes.md has what each choice gains.
+_AT_THE_EFFECT = np.array([(0.25, 0, 0.5), (0.62, 0.96, 0.11), (0.1, 0, 2), (0.03, 0, 4)])
 # Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.
 _NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
 _FURTHEST = 30.0  # Of a limit from the value.
@@ -79,6 +78,9 @@ class Estimate(msgspec.Struct, frozen=True, gc=False):
         return Estimate(
             -self.log_value, self.above, self.below, self.errors.negated(), reducible=self.reducible
         )
+
+    def without_fear(self) -> "Estimate":
+        return replace(self, errors=replace(self.errors, feared=self.errors.expected))
 
     def with_scattered_share(self, share: float) -> "Estimate":
         if not (self.below.scattered or self.above.scattered):

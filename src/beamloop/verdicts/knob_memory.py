@@ -14,9 +14,8 @@ from typing import NamedTuple
 from beamloop.config.instrument import KnobConfig
 
 PRESUMED_UPSET_S = 3.2  # Of a knob that is not known to be calm.
-# However often a knob makes an upset, under 4% of its moves are the first to do so after this many calm ones.
-MOVES_TO_TRUST = 10
-REMEMBERED_MOVES = 22
+# A first upset after so many calm moves is called. `risk.first_upsets` gives the share of such moves.
+MOVES_TO_TRUST, REMEMBERED_MOVES = 5, 22
 # A jet seldom undoes a jump by itself within the first of these times, now and then within the second, and often later.
 PROMPT_S, LATE_S = 10.0, 30.0
 # Two holds are alike within this factor. Those over `LATE_S` need the second.
@@ -47,7 +46,7 @@ Moves = dict[str, dict[int, Move]]
 class KnobMemory:
     """The moves of every knob, from which `upset_s` follows.
 
-    It only gains knowledge: of two accounts of one move it keeps the one that saw the jump go back, or else the longer.
+    Of two accounts of one move it keeps the one that saw the jump go back in a step, or else the longer.
     So accounts from both indexers, from a checkpoint and from another ledger can be given in any order, and again.
     """
 
@@ -85,7 +84,7 @@ class KnobMemory:
         for knob, of_knob in moves.items():
             known = self._moves.setdefault(knob, {})
             for epoch, move in of_knob.items():
-                if epoch not in known or (move.held_s > 0, move) > (known[epoch].held_s > 0, known[epoch]):
+                if epoch not in known or _rank(move) > _rank(known[epoch]):
                     known[epoch] = move
 
     def of_epoch(self, epoch: int) -> Moves:
@@ -104,6 +103,11 @@ def for_next_experiment(moves: Moves) -> Moves:
         knob: dict(enumerate((known[epoch] for epoch in sorted(known)), -len(known)))
         for knob, known in moves.items()
     }
+
+
+def _rank(move: Move) -> tuple[bool, float, bool, Move]:
+    """The higher of two accounts of a move is kept. A smooth return that a longer look no longer shows was a swing."""
+    return move.sudden, move.watched_s, move.held_s > 0, move
 
 
 @lru_cache(maxsize=64)
