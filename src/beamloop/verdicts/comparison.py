@@ -23,7 +23,8 @@ from beamloop.verdicts.explanation import Question, explain
 from beamloop.verdicts.mixture import Errors
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
-from beamloop.verdicts.steps import GAP_RISK, PRIOR_STEPS, PRIOR_WATCHED_S, SHORTEST_PART_S, STEP_VARIANCE
+from beamloop.verdicts.risk import GAP_RISK
+from beamloop.verdicts.steps import PRIOR_STEPS, PRIOR_WATCHED_S, SHORTEST_PART_S, STEP_VARIANCE
 from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S
 
 # Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
@@ -37,7 +38,6 @@ WIDEST_SHOWN = (
 HOPEFUL_SHARE = 0.05  # More data may show that the drift lies in this lowest share of what is believed now.
 ROUTE_DEVIATIONS = 2.0  # By which a call must hold on the less exact of two routes that conflict.
 
-OPPOSITE: dict[Call, Call] = {"better": "worse", "worse": "better"}
 _ANYTHING = Errors.normal(ANY_VARIANCE)
 
 
@@ -80,13 +80,13 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
         if terms.hits_differ and metric in ("hit_rate", "index_rate"):
             continue
         standard = STANDARDS[metric]
-        if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
+        factors = {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}
+        if metric == "yield" and factors:
             standard = YIELD_AFTER_A_FACTOR
-            if (
-                calls["hit_rate"] in ("better", "worse")
-                and calls["index_rate"] != OPPOSITE[calls["hit_rate"]]
-            ):
-                change = change.without_fear()  # The hit rate's call has ruled it out.
+            if factors == {
+                calls["hit_rate"]
+            }:  # That call has ruled out the fears, and nothing speaks against it.
+                change = change.without_fear()
         margin = config.resolution_margin if metric == "resolution" else config.rate_margin
         calls[metric], found = _call(change, standard, margin, standing[metric], terms)
         nothing_now, nothing_before = (each.estimates[metric].none_seen for each in (new, old))

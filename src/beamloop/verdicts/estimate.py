@@ -27,9 +27,9 @@ ANY_VARIANCE = 100.0  # Of a value that could be anything.
 # Where the truth may lie if it is not the value tested: a weight, and a distance either way and a spread in units of
 # `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest.
 _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
-# For a test that must be quick for a twofold change. Weight near 1.5 times is what lets a rough jet pass for a change,
-# so ordinary changes get a quarter of it. journal/ordinary-changes.md has what each choice gains.
-_AT_THE_EFFECT = np.array([(0.25, 0, 0.5), (0.62, 0.96, 0.11), (0.1, 0, 2), (0.03, 0, 4)])
+# For a test that must be quick for a twofold change. The first row is for ordinary changes. More weight on it calls
+# more of those, and makes twofold and tenfold ones late: see journal/ordinary-changes.md.
+_AT_THE_EFFECT = np.array([(0.13, 0, 0.5), (0.66, 1, 0.09), (0.06, 1.9, 0.45), (0.13, 3.3, 1), (0.02, 0, 4)])
 # Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.
 _NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
 _FURTHEST = 30.0  # Of a limit from the value.

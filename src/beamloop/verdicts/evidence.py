@@ -26,7 +26,8 @@ from beamloop.verdicts.outcomes import RESOLUTION_WANDER, agreement_of, dispersi
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
 from beamloop.verdicts.reversals import JUMP_DEVIATIONS, SETTLED_S, Jump, find_jumps
-from beamloop.verdicts.steps import GAP_RISK, PRIOR_STEPS, PRIOR_WATCHED_S
+from beamloop.verdicts.risk import GAP_RISK
+from beamloop.verdicts.steps import PRIOR_STEPS, PRIOR_WATCHED_S
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
 from beamloop.verdicts.wander import CRYSTALS, JET

@@ -6,20 +6,17 @@ from beamloop.verdicts.dropouts import PER_FRAME, allowing_for
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.levels import Levels
 from beamloop.verdicts.loss import suspect_share
+from beamloop.verdicts.risk import SHARES, YIELD_SHARE_AFTER_A_FACTOR
 from beamloop.verdicts.screened import allowing_for_screening
 from beamloop.verdicts.strata import Bias, Profile, bias_between
 
-# The four metrics share one allowance of 5% false verdicts, of which each gets 1 / odds: 4% for the hit rate, which
-# comes first, and 1% for the others. The indexing rate gets its share twice: on the hutch's sample and on the centre's.
 STANDARDS = {
-    "hit_rate": Standard(odds=25.0, effect=0.7, is_aimed=True),
-    "index_rate": Standard(odds=800.0, effect=0.7),
-    "yield": Standard(odds=400.0, effect=0.7),
-    "resolution": Standard(odds=200.0, effect=0.15, higher_is_better=False),
+    "hit_rate": Standard(odds=1 / SHARES["hit_rate"], effect=0.7, is_aimed=True),
+    "index_rate": Standard(odds=1 / SHARES["index_rate"], effect=0.7),
+    "yield": Standard(odds=1 / SHARES["yield"], effect=0.7),
+    "resolution": Standard(odds=1 / SHARES["resolution"], effect=0.15, higher_is_better=False),
 }
-# Once one of its two factors has been called, the move has an effect or the verdict is false already. Yield then
-# inherits the hit rate's share.
-YIELD_AFTER_A_FACTOR = Standard(odds=1 / 0.0425, effect=0.7, is_aimed=True)
+YIELD_AFTER_A_FACTOR = Standard(odds=1 / YIELD_SHARE_AFTER_A_FACTOR, effect=0.7, is_aimed=True)
 
 # Swapping a share of the crystals for any others moves their median by about this many spreads, times that share.
 MEDIAN_SHIFT = 1.25

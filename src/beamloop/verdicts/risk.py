@@ -2,6 +2,27 @@
 
 ALLOWED = 0.05
 
+# The verdict. See journal/ordinary-changes.md.
+#
+# A metric is called at odds of 1 / its share. On a jet that is like one of the filters', that bounds the chance of a
+# false call, however often anyone looks. The hit rate comes first, and yield mostly errs together with it.
+SHARES = {"hit_rate": 0.04, "index_rate": 0.00125, "yield": 0.00125, "resolution": 0.005}
+TESTED_TWICE = ("index_rate",)  # On the hutch's sample and on the centre's, whose errors differ.
+# Once one of its two factors has been called, the move has an effect or the verdict is false already.
+YIELD_SHARE_AFTER_A_FACTOR = SHARES["hit_rate"] + SHARES["yield"]
+# All tags together, until the verdict on all frames or a changed contrast shows that the move had an effect.
+TAGS_SHARE = 0.00125
+#
+# Three risks lie outside that sum, since no odds bound them. They are taken only where the jet or the knob does
+# something new, and `benchmarks.verdicts` measures that all together stay within `ALLOWED` on each jet.
+# 1. What the jet did unwatched, during a long move or a wait. That is drawn once, so a plain bound on it is valid.
+GAP_RISK = 0.015
+# 2. The first upset that holds, of a knob that has earned trust. Whatever the chance of an upset at each move, and
+#    however long the shift, at most this share of its moves are such. `knob_memory` has the two counts that ensure it.
+FIRST_UPSETS_SHARE = 0.03
+# 3. A move that makes the jet rough, or upsets it smoothly. `moves` fears both in full for a shift's first moves and
+#    after each that did so. After n calm moves the fears are less, but such a move is then at most one in n + 1.
+
 # The quick statement (`so_far`). See journal/quick-statement.md.
 #
 # A metric has left its band when it lies this many deviations from what the jet would have given. On a jet whose

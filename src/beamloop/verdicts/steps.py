@@ -22,9 +22,6 @@ SHORTEST_PART_S = 0.25
 MOST_STEPS = 12  # That one fit adds.
 # Before a shift has shown how often its jet steps, it counts as having had this many steps in this time.
 PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
-# What the jet did unwatched is drawn once, however often the verdict is looked at, so a plain bound on it is valid.
-# The jet exceeds that bound with this chance.
-GAP_RISK = 0.015
 # The counting noise of a slice is worked out from its neighbours, within this time or as far as it takes to find this
 # many events.
 LOCAL_S, LOCAL_EVENTS = 0.5, 60

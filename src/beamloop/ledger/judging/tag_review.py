@@ -21,12 +21,10 @@ from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence, pack, unpack
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.reversals import RARE_CHANCE
+from beamloop.verdicts.risk import ALLOWED, TAGS_SHARE
 from beamloop.verdicts.shift_evidence import Part, ShiftEvidence
 from beamloop.verdicts.tag_tally import sent_with, with_own_loss
 
-# Until the verdict on all frames or a changed contrast shows that the move had an effect, a tag's verdict needs
-# this further factor on its odds.
-UNAIDED_ODDS = 20.0
 # The tags of an older open epoch are weighed again only once its frames or outcomes have grown by this share.
 YOUNG_S, WORTH_WEIGHING = 10.0, 0.03
 TAGS_A_LOOK = 2  # Of an open epoch, so that many tags do not hold up its result.
@@ -119,7 +117,7 @@ class TagReview:
             has_changed(old, new, len(names) - 1)
             for old, new in zip(earlier.ratios, later.ratios, strict=True)
         )
-        strictness = len(names) * (1.0 if has_effect else UNAIDED_ODDS)
+        strictness = len(names) * (1.0 if has_effect else ALLOWED / TAGS_SHARE)
         return {
             name: replace(
                 self._history.verdict(
