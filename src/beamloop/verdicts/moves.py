@@ -20,8 +20,9 @@ from beamloop.verdicts.wander import CRYSTALS, JET, SLOW_WANDER_S
 
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
 ROUGHER = 1.6
-# That any jet turns rough at its own pace, and that a calm one turns rough and slow.
-ROUGH_FEAR, SLOW_FEAR = 0.02, 0.1
+# That the jet turns rough and slow. Without it, 8% of first such moves are called, against 3%. A jet that turns rough
+# and stays fast shows that within the least wait, and needs no fear.
+SLOW_FEAR = 0.1
 # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts. With a drift or a slow
 # wander of this size the fear of an upset is halved, and `knob_memory` has to learn it from the moves.
 STRONG_DRIFT = 0.16
@@ -104,8 +105,8 @@ def _priors(*packed: bytes) -> list[Beliefs]:
     habits = upsets.reshape(3, -1, 1)
     learned, shape = habits / (1 - habits.sum(axis=1, keepdims=True)), (len(_TO_ROUGH), -1)
     rough = (_TO_ROUGH.T @ jet.reshape(shape)).ravel()
-    slow = (_TO_SLOW.T @ (jet.reshape(shape) * (_SIZE < ROUGH_SIZE)[:, None])).ravel()
-    unchanged, feared = JET.after_move(jet), ROUGH_FEAR * rough + SLOW_FEAR * slow
+    slow = (_TO_SLOW.T @ jet.reshape(shape)).ravel()
+    unchanged, feared = JET.after_move(jet), SLOW_FEAR * slow
     usual = USUAL[:, None] + learned[0]
     wary = usual * (unchanged + feared) + (FEARS - USUAL)[:, None] * _HAS_NO_DRIFT * unchanged
     found = [Beliefs(usual * (unchanged + EXPECTED_SHARE * feared), wary, wary + usual * rough)]
