@@ -6,7 +6,7 @@ from itertools import permutations
 import pytest
 
 from beamloop.verdicts.knob_memory import NO_KNOB, KnobMemory, Move
-from benchmarks.verdicts.cases import SHIFT_SPEED
+from benchmarks.verdicts.cases import ODD_TRUST, SHIFT_SPEED
 from benchmarks.verdicts.direct import DirectShift
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
@@ -51,3 +51,9 @@ def test_a_return_that_a_longer_look_no_longer_shows_is_forgotten_unless_it_was_
         for account in accounts:
             memory.learn({NO_KNOB: {1: account}})
         assert memory.upset_s([NO_KNOB], 2) == upset_s
+
+
+def test_a_smooth_upset_that_ends_soon_after_the_least_wait_is_learnt():
+    (case,) = (it for it in ODD_TRUST if it.name == "sinks to half by 0.7 s, and back")
+    changes = play(replace(case, changes_a_run=16, declared_s=None), run=3, seed=11, direct=True)
+    assert not any(change.wrong for change in changes)

@@ -16,6 +16,7 @@ from beamloop.verdicts.levels import HORIZON_S, Levels, Noise, Stretch
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.upset import UNSETTLED_S
 from beamloop.verdicts.wander import CRYSTALS, JET, Series
 
 WATCHED_SLICES = 6000  # A long epoch keeps all of its first so many slices, which last five minutes.
@@ -74,7 +75,7 @@ def find_jumps(
             border = math.exp(before[metric] + (1 - GONE_BACK) * size)
         back = _first_return(series, border, size, steps, settled)
         sudden = any(abs(cut - back) <= settled / 2 for cut in cuts)
-        if not back or (back < settled and not sudden):  # The filters allow for so short a smooth upset.
+        if not back or (back * stay.slice_s < UNSETTLED_S and not sudden):  # No verdict comes so soon.
             jumps.append(Jump(metric))
             continue
         chance = _chance_of_return(metric, beliefs[metric], size, back * stay.slice_s, sudden=sudden)
