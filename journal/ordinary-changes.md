@@ -1,0 +1,47 @@
+# Ordinary changes get a verdict, and fears fade while moves stay calm
+
+## The problem
+
+On 10% over 0.5 s, in shifts of 50 moves with nothing declared, 93% of changes of 1.3 times and 34% of 1.5 times were never called after the tenth move.
+Of twofold ones 5.8% took over 3 s. No move without effect was called there, so the 5% was going unused.
+
+## Method
+
+Each look of about 4,500 moves was recorded as the density of its estimate under each fear and each kind of change. Any weights could then be tried at once.
+The record is of the hit rate alone, with 240 to 360 changes and 300 first moves a cell. Seeds 11, 12, 21 and 22 were used for tuning. docs/verdicts.md has seed 835561.
+
+| By itself | Twofold later than 3 s | 1.5; 1.3 times called | Drifting, unwaited, later than 5 s | False: first rough and slow; first dip of 3 s |
+|---|---|---|---|---|
+| As it was | 1.9% | 79%; 19% | 12.7% | 3.3%; 1.0% |
+| No weight on twofold | 11.7% | 100%; 82% | 23.1% | 4.0%; 0.3% |
+| A quarter of the weight on ordinary changes | 1.7% | 99%; 68% | 10.7% | 3.3%; 1.3% |
+| A tenth of the fears | 0 | 97%; 42% | 7.7% | 8.3%; 18.7% |
+| No fear of a rough, slow jet | 0.8% | 94%; 31% | 8.6% | 8.3%; 1.0% |
+| No fear of a decay over 3 s | 1.1% | 84%; 24% | 10.9% | 4.0%; 3.3% |
+| No fear of a hold of 2 s | 1.9% | 82%; 21% | 11.2% | 3.7%; 4.7% |
+| No fear of a jet that turns rough at its own pace | 1.9% | 79%; 19% | 12.1% | 3.3%; 1.0% |
+
+The whole rule on another seed had 5.6% of twofold changes late where the record had 1.7%. The densities agreed when compared, and the cause was not found.
+
+## What was taken
+
+- **13% of the weight lies on ordinary changes**, from 4%. A quarter called more of them, but made a twofold and a tenfold change of two tests late.
+- **Fears fade** as (5 / n)² after n calm moves in a row, down to a tenth. That took late twofold changes from 5.6% to 0.6% of 540. The count is the shift's, not a knob's.
+  The price is that the first surprise after 20 calm moves is called 16 to 26% of the time. It is one move in over twenty, and restores the fears.
+- **Five calm moves earn a knob's trust**, not ten. Move 6 alone is a first upset with a chance of up to 6.7%, but under 3% of any shift's moves are.
+- **Yield is not asked to rule out the fears again** once the hit rate has, unless the indexing rate went the other way. Its gain was not measured by itself.
+- **A smooth return that a longer look no longer shows is forgotten.** Waits in vain on 38% over 18 s went from 28% to 25%, which is within the noise. False verdicts rose by 0.1 point at most.
+- **One fear of a rough jet**, for every jet, in place of two. A first move from 30% to 50% over 3 s is called 15 times in 300, against 17. On 30% over 0.5 s, 38% of 150 twofold changes are later than 5 s, against 31%.
+- **Smooth returns from 1.2 s on are learnt**, not from 2.5 s. The final sweep found 12.8% false on a jet that sinks to half by 0.7 s. The old rule had the fault too (7 in 150, against 10).
+  Then 0 of 540 were false. The other figures in docs/verdicts.md are from before this last change, which only adds waits.
+- The shares added up to 5.25% with the tags. Yield alone and the tags now have 0.125% each.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Fading on any jet | On drifting jets a knob with some smooth upsets gave 5.2% and 6.1% false, against 3.3% and 4.6%. A stay there cannot show an upset, so it now earns nothing |
+| Restoring the fears at each return as well | Still 4.3% and 5.3% |
+| Judging returns by their mean chance; by a Poisson tail | Waits in vain on 38% over 18 s fell from 11% to 4%; 2.5%. But 78%; 91% of idle moves of a mixed knob went without a wait, against 62%, and that jet is near 5% already |
+
+So 90% in 5 s on the drifting jet stays missed. Sham moves are not used: they show what the jet does alone, and the time goes to what a move may do.
