@@ -63,6 +63,6 @@ that one node falls short and that they do not. Listing several was made safer, 
 | The number follows from the cores, and no folder is left unread when they change | The operator lists them | `up` adds its machine's further logs to the list of members, which only moves forwards. Each needs two ports |
 | `node`, `status`, `retire`, export and alarms speak of the machine | They name each node | A field that names the node to which a log belongs |
 | Two copies never share a machine | They do while no other machine accepts copies | Refuse that between the logs of one node, which no earlier cluster has |
-| A lost store is rebuilt while a machine is dead | That waits for all nodes but one, and so does a user's metric | The rule above makes a node's logs dispensable together |
+| A lost store is rebuilt while a machine is dead | That waits for all nodes but one | The rule above makes a node's logs dispensable together |
 | A lane spreads over its machine's logs | Lane n prefers node n, so a machine needs a lane for each log | |
 | 16 machines of four logs | The ledger took 0.64 of a core with 64 edge nodes at 60% hits, in an earlier release | |
