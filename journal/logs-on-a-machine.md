@@ -51,6 +51,8 @@ that one node falls short and that they do not. Listing several was made safer, 
   Now the same machine is used only when no other accepts copies, by its last poll. The price is that when one of two machines
   loses its power, saving waits for that poll: under 1.5 s. With three machines it is under 0.3 s. Refusing such copies outright was rejected, since those clusters would
   stop saving where they now go on.
+- **A dead machine's nodes were tried one after another.** With 16 machines of four, the slowest save took 0.52 s in virtual time. Now a
+  machine with a stopped node comes after others that are as far away, and it takes 0.16 s. With one node on each of three machines it is 0.18 s.
 - **Seeds from 4,000,000** have up to three edge or archive nodes on a machine. One machine loses its power amid the other faults. Later one
   of each tier loses all its disks, and every agent and ledger restarts while it is away. With placement made blind to machines, the
   check found 469 batches on one machine alone. Seed 4000011 once missed the 5 s limit for naming a dead lane, on an earlier tree. The

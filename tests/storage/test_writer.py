@@ -7,6 +7,7 @@ import pytest
 from beamloop.config.cluster import Node
 from beamloop.sim.virtual import World
 from beamloop.storage.service import Storage
+from beamloop.storage.writer import ASK_EVERY_S
 from tests.storage.site import records_for
 
 
@@ -87,6 +88,23 @@ def test_saving_goes_on_when_a_machine_of_several_nodes_loses_its_power(machines
 
     assert tier.world.run(story()) < within_s
     assert bool(tier.storages["edge1"].log.batches) == ("c" not in machines)
+
+
+def test_a_dead_machine_of_four_nodes_delays_a_save_no_more_than_one_node_does():
+    def longest_s(machines):
+        tier = Tier(len(machines), machines)
+
+        async def story():
+            await tier.start()
+            await tier.save_for(0.2)
+            for node in (it for it in tier.nodes if it.machine == "b"):
+                tier.world.power_loss(node.name)
+            return await tier.save_for(2)
+
+        return tier.world.run(story())
+
+    # A late copy is judged every ASK_EVERY_S. Each further node that is tried costs three times that.
+    assert longest_s("aaaabbbbcccc") < longest_s("abc") + ASK_EVERY_S
 
 
 def test_repair_does_not_add_to_copies_that_are_merely_slow():

@@ -136,13 +136,15 @@ class Peers:
         elsewhere = [peer for peer in peers if self._separations[peer.node.name][1]]
         if any(peer.accepting for peer in elsewhere):
             peers = elsewhere
+        doubtful = {machine_of(peer.node) for peer in peers if peer.stopped}  # Each may have died whole.
 
-        def merit(peer: Peer) -> tuple[bool, bool, bool, tuple[bool, ...], bool]:
+        def merit(peer: Peer) -> tuple[bool, bool, bool, tuple[bool, ...], bool, bool]:
             return (
                 peer.accepting,
                 peer.takes_rows,
                 not peer.stopped,
                 self.separation(peer),
+                not doubtful or machine_of(peer.node) not in doubtful,
                 now >= peer.shunned_until,
             )
 
