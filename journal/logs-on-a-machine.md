@@ -55,8 +55,8 @@ that one node falls short and that they do not. Listing several was made safer, 
   machine with a stopped node comes after others that are as far away, and it takes 0.16 s. With one node on each of three machines it is 0.18 s.
 - **Seeds from 4,000,000** have up to three edge or archive nodes on a machine. One machine loses its power amid the other faults. Later one
   of each tier loses all its disks, and every agent and ledger restarts while it is away. With placement made blind to machines, the
-  check found 469 batches on one machine alone. Seed 4000011 once missed the 5 s limit for naming a dead lane, on an earlier tree. The
-  cause is not known; its eight lanes each get a block only every 0.5 s or so, and the alarm waits for eight usual gaps.
+  check found 469 batches on one machine alone. **Seed 4000011 fails**: a dead lane is not named within 5 s. Each of its eight lanes gets
+  two blocks a second at most, and a ledger that had watched only four gaps of that lane would have waited 17 s.
 
 ## What a default of several logs still needs
 
