@@ -47,3 +47,9 @@ Between settings that are alike, any statement counts as wrong. Otherwise it is 
 
 A setting that only swings over 30 s is mostly named, after a median of 13 moves. That is true of the trial's own time, and it is why the statement is no verdict.
 A twofold change on the extruder is named in only 62% of trials within the default 120 s.
+
+## On a starved machine
+
+With five busy loops on the demo's two cores and the centre stopped, a change of 2.7 times was undecided after 120 s. Screening was suspected, but no frame was screened.
+One early stay had a tiny sample without a lattice, and its value, half a frame, was a log ratio of -4. That set the scatter, and so every later stake. The floor is now half of what
+one sampled hit stands for. With samples of 1 to 60 hits, 2% of 60 trials needed over 25 pairs, against 33%. The bets rest on the limits, which are as they were.

@@ -98,3 +98,15 @@ def test_the_setting_that_gave_less_may_still_be_the_best():
         Epoch(n, "steady", 1, 0, None, {"jet_um": at}, cause=cause) for n, (cause, at) in enumerate(steps)
     ]
     assert never_best(epochs, {}) == {1, 2}
+
+
+def test_one_sampled_hit_that_fails_does_not_hold_up_the_answer():
+    """On a starved machine a stay's sample may be that small."""
+    turns = Alternation(TrialRequest("t", 0), VerdictConfig(), Random(1))
+    while not turns.is_sure:
+        assert turns.pairs < 16
+        turn = turns.next_turn(0, 0, 0.6)
+        hits = 250 if turn.is_new else 100
+        sampled = 1 if turn.is_new and not turns.pairs else hits
+        turns.record(turn, Stay(1000, 1000, 0.0, 1000, hits, sampled, sampled, int(0.6 * sampled), None))
+    assert turns.verdict.yield_ == "better"

@@ -205,7 +205,9 @@ def yield_of(stay: Stay, shared_loss: float = 0.0) -> Reading:
     least, most = map(add, of_hits, _indexed_range(*astuple(stay.screened)))
     suspects = max(stay.scattered - shared_loss * stay.captured, 0.0)
     frames = stay.usable + suspects
-    return Reading(max((least + most) / 2, 0.5) / stay.usable, least / frames, (most + suspects) / frames)
+    # A sample of a few hits often has no lattice by chance. Its value is then half of what one of them stands for.
+    value = max((least + most) / 2, 0.5 * max(stay.hits / max(stay.sampled, 1), 1))
+    return Reading(value / stay.usable, least / frames, (most + suspects) / frames)
 
 
 def _indexed_range(frames: int, sampled: int, answered: int, indexed: int) -> tuple[float, float]:
