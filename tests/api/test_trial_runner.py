@@ -462,3 +462,42 @@ def test_a_successor_makes_the_last_move_of_a_quick_trial_whose_process_has_died
         assert (bench.positions[-2:], bench.map.current.cause) == ([0.0, 5.0], "try-t-kept")
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("quick", [True, False])
+def test_a_cancellation_between_the_answer_and_the_last_move_takes_it_back(bench, quick):
+    async def story():
+        bench.ledger.gain = 2
+        await bench.begin(quick=quick)
+        submit = bench.services.steering.submit
+
+        async def cancelled_at_the_end(command, sender):
+            if command.withdraw:
+                await bench.cancel()
+                await asyncio.sleep(0.5)
+            return await submit(command, sender)
+
+        bench.services.steering.submit = cancelled_at_the_end
+        assert await bench.ended(120) == ("cancelled", "old")
+        assert not [it for it in bench.map.epochs if it.cause.endswith(("won", "kept"))]
+
+    bench.run(story)
+
+
+def test_the_report_waits_for_results_that_are_behind(bench):
+    async def lag(ledger):
+        seen = []
+        for version in range(2, 1000):
+            seen.append(ledger.result(bench.map.current))
+            ledger.paused = replace(seen[max(len(seen) - 40, 0)], version=version)
+            await asyncio.sleep(0.1)
+
+    async def story():
+        await bench.at_new()
+        lagging = asyncio.create_task(lag(bench.ledger))
+        await bench.cancel()
+        await bench.until(lambda: bench.trial.state == "ended", 30)
+        assert bench.ledger.held().epoch == bench.trial.epoch
+        lagging.cancel()
+
+    bench.run(story)

@@ -21,14 +21,15 @@ from beamloop.control.instrument import Setting
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Command, Reply
 from beamloop.model.epochs import Epoch
-from beamloop.model.trials import END, TO_THE_WINNER, Ending, Side, Trial, command_id
+from beamloop.model.trials import BACK, END, TO_THE_WINNER, Ending, Side, Trial, command_id
 
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
 ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
 CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take.
 STOP_AGAIN_WITHIN_S = 5.0  # It opens an epoch, which the report is to name.
-RESULTS_WITHIN_S = 1.0  # The report waits so long for the results to show its epoch.
+# The report waits so long for the results to show its epoch, unless they stand still for the second of these times.
+RESULTS_WITHIN_S, RESULTS_STILL_S = 10.0, 2.0
 UNVOUCHED = "The agent could not vouch for the setting for a moment."
 _UNDECIDED = "The cluster could not decide a move in time."
 
@@ -156,6 +157,9 @@ class TrialRunner:
             here = await self._at_rest()
             if self.course.has_won or not self.course.may_move:
                 return
+            if last.name != BACK and (asked := self._store.end_request(self._request.id)):
+                self.trial = replace(self.trial, ending=asked.ending, reason=asked.reason)
+                last = LastMove(BACK, "old")
             # A move to the winner is sent even if the knobs are there: it tells the ledger which setting has lost.
             if last.name != TO_THE_WINNER and self.course.kept(here) == last.side:
                 return
@@ -212,11 +216,8 @@ class TrialRunner:
         except TimeoutError:
             self.trial = replace(self._progress(), state="ended", kept="unknown")
             here = await self._give_permit_back()
-        feed, trial = self._services.feed, self._progress()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(RESULTS_WITHIN_S):
-                while (shown := feed.held()) and shown.epoch < here.number:
-                    await feed.news(POLL_S)
+        trial = self._progress()
+        await self._wait_for_results(here.number)
         kept = self.course.kept(here)
         self.trial = replace(trial, state="ended", kept=kept, setting=here.setting, epoch=here.number)
         while True:
@@ -224,6 +225,17 @@ class TrialRunner:
                 await self._save()
                 return
             await asyncio.sleep(POLL_S)
+
+    async def _wait_for_results(self, epoch: int) -> None:
+        """On a busy machine they may be seconds behind the knobs. A ledger that is down must not hold up the report."""
+        feed, now = self._services.feed, self._host.now
+        version, began_s, changed_s = -1, now(), now()
+        while (shown := feed.held()) and shown.epoch < epoch:
+            if shown.version != version:
+                version, changed_s = shown.version, now()
+            if now() > min(began_s + RESULTS_WITHIN_S, changed_s + RESULTS_STILL_S):
+                return
+            await feed.news(POLL_S)
 
     async def _give_permit_back(self) -> Epoch:
         """Returns where the knobs then come to rest."""
