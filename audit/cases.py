@@ -157,6 +157,7 @@ CASES |= {
         "seconds": 35,
         "edge_gib": 0.03,
         "raw_lane": True,
+        "lane_mb": 8,  # A raw lane is given its records back, and would otherwise outwait the trouble too.
         "expect": "refusals",
     },
     # The same with lanes that all reduce. They must keep their records until the disks have room.
