@@ -30,6 +30,8 @@ Runs of 40 to 300 moves are only good to a few points. Some rules went in togeth
 | An extruder at 300 Hz with runs of four frames: 6.7%. One crystal that failed to index made both factors low, and their errors do not add in squares there | The yield must also pass by the plain count of crystals that were due | 3.8% |
 | The recorded run LG36 (120 Hz, empty for up to 2 s): 6.9%. Shams score an empty spell a little lower than the real statistic does | No fall on a jet whose deviation is over 0.5 | 0% |
 | `gone_back` for 5% of lasting changes of 1.3 times, at 3.4 deviations | The return must exceed 0.1 by 3 deviations | 1.0% of 200 |
+| Real processes on busy cores: twofold changes never stated, though idle cores gave 10 of 10. Outcomes came 3 s late, by when any upset might have outlasted the stay of 8 s before, so an undo was withheld | The yield is spared that test once the hit rate has passed it in the same direction | A test in virtual time |
+| The same run: samples of a few hits, all failed, scored over 4 deviations. Limits are exact at 3.3, and none of four scores 3.1 where 2.2 is right | No fall unless seven crystals were due in the sample | A test in virtual time |
 
 The first-half and young-shift rules cost speed: 1.3 times within 5 s fell from 89% (300 moves) to 83% (1,200), against a target of 85%, while wrong statements on the calm jet
 fell from 2.7% to 1.4%. A lower floor would spend that slack, but other jets stand at 3 to 4% already, so it was left.

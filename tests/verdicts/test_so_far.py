@@ -14,7 +14,9 @@ from beamloop.verdicts import risk
 from beamloop.verdicts.headline import TOO_EARLY, with_likely_change
 from benchmarks.verdicts import so_far
 from benchmarks.verdicts.cases import Case
+from benchmarks.verdicts.centre import BUILT_IN
 from benchmarks.verdicts.direct import DirectShift
+from benchmarks.verdicts.shift import Shift
 from benchmarks.verdicts.so_far import CALM, OddJet, behind, odd, play
 from tests.ledger import hutch as hutch_module
 from tests.ledger.hutch import RATE_HZ, Hutch
@@ -170,3 +172,30 @@ def test_a_few_slow_crystals_that_fail_to_index_are_no_fall_of_the_yield():
 def test_an_empty_spell_of_a_very_rough_jet_is_no_fall():
     rough = odd(hit_prob=0.1, sigma=0.9, tau_s=1.5)
     assert history(shift_after(*[rough] * 4), replace(rough, upset=-20, upset_shape="holds", seconds=1)) == []
+
+
+def test_an_undo_is_stated_of_the_yield_though_its_outcomes_come_late():
+    shift = Shift(BUILT_IN, 0, 2000, at_hutch=False, every_look=True, declared_s=None)
+    shift.watching = False
+    for setting in replace(USUAL, seconds=40), replace(USUAL, hit_prob=0.1, seconds=8):
+        list(shift.run(setting))
+    shift.watching = True
+    shift.centre.indexer = replace(BUILT_IN, link_down_s=(0.0, 0.0))  # For the first 3 s of the stay.
+    ((call, told_s, _),) = history(shift, replace(USUAL, seconds=5))
+    assert call == "higher" and 3 < told_s < 4
+
+
+@pytest.mark.parametrize("sampled", [4, 6])
+def test_a_starved_hutchs_few_hits_that_all_fail_are_no_fall_of_the_yield(sampled):
+    """With half of all hits indexed, four fail together for 6% of the moves."""
+    shift = Shift(replace(BUILT_IN, slots=0), 0, 2000, every_look=True, declared_s=None)
+    list(shift.run(USUAL))
+    rounds, move_s = iter([sampled]), shift.now_s
+
+    def one_small_round(_):
+        if shift.now_s > move_s + 0.9 and (room := next(rounds, 0)):
+            shift.hutch.note(*shift.hutch.choose(room), [np.nan] * room)
+
+    shift._index_at_hutch = one_small_round
+    assert history(shift, replace(USUAL, seconds=2)) == []
+    assert shift.hutch.findings(2).result.hits_sampled == sampled

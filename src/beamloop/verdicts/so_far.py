@@ -39,6 +39,9 @@ ANY_STEP = math.log(2)  # Any jet may make a step of this size, before the shams
 FRESH_START_S2 = 20.0
 # A jet with a larger deviation runs empty now and then, and on the log scale no band holds that.
 ROUGHEST_FOR_A_FALL = 0.5
+FEWEST_DUE = (
+    7.0  # Crystals, in the sample that has been indexed. All fail by chance once in a thousand times.
+)
 # A shorter stay may have ended during the upset that its own move made. So may one that is shorter than this many
 # times the age of the next, or than its verdict had to wait.
 UPSET_S, UPSET_AGES = 7.0, 3.0
@@ -94,12 +97,14 @@ def state(
         # The end of an earlier move's upset is not this move's doing. So the rate must also have left the levels that
         # it had before any such move.
         reach_s = stay.age_s * (YOUNG_UPSET_AGES if shams.seconds < YOUNG_S else UPSET_AGES)
+        # A yield whose outcomes come late is spared that, if its hit rate passed it while the stay was younger.
+        led = {"yield": signs.pop("yield")} if signs.get("yield", 0) == _SIGNS.get(last.hit_rate.call) else {}
         while (
             signs and _may_be_upset(earlier[-1], earlier[0].gap_s, reach_s) and (older := next(befores, None))
         ):
             earlier.append(older)
             signs = dict(signs.items() & _outside(stay, older, _ratios(stay, older), shams, signs).items())
-        for metric, sign in signs.items():
+        for metric, sign in (signs | led).items():
             if _began_at_the_move(stay, metric, ratios[metric].log_value):
                 statements[metric] = Statement(
                     "higher" if sign > 0 else "lower", round(stay.evidence.seconds, 2)
@@ -158,20 +163,23 @@ def _outside(
         is_sure = is_known or (abs(deviations(ratio, variance, ANY_STEP)) > bar and bar**2 * variance < 1)
         is_sure &= ratio.log_value > 0 or variance < ROUGHEST_FOR_A_FALL**2
         if metric == "yield":
-            is_sure &= _counted_deviations(stay.evidence, ratio.log_value) > bar
+            is_sure &= _counted_deviations(stay, ratio.log_value) > bar
         if is_sure and abs(deviations(ratio, variance)) > bar * widening:
             signs[metric] = math.copysign(1.0, ratio.log_value)
     return signs
 
 
-def _counted_deviations(evidence: Evidence, change: float) -> float:
-    """Of a change of the yield, by the plain count of crystals that were due.
+def _counted_deviations(stay: Stay, change: float) -> float:
+    """Of a change of the yield, by the plain count of crystals that were due. Zero for a fall in too small a sample.
 
     With a handful of hits, the errors of the yield's two factors are so skewed that their sum understates its own.
     """
-    mean, repeat = evidence.mean, evidence.lessons.repeat
+    mean, repeat = stay.evidence.mean, stay.evidence.lessons.repeat
     old = math.exp(mean.estimates["yield"].log_value - change)
     due = mean.frames * old / max(1 - old, 0.02) * (1 - repeat) / (1 + repeat)
+    answered, hits = (int(stay.tallies[it].sum()) for it in ("answered", "hits"))
+    if change < 0 and due * answered < FEWEST_DUE * hits:
+        return 0.0
     return math.sqrt(2 * due * max(1 + math.exp(change) * (change - 1), 0.0))
 
 
