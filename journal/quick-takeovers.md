@@ -36,3 +36,9 @@ The stand-in logs save nothing, so almost no result became final, which also cos
 published 13,500 older epochs with counts that were still too low, since a commit renews six. None was too high.
 A checkpoint syncs one file for each epoch, and a restart at 21,000 epochs took 15 s. Catching up on thousands of
 epochs at once is quadratic, in `reference_of` and `young_books`. A takeover after a gap in the terms still scans the store.
+
+## A deposed ledger's results
+
+One of 17 random schedules of slow, paused and cut-off ledgers showed a `final` result of 160 frames turn `open` with 153. A ledger that had lost the lease went on numbering
+results, above its successor's versions, which it heard. So it kept its own older result in place of the published one, and wrote that when it led again. A result that has more
+of any count that never falls now outranks one with a higher version.

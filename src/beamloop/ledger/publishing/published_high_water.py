@@ -129,6 +129,24 @@ def _counts_above(new: Result, old: Result) -> Result:
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 
 
+def _is_further(result: Result, other: Result) -> bool:
+    """Whether `other` would be a step back from `result`.
+
+    Versions do not tell. A deposed ledger goes on numbering results that it never publishes, beside its successor's.
+    """
+
+    def rising(it: Result) -> tuple[int, ...]:
+        edge, remote = it.edge, it.remote
+        frames = edge.coverage.captured, edge.coverage.included, remote.coverage.included, edge.disputed
+        hits = edge.hits + edge.disputed, remote.hits_refined + edge.disputed
+        return *frames, *hits, it.indexing.version, it.state != "open"
+
+    own, others = rising(result), rising(other)
+    if own == others:
+        return result.state == "final" != other.state and result.indexing == other.indexing
+    return any(a > b for a, b in zip(own, others, strict=True))
+
+
 def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
     pairs = (
         (_window_after_disputes(a, b.disputed), _window_after_disputes(b, a.disputed))
@@ -212,7 +230,7 @@ class PublishedHighWater:
 
     def _hear_result(self, key: str, result: Result) -> None:
         known = self.result(result.epoch)
-        if known is None or result.version > known.version:
+        if known is None or result.version > known.version or _is_further(result, known):
             self.values[key] = msgspec.msgpack.encode(result)
             self.version = max(self.version, result.version)
             self.newest_epoch = max(self.newest_epoch, result.epoch)
