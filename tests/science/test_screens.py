@@ -11,14 +11,16 @@ from scipy.spatial.transform import Rotation
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.model.entries import Mark
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import SCREENING, Epoch
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
+from beamloop.model.results import Verdict
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
 from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
 from beamloop.science.reduction.history import Artefacts
 from beamloop.science.screening.screening import Finding, Screener
+from beamloop.verdicts.comparability import NOT_COMPARABLE, Indexed, as_far_as_alike, comparable
 from tests.control.bench import Bench
 from tests.science.frames import PHOTON_EV, add_spots, detector, numbered, scattered, water
 
@@ -219,13 +221,21 @@ def test_an_epoch_that_was_stored_before_the_rules_changed_keeps_its_hits(rng, s
     )
 
 
-def test_an_experiment_that_began_before_the_rules_changed_keeps_them_across_a_move(monkeypatch):
-    monkeypatch.setattr("beamloop.control.agent.sequencer.SCREENING", msgspec.UNSET)
+@pytest.mark.parametrize("earlier", [msgspec.UNSET, 1])
+def test_an_older_experiment_takes_the_new_rules_and_no_verdict_is_made_of_that(monkeypatch, earlier):
+    monkeypatch.setattr("beamloop.control.agent.timeline.SCREENING", earlier)
     bench = Bench()
 
     async def story():
         monkeypatch.undo()
-        assert (await bench.change(set={"jet_um": 5.0})).screening_rules == 0
+        epochs = bench.map.current, *[await bench.change(set={"jet_um": it}) for it in (5.0, 6.0)]
+        assert [bench.map.epochs[it.number].screening for it in epochs] == [earlier, SCREENING, SCREENING]
+        old, new, newer = map(Indexed.of, epochs)
+        better = Verdict(0, "better", "better", "better", "better")
+        across = as_far_as_alike(better, old, new)
+        assert across == Verdict(0, headline=NOT_COMPARABLE, detail=across.detail)
+        assert not comparable(old, new, ["hit_rate", "index_rate", "yield"])
+        assert as_far_as_alike(better, new, newer) == better
 
     bench.run(story)
 

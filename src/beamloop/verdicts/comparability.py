@@ -20,6 +20,7 @@ _SCREENED_UNLIKE = (
     "The two were screened for ice and salt with different geometries, so hit rate and indexing rate are not "
     "compared."
 )
+_OTHER_RULES = "The two were screened for ice and salt by the rules of different releases."
 
 
 class Screened(msgspec.Struct, frozen=True):
@@ -28,18 +29,22 @@ class Screened(msgspec.Struct, frozen=True):
     indexing: Indexing = Indexing()
     loaded: str = ""  # The name of the geometry that the edge nodes had.
     is_superseded: bool = False
+    rules: int | None = None  # `Epoch.screening_rules`, if known.
 
     @classmethod
     def of(cls, epoch: Epoch) -> "Screened":
         first, loaded = epoch.at_version(0).indexing, epoch.setup.geometry if epoch.setup else ""
         then, now = ((it.geometry or loaded, it.energy_from) for it in (first, epoch.indexing))
-        return cls(first, loaded, then != now)
+        return cls(first, loaded, then != now, epoch.screening_rules)
+
+    def has_other_rules(self, other: "Screened") -> bool:
+        return len({self.rules, other.rules} - {None}) > 1
 
     def differs_from(self, other: "Screened") -> bool:
         """A new camera length is a move, unless only one of the two has turned out to be wrong."""
         names = {(it.indexing.geometry or it.loaded, it.indexing.energy_from) for it in (self, other)}
         one_was_wrong = len(names) > 1 and self.is_superseded != other.is_superseded
-        return one_was_wrong or _layouts_differ(self.indexing, other.indexing)
+        return one_was_wrong or self.has_other_rules(other) or _layouts_differ(self.indexing, other.indexing)
 
 
 class Indexed(msgspec.Struct, frozen=True):
@@ -66,6 +71,7 @@ class Indexed(msgspec.Struct, frozen=True):
             "indexers": ours.indexer.name and theirs.indexer.name and ours.indexer != theirs.indexer,
             "geometries": _layouts_differ(ours, theirs),
             "cells": self.sample == other.sample and self.cell != other.cell,
+            "screening rules": self.screened.has_other_rules(other.screened),
         }
         return [name for name, it in differs.items() if it]
 
@@ -85,6 +91,8 @@ def cell_name(text: str) -> str:
 
 def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdict:
     """Less what rests on outcomes if those are unlike, and with the reason for all that is left out."""
+    if first.screened.has_other_rules(second.screened):
+        return Verdict(verdict.against, headline=NOT_COMPARABLE, detail=_OTHER_RULES, frames=verdict.frames)
     hits_differ = first.screened.differs_from(second.screened)
     if NO_CELL in (first.cell, second.cell):
         headline = (

@@ -36,7 +36,7 @@ from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import GEOMETRY_KNOBS
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
-from beamloop.model.epochs import SCREENING, Epoch, Watermark
+from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.indexing import Indexer, Reindex
 from beamloop.model.tags import Tagging
 
@@ -457,9 +457,7 @@ class Sequencer:
         epoch = Epoch(
             0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=setup, indexing=indexing
         )
-        # An experiment keeps its rules, or a verdict would put what new ones count down to a move.
-        screening = self.timeline.epoch.screening if self.timeline.epoch else SCREENING
-        epoch = replace(epoch, tagging=head.tagging, screening=screening, by_hand=by_hand)
+        epoch = replace(epoch, tagging=head.tagging, by_hand=by_hand)
         self.timeline.begin(epoch)
         self.catalogue.note(epoch)
         if head.move and GEOMETRY_KNOBS.intersection(head.move.targets):

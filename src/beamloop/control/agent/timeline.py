@@ -13,7 +13,7 @@ from beamloop.control.agent.counter.dating import Dating, Ended
 from beamloop.control.agent.evidence import Counts, Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.instrument import Setting
-from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.epochs import SCREENING, Epoch, Watermark
 from beamloop.model.header import DetectorHeader
 
 MAX_WARNINGS = 8
@@ -73,7 +73,7 @@ class Timeline:
             self.frame = max(self.frame, frame)
 
     def begin(self, like: Epoch) -> None:
-        """End the open epoch at the watermark, and begin one there. Only `like`'s place is ignored."""
+        """End the open epoch at the watermark, and begin one there. `like`'s place and screening rules are ignored."""
         times = self.dating.taking_over(self.epoch if self.open else None, self.frame, self.counts.captured)
         if self.epoch is None and self.frame < self.counts.captured:
             times = self.dating.starting_at(self.frame, self.counts.captured, self._count_ago_s)
@@ -90,6 +90,7 @@ class Timeline:
             end_frame=None,
             frame_times=times,
             leap=False,
+            screening=SCREENING,
             rate_hz=self.dating.rate.measured_hz,
         )
         self.epoch = self._unwritten[number] = self._headers.opened(placed, self.epoch)
