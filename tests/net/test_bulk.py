@@ -15,9 +15,8 @@ from beamloop.model.records import BatchId
 from beamloop.net import wire
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.corruption import corruption_alarms
-from beamloop.net.transport.channel import Tls, TlsChannel
+from beamloop.net.transport.channel import TlsChannel
 from beamloop.net.transport.sockets import path_is_free
-from beamloop.net.transport.tls_loop import CompiledTls
 from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.storage.batch import Batch
 from beamloop.storage.protocol import CopyBatches
@@ -63,11 +62,9 @@ def test_more_than_the_queues_hold_comes_through_in_order_and_a_closed_peer_is_n
     run(story)
 
 
-@pytest.mark.parametrize("compiled", [False, True])
-def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path, monkeypatch, compiled):
+def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path):
     make_credentials(tmp_path / "keys")
     keys, data = Credentials(tmp_path / "keys"), memoryview(np.random.default_rng(0).bytes(20_000_001))
-    monkeypatch.setattr(TlsChannel, "for_large", CompiledTls if compiled else Tls)
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(4) as threads:
         near = TlsChannel(
             socket.create_connection(listener.getsockname()), keys.dialling_tls, listening=False

@@ -53,8 +53,8 @@ from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
 from beamloop.net.large_packets import LargePacketWatch
 from beamloop.storage.commit_times import QUICK_S
-from beamloop.storage.compiled import load_compiled_loops
 from beamloop.storage.second_copies import SecondCopies
+from beamloop.storage.segments.parity import compile_parity
 from beamloop.storage.service import Storage
 
 log = logging.getLogger(__name__)
@@ -401,5 +401,5 @@ def _load_reducer(cluster: Cluster) -> Reduces:
 
     reducer = reducer_for(cluster)
     require_storable(reducer.geometry)
-    load_compiled_loops()
+    compile_parity()
     return reducer

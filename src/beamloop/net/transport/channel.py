@@ -7,9 +7,8 @@ import select
 import socket
 import ssl
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any
 
 _LARGE_BYTES = 32 << 10  # A few TLS records.
 _TURN_BYTES = 4 << 20  # The two directions of a TLS connection take turns.
@@ -65,11 +64,9 @@ class Tls:
 class TlsChannel(Channel):
     """OpenSSL lets one thread at a time use a connection, so each waits for the socket outside a lock."""
 
-    for_large: Callable[[ssl.SSLSocket], Any] = Tls  # See `compile_tls`.
-
     def __init__(self, sock: socket.socket, context: ssl.SSLContext, *, listening: bool) -> None:
         self.socket = self._tls = context.wrap_socket(sock, listening, do_handshake_on_connect=False)
-        self._small, self._turn = Tls(self._tls), threading.Lock()
+        self._steps, self._turn = Tls(self._tls), threading.Lock()
 
     def open(self) -> None:
         self._tls.setblocking(True)
@@ -90,8 +87,7 @@ class TlsChannel(Channel):
         return data
 
     def _move(self, view: memoryview, way: int) -> None:
-        tls = TlsChannel.for_large(self._tls) if len(view) > _LARGE_BYTES else self._small
-        step, ready = tls.read if way == select.POLLIN else tls.write, select.poll()
+        step, ready = self._steps.read if way == select.POLLIN else self._steps.write, select.poll()
         ready.register(self._tls, way)
         while view:
             with self._turn:
@@ -99,14 +95,6 @@ class TlsChannel(Channel):
             if not count:
                 ready.poll(_POLL_MS)
             view = view[count:]
-
-
-def compile_tls() -> None:
-    """From now on, encrypt large packets without the GIL, if this Python allows. It imports numba."""
-    with suppress(ImportError, AttributeError):
-        from beamloop.net.transport.tls_loop import CompiledTls
-
-        TlsChannel.for_large = CompiledTls
 
 
 def _joined(pieces: Sequence[memoryview]) -> list[memoryview]:

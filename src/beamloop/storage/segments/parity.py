@@ -96,7 +96,7 @@ class Parity:
 
 
 def compile_parity() -> None:
-    """From now on, make parity in half the time and without the GIL. It imports numba, which takes a while."""
+    """From now on, make parity in half the time and without the GIL. No other thread may be importing numba."""
     with suppress(AttributeError):  # This build of xxhash hides its code.
         from beamloop.storage.segments.parity_loop import add_pages
 
