@@ -37,21 +37,15 @@ def test_power_loss_drops_what_was_not_synced_and_nothing_else(tmp_path, torn_ta
     assert 100 < sizes["log"] < 1100 if torn_tail else sizes == {"log": 100, "whole": 10}
 
 
-@pytest.mark.parametrize("torn_tail", [False, True])
-def test_power_loss_spoils_what_was_not_synced_in_a_reused_file_and_keeps_what_lies_beyond(
-    tmp_path, torn_tail
-):
+def test_a_torn_power_loss_leaves_holes_in_what_was_not_synced(tmp_path):
     folder, journal = tmp_path / "disk", tmp_path / "journal"
     disk = FaultyDisk(folder, journal, Conditions)
-    disk.replace("old", b"o" * 2_000_000)
-    disk.reuse("old", "log")
     disk.append("log", b"s" * 100)
     disk.sync("log")
     disk.append("log", b"u" * 1_000_000)
-    lose_power(folder, journal, torn_tail, Random(1))
+    lose_power(folder, journal, True, Random(1))
     data = (folder / "log").read_bytes()
-    assert data[:100] == b"s" * 100 and data[1_000_100:] == b"o" * 999_900
-    assert b"\0u" in data if torn_tail else b"u" not in data
+    assert data[:100] == b"s" * 100 and b"\0u" in data
 
 
 def test_a_failing_disk_fails_syncs_and_a_full_one_only_writes(tmp_path):

@@ -1,20 +1,16 @@
-"""Several committers, reused files, and batches that the archive is given from memory."""
+"""Several committers, and batches that the archive is given from memory."""
 
 import asyncio
-import os
+import errno
 from random import Random
 
 import numpy as np
-import pytest
 
+from beamloop.errors import Refused
 from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records
-from beamloop.net.disk import FolderDisk
 from beamloop.sim.virtual import World
-from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
-from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
-from beamloop.storage.segments.spares import Spares
 from beamloop.storage.upkeep.chores import Upkeep
 
 
@@ -64,42 +60,34 @@ def test_the_archive_is_given_new_batches_from_memory_and_older_ones_from_the_di
     run_with_log(story)
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_a_reused_file_shows_every_synced_batch_and_no_old_one_after_a_power_loss(seed):
-    async def story(world, log):
-        disk, upkeep, random = log.host.disk, Upkeep(log), Random(seed)
+def test_a_copy_that_has_a_segment_open_gets_all_of_it_although_it_is_trimmed_meanwhile():
+    async def story(_, log):
+        disk, upkeep = log.host.disk, Upkeep(log)
         for number in range(100):
-            await log.append([batch_of(number, random.choice([150_000, 200_000]))])
+            await log.append([batch_of(number, 200_000)])
+        opened = disk.files[name := min(it for it in disk.files if it.endswith(".segment"))]
+        before = bytes(opened)
         upkeep.hear_archive(log.batches.copy(), log.host.now())
-        tending = log.host.spawn(upkeep.run())
+        log.host.spawn(upkeep.run())
         await asyncio.sleep(1)
-        tending.cancel()
-        trimmed, spares = log.batches - log.whole, sum(it.endswith(".spare") for it in disk.files)
-        for number in range(100, last := 115 + seed):
-            await log.append([batch_of(number, 150_000 if number % 2 else 1000)])
-        assert sum(it.endswith(".spare") for it in disk.files) < spares
-        disk.sync_s = 1.0
-        log.host.spawn(log.append([batch_of(last, 150_000)]))
-        await asyncio.sleep(0.1)
-        world.power_loss("edge")
-        await (again := Log(world.host("edge"))).open()
-        assert trimmed and not trimmed & again.whole and not any(it.endswith(".spare") for it in disk.files)
-        wanted = BatchSet.of(BatchId(Kind.FRAMES, number) for number in range(last)) - trimmed
-        assert len(await again.read(wanted, pixels=True, max_bytes=1 << 30)) == len(wanted)
+        assert name not in disk.files and opened == before
 
-    run_with_log(story, seed, 24 << 20)
+    run_with_log(story, quota_bytes=24 << 20)
 
 
-@pytest.mark.parametrize("case", ["plain", "linked", "unlisted tail"])
-def test_a_file_is_not_reused_if_a_backup_links_it_or_its_index_leaves_bytes_out(tmp_path, case):
-    disk, spares, batches = FolderDisk(tmp_path / "node"), Spares(), [batch_of(n, 200_000) for n in range(3)]
-    segment = files.write(disk, files.segment_name(0, 1), batches[:2])
-    if case == "linked":
-        os.link(disk.folder / segment.name, tmp_path / "backup")
-    if case == "unlisted tail":
-        disk.append(segment.name, *batches[2].stored)
-    spares.limit(disk, 1 << 30)
-    spares.retire(disk, segment, files.read_index(disk, segment.name))
-    assert spares.take(disk, "new") == (case == "plain") == bool(disk.sizes())
-    assert case != "plain" or not list(files.intact_batches(disk.read("new")))
-    assert case != "linked" or len(list(files.intact_batches((tmp_path / "backup").read_bytes()))) == 2
+def test_the_archive_is_not_given_a_batch_before_its_sync_nor_after_that_has_failed():
+    async def story(_, log):
+        batch, log.host.disk.sync_s = batch_of(0, 5000), 0.5
+        await log.read_for_archive([], 1 << 20)
+        sync, log.host.disk.sync = log.host.disk.sync, lambda name: fail(sync, name)
+        appending = asyncio.create_task(log.append([batch]))
+        while not appending.done():
+            await asyncio.sleep(0.1)
+            assert not await log.read_for_archive([batch.header.id], 1 << 20)
+        assert isinstance(appending.exception(), Refused)
+
+    def fail(sync, name):
+        sync(name)
+        raise OSError(errno.EIO, "Input/output error")
+
+    run_with_log(story)

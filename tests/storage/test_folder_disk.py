@@ -50,10 +50,7 @@ def test_short_writes_and_reads_are_carried_on(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("refused", [False, True])
-@pytest.mark.parametrize("reused", [False, True])
-def test_large_appends_of_any_size_bypass_the_cache_unless_that_is_refused(
-    tmp_path, monkeypatch, reused, refused
-):
+def test_large_appends_of_any_size_bypass_the_cache_unless_that_is_refused(tmp_path, monkeypatch, refused):
     disk, random, write, direct, whole = FolderDisk(tmp_path), Random(0), os.write, [], b""
     disk._direct = True
 
@@ -63,17 +60,13 @@ def test_large_appends_of_any_size_bypass_the_cache_unless_that_is_refused(
             raise OSError(errno.EINVAL, "Invalid argument")
         return write(number, data)
 
-    if reused:
-        disk.replace("old", b"o" * 15_000_000)
-        disk.reuse("old", "inner/log")
     monkeypatch.setattr(os, "write", note)
     for sizes in [1 << 20], [5], [72, 0, 700_000, 1], [4000], [9_000_000, 333], [600_000]:
         disk.append("inner/log", *(parts := [random.randbytes(size) for size in sizes]))
         disk.sync("inner/log")
         whole += b"".join(parts)
-        assert disk.read("inner/log") == whole.ljust(15_000_000 * reused, b"o")
-    disk.cut("inner/log")
-    assert disk.read("inner/log") == whole and direct and all(direct)
+        assert disk.read("inner/log") == whole
+    assert direct and all(direct)
 
 
 def test_appending_to_a_file_that_was_deleted_fails(tmp_path):

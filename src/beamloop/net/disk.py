@@ -35,7 +35,6 @@ class FolderDisk:
         self._named: set[str] = set()  # Files whose directory entry is known to be durable.
         # Open from an append until its sync. A descriptor that is opened later can miss a write-back error.
         self._unsynced: dict[str, int] = {}
-        self._ends: dict[str, int] = {}  # Where the next append to each reused file begins.
         self._aligned: list[mmap.mmap] = []  # Buffers for direct writes that are not in use.
         self._devices: dict[int, str] = {}
         self._prepared, self._preparing = False, threading.Lock()
@@ -82,25 +81,16 @@ class FolderDisk:
             if name not in self._named:
                 self._make_folder_of(name)
             # If somebody has deleted the file, a new one would hold these bytes in the wrong place.
-            flags = (
-                os.O_WRONLY | os.O_APPEND * (name not in self._ends) | os.O_CREAT * (name not in self._named)
-            )
+            flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT * (name not in self._named)
             self._unsynced[name] = os.open(self._path(name), flags, 0o666)
         descriptor, pieces = self._unsynced[name], list(map(as_bytes, parts))
-        size_bytes, end = sum(map(len, pieces)), self._ends.get(name)
         try:
-            if end is not None:
-                os.lseek(descriptor, end, os.SEEK_SET)
-            if size_bytes >= DIRECT_FROM_BYTES and self._direct:
-                pieces = self._write_direct(
-                    descriptor, pieces, os.fstat(descriptor).st_size if end is None else end
-                )
+            if sum(map(len, pieces)) >= DIRECT_FROM_BYTES and self._direct:
+                pieces = self._write_direct(descriptor, pieces, os.fstat(descriptor).st_size)
             _write(descriptor, pieces)
         except OSError:
             self._close(name)
             raise
-        if end is not None:
-            self._ends[name] = end + size_bytes
 
     def sync(self, name: str) -> None:
         self._prepare()
@@ -134,35 +124,6 @@ class FolderDisk:
         self._close(name)
         (self.folder / name).unlink(missing_ok=True)
         self._named.discard(name)
-        self._ends.pop(name, None)
-
-    def reuse(self, name: str, new_name: str) -> None:
-        self._prepare()
-        self._make_folder_of(new_name)
-        path = (self.folder / name).rename(self.folder / new_name)
-        self._named.discard(name)
-        self._ends.pop(name, None)
-        if path.stat().st_nlink > 1:
-            raise OSError(errno.EMLINK, f"{name} has another link")
-        for folder in {(self.folder / name).parent, path.parent}:
-            sync_path(folder)
-        self._named.add(new_name)
-        self._ends[new_name] = 0
-
-    def erase(self, name: str, offsets: Sequence[int]) -> None:
-        with (self.folder / name).open("r+b", buffering=0) as file:
-            for page in sorted({offset // PAGE_BYTES for offset in offsets}):
-                if os.pwrite(file.fileno(), bytes(PAGE_BYTES), page * PAGE_BYTES) < PAGE_BYTES:
-                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-            os.fdatasync(file.fileno())
-
-    def cut(self, name: str) -> None:
-        if (end := self._ends.get(name)) is not None:
-            with (self.folder / name).open("r+b", buffering=0) as file:
-                if os.fstat(file.fileno()).st_size > end:
-                    file.truncate(end)
-                    os.fdatasync(file.fileno())
-            del self._ends[name]
 
     def free_bytes(self) -> int:
         return disk_usage(self.folder).free

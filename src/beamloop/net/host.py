@@ -75,19 +75,6 @@ class Disk(Protocol):
 
     def remove(self, name: str) -> None: ...
 
-    def reuse(self, name: str, new_name: str) -> None:
-        """Rename a file, durably. Appends then begin at its start, and overwrite what it holds.
-
-        Until they are synced, a power loss may keep any mixture of old and new. A file that has a second link, such as
-        a backup's, is renamed and then refused.
-        """
-
-    def erase(self, name: str, offsets: Sequence[int]) -> None:
-        """Write zeros over the page in which each of these bytes lies, durably."""
-
-    def cut(self, name: str) -> None:
-        """Drop what a reused file holds beyond what was appended to it, durably."""
-
     def free_bytes(self) -> int: ...
 
     def device(self) -> str:

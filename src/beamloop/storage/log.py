@@ -31,7 +31,6 @@ from beamloop.storage.commit_times import CommitTimes
 from beamloop.storage.segment import ENTRY, Remains, Segment
 from beamloop.storage.segments.catalog import Part
 from beamloop.storage.segments.recent import RecentBatches
-from beamloop.storage.segments.spares import Spares
 from beamloop.storage.segments.volumes import Volumes
 from beamloop.storage.space import Space
 from beamloop.storage.upkeep.precedence import Precedence
@@ -82,7 +81,7 @@ class Log:
         self.remains: dict[BatchId, Remains] = {}  # Of those, for `upkeep.salvage` to take.
         self.keep_remains: Callable[[dict[BatchId, Remains]], None] = lambda _: None  # On a thread.
         self.times = CommitTimes()
-        self.spares, self.recent = Spares(), RecentBatches()
+        self.recent = RecentBatches()
         self._waiting: dict[bool, list[_Append]] = {True: [], False: []}  # By whether they are urgent.
         self._unsettled_bytes = {True: 0, False: 0}  # The same, with those that are being written.
         self._busy: set[int] = set()  # Committers.
@@ -378,7 +377,7 @@ class Log:
         """Returns why they are not durable, or nothing."""
         began, stored_bytes = self.host.now(), segment.stored_bytes
         try:
-            await self.on_disk(self._write, segment, batches, committer > 0)
+            await self.on_disk(self._write, segment, batches)
         except OSError as error:
             self.note_error("write", error)
             log.warning("%s: %s", self.host.name, self.disk_error)
@@ -400,10 +399,8 @@ class Log:
             listener(tables)
         return ""
 
-    def _write(self, segment: Segment, batches: list[Batch], in_a_spare: bool) -> None:
+    def _write(self, segment: Segment, batches: list[Batch]) -> None:
         disk, parts = self.host.disk, [part for batch in batches for part in batch.stored]
-        if in_a_spare and not segment.size_bytes:
-            segment.reused = self.spares.take(disk, segment.name)
         disk.append(segment.name, *parts)
         disk.sync(segment.name)
         if parity := segment.parity:

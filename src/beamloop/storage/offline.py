@@ -27,7 +27,6 @@ def segment_names(folder: Path) -> list[str]:
 def read_segment(folder: Path, name: str) -> Iterator[Stored]:
     """Each intact batch of one of `segment_names`, with every checksum verified."""
     data, _ = mended(FolderDisk(folder), Segment(name, (folder / name).stat().st_size))
-    (folder / name).stat()  # A running node may have trimmed it meanwhile, and begun to write over its file.
     return (Stored(batch.header.id, batch.records(), batch.header.whole) for _, batch in intact_batches(data))
 
 

@@ -1,9 +1,9 @@
 """The files of a log. Every function that takes a disk blocks.
 
-A segment is batches back to back. Only the process that made it appends to it, and its batches never change. Until it
-is sealed, its file may be longer than they are: see `segments.spares`. Its index is written once no more will be
-added, and lists only batches whose sync succeeded. A segment without a good index is scanned. Its parity is worked out
-from memory as it is written, so damage to the file is never taken into it.
+A segment is batches back to back. Only the process that made it appends to it, and it is never cut or
+changed. Its index is written once no more will be added, and lists only batches whose sync succeeded. A
+segment without a good index is scanned. Its parity is worked out from memory as it is written, so damage to the
+file is never taken into it.
 """
 
 import errno
@@ -27,7 +27,6 @@ from beamloop.storage.segments.parity import PAGE_BYTES, Parity, covers, mend, p
 SEGMENT_SUFFIX = ".segment"
 INDEX_SUFFIX = ".index"
 PARITY_SUFFIX = ".parity"
-SPARE_SUFFIX = ".spare"
 VOLUME_PLACES = 1024
 
 ENTRY = np.dtype(
@@ -78,7 +77,6 @@ class Segment:
     unindexed: bytearray | None = None  # The entries, for as long as the index file does not match them.
     parity: Parity | None = None  # For as long as it grows, or the parity file does not match it.
     recovered: bool = False  # Found by a scan, so it may hold bytes that are only in the page cache.
-    reused: bool = False  # Its file was a spare, and has not yet been cut to its size.
     damaged: bool = False  # Some of its bytes are wrong or cannot be read.
     # Batches that could not be read. They may well be intact, so they are not vouched for, but the file is kept.
     withheld: BatchSet = field(default_factory=BatchSet)
@@ -148,14 +146,10 @@ def parity_name(name: str) -> str:
 
 
 def orphans(names: Sequence[str]) -> list[str]:
-    """Spares, and indexes and parity whose segment is gone. A power loss can undo some removals and keep others."""
+    """Indexes and parity whose segment is gone. A power loss can undo some removals and keep others."""
     segments = [name for name in names if name.endswith(SEGMENT_SUFFIX)]
     wanted = {*map(index_name, segments), *map(parity_name, segments)}
-    return [
-        name
-        for name in names
-        if name.endswith((INDEX_SUFFIX, PARITY_SUFFIX, SPARE_SUFFIX)) and name not in wanted
-    ]
+    return [name for name in names if name.endswith((INDEX_SUFFIX, PARITY_SUFFIX)) and name not in wanted]
 
 
 def ids_of(entries: Table) -> BatchSet:
@@ -197,14 +191,10 @@ def renew_parity(disk: Disk, segment: Segment, entries: Table) -> Parity | None:
     return None if None in _batches_in(data, _places(entries, pixels=True), pixels=True) else Parity([data])
 
 
-def size_of(entries: Table) -> int:
-    """The bytes that these batches take."""
-    return int(entries["table_end"].sum()) + int(entries["pixel_bytes"].sum())
-
-
 def is_filled(segment: Segment) -> bool:
     """Whether the batches that a scan has found leave no byte of it over."""
-    return size_of(np.frombuffer(bytes(segment.unindexed or b""), ENTRY)) == segment.size_bytes
+    entries = np.frombuffer(bytes(segment.unindexed or b""), ENTRY)
+    return int(entries["table_end"].sum()) + int(entries["pixel_bytes"].sum()) == segment.size_bytes
 
 
 def seal_recovered(disk: Disk, segment: Segment) -> None:

@@ -1,14 +1,13 @@
 """A real folder that can fill up, fail, slow down, and lose what was never synced.
 
 Killing a process keeps the page cache, so it tests no sync. This disk notes in a journal how much of each file is
-durable, and `lose_power` cuts the files back to that once the process is gone. In a reused file it writes zeros over
-what was not synced, and leaves what lies beyond.
+durable, and `lose_power` cuts the files back to that once the process is gone.
 """
 
 import errno
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
@@ -17,7 +16,6 @@ from beamloop.net.wire import Buffer
 from beamloop.sim.launch.conditions import Conditions
 
 _FORGOTTEN, _NEVER_SYNCED = -1, -2
-_WRITTEN = "+"  # After the name of a reused file, for how much of it may have been overwritten.
 
 
 class FaultyDisk(FolderDisk):
@@ -32,12 +30,10 @@ class FaultyDisk(FolderDisk):
         if name not in self._known:
             self._known.add(name)
             self._note(name, _NEVER_SYNCED)
-        if name in self._ends:
-            self._note(name + _WRITTEN, self._ends[name] + sum(memoryview(part).nbytes for part in parts))
         super().append(name, *parts)
 
     def sync(self, name: str) -> None:
-        size = self._ends.get(name, os.stat(self._path(name)).st_size)  # noqa: PTH116
+        size = os.stat(self._path(name)).st_size  # noqa: PTH116
         self._wait_for_sync()
         super().sync(name)
         self._note(name, size)
@@ -54,19 +50,6 @@ class FaultyDisk(FolderDisk):
         super().remove(name)
         self._known.discard(name)
         self._note(name, _FORGOTTEN)
-
-    def reuse(self, name: str, new_name: str) -> None:
-        self._wait_for_sync()
-        super().reuse(name, new_name)
-        self._known.discard(name)
-        self._known.add(new_name)
-        self._note(name, _FORGOTTEN)
-        self._note(new_name + _WRITTEN, 0)
-        self._note(new_name, 0)
-
-    def erase(self, name: str, offsets: Sequence[int]) -> None:
-        self._wait_for_sync()
-        super().erase(name, offsets)
 
     def free_bytes(self) -> int:
         return 0 if self._conditions().disk_full else super().free_bytes()
@@ -91,29 +74,25 @@ def lose_power(folder: Path, journal: Path, torn_tail: bool, random: Random) -> 
     """Drop unsynced writes, and return how many bytes went. Files that bypass the `Disk` are left alone."""
     durable: dict[str, int] = {}
     for line in journal.read_text().splitlines() if journal.exists() else ():
-        number, name = line.split(" ", 1)
-        durable[name] = int(number) if int(number) < 0 else max(int(number), durable.get(name, 0))
+        size, name = line.split(" ", 1)
+        durable[name] = int(size) if int(size) < 0 else max(int(size), durable.get(name, 0))
     dropped, notes = 0, []
     for name, noted in durable.items():
         path = folder / name
         if noted == _FORGOTTEN or not path.exists():
             continue
-        size, synced, reused = path.stat().st_size, max(noted, 0), name + _WRITTEN in durable
-        written = min(durable.get(name + _WRITTEN, size), size)
+        written, synced = path.stat().st_size, max(noted, 0)
         kept = random.randrange(synced, written) if torn_tail and written > synced else min(synced, written)
-        dropped += written - kept
-        if not kept and noted == _NEVER_SYNCED:
+        if kept or noted != _NEVER_SYNCED:
+            os.truncate(path, kept)
+            # Pages reach the disk in any order, all the more if they bypass the page cache.
+            pages = range(synced + -synced % PAGE_BYTES, kept - PAGE_BYTES, PAGE_BYTES)
+            with path.open("r+b") as file:
+                for page in random.sample(pages, min(len(pages), 2)):
+                    os.pwrite(file.fileno(), bytes(PAGE_BYTES), page)
+            notes.append(f"{kept} {name}\n")
+        else:
             path.unlink()
-            continue
-        # Pages reach the disk in any order, all the more if they bypass the page cache.
-        pages = range(synced + -synced % PAGE_BYTES, kept - PAGE_BYTES, PAGE_BYTES)
-        with path.open("r+b") as file:
-            for page in random.sample(pages, min(len(pages), 2)):
-                os.pwrite(file.fileno(), bytes(PAGE_BYTES), page)
-            if reused:
-                os.pwrite(file.fileno(), bytes(written - kept), kept)
-            else:
-                file.truncate(kept)
-        notes.append(f"{size if reused else kept} {name}\n")
+        dropped += written - kept
     journal.write_text("".join(notes))
     return dropped

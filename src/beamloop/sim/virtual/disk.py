@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Sequence
 from random import Random
 
-from beamloop.net.disk import PAGE_BYTES
 from beamloop.net.wire import Buffer
 
 SECTOR_BYTES = 512
@@ -23,8 +22,6 @@ class VirtualDisk:
         self.busy_s = 0.0  # Time owed by the blocking call that is now running.
         self._restores, self._changes = 0, Counter[str]()
         self._synced: dict[str, int] = {}
-        self._ends: dict[str, int] = {}  # Where the next append to each reused file begins.
-        self._before: dict[str, bytes] = {}  # What it held before.
         self._undo: list[tuple[str, int | None]] = []
 
     def sizes(self, folder: str = "") -> dict[str, int]:
@@ -47,25 +44,20 @@ class VirtualDisk:
 
     def append(self, name: str, *parts: Buffer) -> None:
         self._check()
-        file = self.files.setdefault(name, bytearray())
-        end = self._end(name)
-        data, room = b"".join(parts), self.free_bytes() + len(file) - end
-        file[end : end + min(len(data), room)] = data[:room]
-        if name in self._ends:
-            self._ends[name] += min(len(data), room)
+        data, room = b"".join(parts), self.free_bytes()
+        self.files.setdefault(name, bytearray()).extend(data[:room])
         if len(data) > room:
             raise _error(errno.ENOSPC)
 
     def sync(self, name: str) -> None:
-        self._file(name)
-        synced = self._synced.get(name)
+        file, synced = self._file(name), self._synced.get(name)
         self.busy_s += self.sync_s
         if self.failing:
             # Linux drops the dirty pages, and a second try succeeds without them.
-            self._unwrite(name, synced or 0, self._end(name))
+            file[synced or 0 :] = bytes(len(file) - (synced or 0))
         self._check()
         self._undo.append((name, synced))
-        self._synced[name] = self._end(name)
+        self._synced[name] = len(file)
 
     def replace(self, name: str, *parts: Buffer) -> None:
         self._check()
@@ -78,31 +70,8 @@ class VirtualDisk:
 
     def remove(self, name: str) -> None:
         self._changes[_folder_of(name)] += 1
-        for known in self.files, self._synced, self._ends, self._before:
-            known.pop(name, None)
-
-    def reuse(self, name: str, new_name: str) -> None:
-        self._check()
-        file = self._file(name)
-        self.remove(name)
-        self.busy_s += self.sync_s
-        self.files[new_name], self._before[new_name] = file, bytes(file)
-        self._synced[new_name] = self._ends[new_name] = 0
-        self._changes[_folder_of(new_name)] += 1
-
-    def erase(self, name: str, offsets: Sequence[int]) -> None:
-        self._check()
-        self.busy_s += self.sync_s
-        file = self._file(name)
-        for offset in offsets:
-            page = slice(first := offset - offset % PAGE_BYTES, first + PAGE_BYTES)
-            file[page] = bytes(len(file[page]))
-
-    def cut(self, name: str) -> None:
-        self._check()
-        self.busy_s += self.sync_s
-        del self._file(name)[self._end(name) :]
-        self._before[name] = self._before.get(name, b"")[: self._end(name)]
+        self.files.pop(name, None)
+        self._synced.pop(name, None)
 
     def free_bytes(self) -> int:
         return max(0, self.capacity_bytes - sum(map(len, self.files.values())))
@@ -133,20 +102,19 @@ class VirtualDisk:
     def lose_power(self, random: Random, torn_tail: bool) -> None:
         """With `torn_tail`, any of the unsynced sectors may have reached the disk, in any order."""
         for name, file in list(self.files.items()):
-            synced, end = self._synced.get(name, 0), self._end(name)
-            kept = random.randint(synced, end) if torn_tail else synced
+            synced = self._synced.get(name, 0)
+            kept = random.randint(synced, len(file)) if torn_tail else synced
             if kept == 0 and name not in self._synced:
                 del self.files[name]
                 continue
-            self._unwrite(name, kept, end)
-            del file[max(kept, len(self._before.get(name, b""))) :]
+            del file[kept:]
             if random.random() < 0.3:
                 # The length reached the disk, but not all of the data.
                 for sector in range(synced - synced % SECTOR_BYTES, kept, SECTOR_BYTES):
                     if random.random() < 0.2:
-                        self._unwrite(name, max(sector, synced), min(sector + SECTOR_BYTES, kept))
-            self._synced[name] = len(file)
-        self._ends, self._before = {}, {}
+                        hole = slice(max(sector, synced), sector + SECTOR_BYTES)
+                        file[hole] = bytes(len(file[hole]))
+            self._synced[name] = kept
 
     def snapshot(self) -> Snapshot:
         return {name: bytes(file) for name, file in self.files.items()}
@@ -154,19 +122,12 @@ class VirtualDisk:
     def restore(self, snapshot: Snapshot) -> None:
         self.files = {name: bytearray(data) for name, data in snapshot.items()}
         self._synced = {name: len(file) for name, file in self.files.items()}
-        self._ends, self._before = {}, {}
         self._restores += 1
 
     def flip_bits(self, random: Random, flips: int) -> None:
         files = [file for file in self.files.values() if file]
         for file in random.choices(files, list(map(len, files)), k=flips) if files else ():
             file[random.randrange(len(file))] ^= 1 << random.randrange(8)
-
-    def _end(self, name: str) -> int:
-        return min(self._ends.get(name, 1 << 62), len(self.files[name]))
-
-    def _unwrite(self, name: str, start: int, end: int) -> None:
-        self.files[name][start:end] = self._before.get(name, b"")[start:end].ljust(end - start, b"\0")
 
     def _file(self, name: str) -> bytearray:
         if name not in self.files:

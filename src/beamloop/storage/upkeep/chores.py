@@ -16,15 +16,13 @@ from typing import NoReturn
 import numpy as np
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import Table
-from beamloop.net.host import Disk
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import WORD_LASTS_S
 from beamloop.storage.log import PROBE_NAME, Log
 from beamloop.storage.segment import Segment
-from beamloop.storage.segments.parity import PAGE_BYTES, Parity
+from beamloop.storage.segments.parity import PAGE_BYTES
 from beamloop.storage.upkeep.retention import pinned_bytes, to_merge, to_trim
 
 logger = logging.getLogger(__name__)
@@ -93,27 +91,17 @@ class Upkeep:
             await asyncio.sleep(PERIOD_S)
 
     async def close(self) -> None:
-        """At an orderly stop, write down the parity that is still in memory, and give up the spare files."""
+        """At an orderly stop, write down the parity that is still in memory."""
         for segment in list(self._volumes.unsettled):
-            self._volumes.close(
-                segment
-            )  # A write that is still under way must not be confirmed, and then cut.
             if segment.parity and segment.size_bytes and not self._log.hung:
                 with suppress(OSError):
-                    await self._host.offload(_finish, self._host.disk, segment, segment.parity)
-        if not self._log.hung:
-            with suppress(OSError):
-                await self._host.offload(self._log.spares.limit, self._host.disk, 0)
+                    await self._host.offload(
+                        files.write_parity, self._host.disk, segment.name, segment.parity
+                    )
 
     async def _check_disk(self) -> None:
         log, disk = self._log, self._host.disk
-
-        def free_bytes(room_bytes: int) -> int:
-            """Spares take a share of the room that is left, so they go as the disk fills."""
-            log.spares.limit(disk, min(room_bytes // 2, disk.free_bytes() // 4))
-            return disk.free_bytes()
-
-        log.space.free_bytes = await self._host.offload(free_bytes, max(log.space.room_bytes, 0))
+        log.space.free_bytes = await self._host.offload(disk.free_bytes)
         log.recent.expire(self._host.now())
         archived = self.archived
         if self._had_word != bool(archived):
@@ -130,8 +118,8 @@ class Upkeep:
     async def seal(self) -> None:
         for segment in self._closed():
             if segment.parity:
-                await self._host.offload(_finish, self._host.disk, segment, segment.parity)
-                segment.parity, segment.reused = None, False
+                await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
+                segment.parity = None
             if (entries := segment.unindexed) is not None and not segment.recovered:
                 await self._host.offload(files.write_index, self._host.disk, segment.name, bytes(entries))
                 if segment.unindexed is entries:
@@ -209,9 +197,8 @@ class Upkeep:
         log, disk, packed, read = self._log, self._host.disk, [], BatchSet()
         for segment in filter(log.segments.__contains__, old):
             self._volumes.note_change(segment)  # So that it stays loaded.
-        indexes = {}
         for segment in old:
-            entries = indexes[segment] = await log.entries(segment)
+            entries = await log.entries(segment)
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
             for first in range(0, len(entries), BATCHES_A_STEP):
                 batches = await log.read_entries(
@@ -230,26 +217,20 @@ class Upkeep:
             and read <= self.archived
         ):
             # Something else has filled the disk. The archive's copies stand in until the new file is written.
-            await self._replace(old, [], {})
+            await self._replace(old, [])
         name = log.new_name(files.place_of(old[0].name))
         new = (
             [await self._host.offload(files.write, disk, name, chain.from_iterable(map(parse_all, packed)))]
             if read
             else []
         )
-        await self._replace(old, new, {} if pixels else indexes)
+        await self._replace(old, new)
         return True
 
-    async def _replace(
-        self, old: Sequence[Segment], new: Sequence[Segment], indexes: dict[Segment, Table]
-    ) -> None:
-        """The files of those with `indexes` may become spares."""
+    async def _replace(self, old: Sequence[Segment], new: Sequence[Segment]) -> None:
         self._volumes.exchange([segment for segment in old if segment in self._log.segments], new)
         for segment in old:
-            if segment.settled and segment in indexes:
-                await self._host.offload(self._log.spares.retire, self._host.disk, segment, indexes[segment])
-            else:
-                await self._host.offload(files.remove, self._host.disk, segment.name)
+            await self._host.offload(files.remove, self._host.disk, segment.name)
 
     def _readable(self) -> list[Segment]:
         return [segment for segment in self._closed() if not segment.withheld]
@@ -257,12 +238,6 @@ class Upkeep:
     def _closed(self) -> list[Segment]:
         """Of those that are not settled."""
         return [segment for segment in self._volumes.unsettled if not self._volumes.is_open(segment)]
-
-
-def _finish(disk: Disk, segment: Segment, parity: Parity) -> None:
-    if segment.reused:
-        disk.cut(segment.name)
-    files.write_parity(disk, segment.name, parity)
 
 
 def _pack(batches: Sequence[Batch], archived: BatchSet) -> bytes:
