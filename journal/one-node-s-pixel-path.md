@@ -19,8 +19,7 @@ One thread of a busy machine, files of 64 MiB, a sync every 4 MiB, two runs.
 | Parity: before; compiled, without the GIL | | 0.17; 0.10 |
 | TLS, both ends in one otherwise idle process: `ssl`; a compiled loop | 890 to 1,100; 900 to 1,180 | 1.7 to 2.0; 1.6 to 1.9 |
 
-The TLS loop was built to give the GIL up once a packet and not once in 16 KiB. Its gain in a busy node was not measured alone.
-Nor were the archive's feed from memory, and reading a lane's packet in one call.
+The archive's feed from memory, and reading a lane's packet in one call, were not measured alone.
 
 ## In the whole node
 
@@ -53,11 +52,16 @@ of the CPU. Reno in place of BBR for second copies did not raise the rate, in on
 
 ## Choices
 
-**Reusing a file.** A new format with a salt for each segment would have needed every reader changed. Writing zeros over the whole file doubles what
-the disk writes. So the page with each old header is erased and synced, and a scan then finds nothing. The rename comes first, so that a reader
-who had the file open can tell. `tests/sim/test_reused_files.py` catches a missing erasure, and a missing sync.
+**The compiled TLS loop was taken out** (`experiments/tls_loop.py`). It gave the GIL up once a packet and not once in 16 KiB, but it read OpenSSL's
+pointer from a private struct of CPython, and no gain was measured. Nodes use plain `ssl`. The whole node's figures above still had the loop.
+
+**Reusing files was taken out** (`experiments/reused_files.py`). The page with each old header was erased and synced, so that a scan found nothing.
+That withstood power losses, but a program that copied the folder, and had a segment open while it was trimmed, got 0 of its 8 batches. A killed node's
+open segment ended in stale bytes, so it could not be told from a damaged one. Reuse saved some CPU and did not raise the rate: 0.83 GB/s without it,
+and 0.61 to 0.88 with it. The figures for "All" and "After" above still had it.
 
 **O_DIRECT** takes the whole pages of an append, and the ragged ends go through the page cache. So files keep their exact sizes.
+It is used only on ext4, the one file system on which that mix was tested.
 
 **The archive** gives way only once signs of a shortage have come for 1.5 s. Eight slow saves in a row are one hiccup at this rate.
 

@@ -18,9 +18,9 @@ from beamloop.net.devices import device_of, file_system_of
 from beamloop.net.wire import Buffer, as_bytes
 
 PAGE_BYTES = 4096
-# Larger appends bypass the page cache, on file systems that keep the two ways of writing coherent.
+# Larger appends bypass the page cache, on file systems where mixing the two ways of writing has been tested.
 DIRECT_FROM_BYTES = 512 << 10
-DIRECT_FILE_SYSTEMS = ("ext4", "xfs")
+DIRECT_FILE_SYSTEMS = ("ext4",)
 _DIRECT_STEP_BYTES = 8 << 20
 _LARGEST_PAGE_BYTES = 2 << 20
 _PARTIAL = ".partial"
