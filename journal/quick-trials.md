@@ -53,3 +53,9 @@ A twofold change on the extruder is named in only 62% of trials within the defau
 With five busy loops on the demo's two cores and the centre stopped, a change of 2.7 times was undecided after 120 s. Screening was suspected, but no frame was screened.
 One early stay had a tiny sample without a lattice, and its value, half a frame, was a log ratio of -4. That set the scatter, and so every later stake. The floor is now half of what
 one sampled hit stands for. With samples of 1 to 60 hits, 2% of 60 trials needed over 25 pairs, against 33%. The bets rest on the limits, which are as they were.
+
+## An upset in one direction
+
+If only the move to the new setting halves the hits, back over 1 s, then 20 of 20 quick trials kept the old setting, even where the new one was 20% better. With equal settings 14 of 20 ordinary
+trials called it worse. The coins cannot help, since the upset belongs to the setting. A declared `upset_s` of over 1.2 s is now waited out. Waiting 1.2 s after every move would make pairs of
+1.8 s over twice as long, and not outlast this upset. Not tried: a last pair of long stays that must agree, and the upsets that the ledger has learnt.

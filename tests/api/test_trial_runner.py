@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from beamloop.api.services import Services
 from beamloop.api.trials.trial_store import EndRequest, TrialStore
 from beamloop.api.trials.trials import Trials
+from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Unreachable
 from beamloop.ledger.queries.messages import StayAnswer
+from beamloop.model.entries import Grid
 from beamloop.model.results import Coverage, IndexingState
 from beamloop.model.trials import Stay, TrialRequest
 from tests.api.support import make_result
@@ -500,4 +502,23 @@ def test_the_report_waits_for_results_that_are_behind(bench):
         assert bench.ledger.held().epoch == bench.trial.epoch
         lagging.cancel()
 
+    bench.run(story)
+
+
+def test_frames_within_a_knobs_long_upset_do_not_count():
+    """Only the move to the new setting upsets the jet, and the new setting is the better one."""
+    bench = TrialBench(agents=1, edges=2, more_knobs={"jet_um": KnobConfig((-200.0, 200.0), upset_s=2.0)})
+    grid = Grid.at(bench.cluster.detector.rate_hz)
+
+    async def ask(query, _):
+        is_upset = query.first_slice * grid.slice_frames / grid.rate_hz < 2.0
+        hits = (20 if is_upset else 200) if bench.map.epochs[query.epoch].setting["jet_um"] else 100
+        return StayAnswer(Stay(3000, 3000, 0, 3000, hits, hits, hits, hits, None))
+
+    async def story():
+        await bench.begin(quick=True)
+        assert await bench.ended(130) == ("gave_more", "new")
+        assert bench.trial.measured_ratio == pytest.approx(2)
+
+    bench.ledger.ask = ask
     bench.run(story)

@@ -1,6 +1,7 @@
 """The policy of `beamloop try`: two settings take turns, and the ledger's counts of their stays decide."""
 
 import asyncio
+import math
 import statistics
 from collections import deque
 from contextlib import suppress
@@ -17,6 +18,7 @@ from beamloop.model.entries import Grid
 from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch
 from beamloop.model.trials import BACK, TO_THE_WINNER, TO_WHAT_GAVE_MORE
 from beamloop.verdicts.alternation import Alternation, Turn, is_ready, least_time_s, winner_of
+from beamloop.verdicts.upset import UNSETTLED_S
 
 CLIENT_SILENCE_S = 3.0
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.
@@ -39,6 +41,12 @@ class Turns:
         self._alternation = Alternation(self._request, services.cluster.verdicts, self._host.random)
         self._gaps_s: list[float] = []  # From the end of a stay to the start of the next, across a move.
         self._unread: deque[_Unread] = deque()
+        # An upset may follow moves in one direction only, and would pass for a change. So a long one is waited out.
+        knobs = services.cluster.instrument.knobs
+        upset_s = max(
+            (it.upset_s or 0.0 for name, it in knobs.items() if name in runner.trial.new), default=0.0
+        )
+        self._upset_s = upset_s if upset_s > UNSETTLED_S else 0.0
 
     async def steer(self) -> NoReturn:
         runner, grid, at_new = self._runner, self._grid, False
@@ -54,8 +62,8 @@ class Turns:
             if turn.is_new != at_new:
                 left_at = here.first_frame + end_slice * grid.slice_frames
                 here = await self._take_turn(runner.trial.new if turn.is_new else runner.trial.old)
-                self._gaps_s.append(max(here.first_frame - left_at, 0) / rate_hz)
-                first_slice, at_new = 0, turn.is_new
+                self._gaps_s.append(max(here.first_frame - left_at, 0) / rate_hz + self._upset_s)
+                first_slice, at_new = math.ceil(self._upset_s / slice_s), turn.is_new
             end_slice = first_slice + max(round(turn.stay_s / slice_s), 1)
             while runner.counted_frames < end_slice * grid.slice_frames:
                 await self._services.feed.news(POLL_S)
