@@ -23,7 +23,7 @@ from beamloop.errors import Corrupt
 from beamloop.model.records import ROW, RowFlag
 from beamloop.science import pixels
 from beamloop.science.calibration import Calibration
-from beamloop.science.coding import tiles
+from beamloop.science.coding import rans, tiles
 from beamloop.science.geometry import tiled_geometry
 from beamloop.science.pixels import MASKED, Compressor, decompress
 from beamloop.science.reduction.photons import Converter
@@ -170,6 +170,15 @@ def test_a_blob_does_not_depend_on_the_frames_before_it():
     assert stored(frames) == stored(frames[::-1])[::-1]
 
 
+def test_a_quotient_in_float32_is_right_or_one_short_for_every_frequency():
+    """The estimate never falls as the state rises, so the first and last state of each quotient bound it."""
+    quotients = np.r_[:2048, 2048 : 2**19 - 2048 : 251, 2**19 - 2048 : 2**19]
+    for frequency in range(1, rans.TOTAL + 1):
+        states = quotients * frequency + np.array([[0], [frequency - 1]])
+        estimate = (states.astype(np.float32) * (rans._SHORT / np.float32(frequency))).astype(int)
+        assert ((estimate == quotients) | (estimate == quotients - 1)).all()
+
+
 def pinned_counts():
     """Low, bright, negative, large and masked counts, from integers alone."""
     noise = np.array([xxhash.xxh3_64_intdigest(b"%d" % place) for place in range(70 * 150)], np.uint64)
@@ -183,7 +192,7 @@ def pinned_counts():
 
 def parts_of(blob):
     """The header's fields, the list, and the words with the states."""
-    fields = list(struct.unpack_from("<BBxxIIIIII", blob))
+    fields = list(struct.unpack_from("<BHxIIIIII", blob))
     planes = np.frombuffer(zstandard.decompress(blob[28 : 28 + fields[-1]]), np.uint8).reshape(4, -1)
     return fields, planes.T.copy().view("<i4").ravel(), bytearray(blob[28 + fields[-1] : -8])
 
@@ -265,12 +274,12 @@ def guarded(value, at_the_end):
 def forged(rng, blob):
     """Damaged behind a right checksum."""
     fields, numbers, data = parts_of(blob)
-    odd = [0, 1, -1, 2, 9, 32, 128, 4096, 2**31 - 1, -(2**31), int(rng.integers(-5000, 5000))]
+    odd = [0, 1, -1, 2, 9, 32, 128, 256, 4096, 2**31 - 1, -(2**31), int(rng.integers(-5000, 5000))]
     match rng.integers(7):
         case 0:
             place = rng.integers(1, 7)
             fields[place] = int(rng.choice([*odd, fields[place] + 1, 35, 75])) % (
-                256 if place == 1 else 2**32
+                2**16 if place == 1 else 2**32
             )
         case 1:
             numbers[rng.integers(18 * fields[4] + 15)] = rng.choice(odd)
@@ -337,11 +346,16 @@ def digest_of_all_kinds():
     return digest.hexdigest()
 
 
-@pytest.mark.parametrize("features", ["", "+avx2,+fma,+bmi2,+popcnt"], ids=["plain", "AVX2"])
+AVX2 = "+avx2,+fma,+bmi2,+popcnt"
+
+
+@pytest.mark.parametrize(
+    "features", ["", AVX2, f"{AVX2},+avx512f,+avx512bw"], ids=["plain", "AVX2", "Skylake"]
+)
 def test_other_processors_write_the_same_bytes_and_read_the_same_counts(features):
     """A row's checksum covers the size of its pixels, and any machine may reduce a frame that is sent again."""
-    if features and not binding.get_host_cpu_features().get("avx2"):
-        pytest.skip("This processor has no AVX2.")
+    if not all(binding.get_host_cpu_features().get(it[1:]) for it in features.split(",") if it):
+        pytest.skip("This processor lacks those instructions.")
     script = "from tests.science.test_pixel_formats import *; print(digest_of_all_kinds())"
     other = subprocess.run(
         [sys.executable, "-c", script],

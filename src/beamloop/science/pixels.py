@@ -98,7 +98,7 @@ class Compressor:
             for place, (start, middle, _, least_bytes, *sizes) in enumerate(parts):
                 body = bytes(bodies[place])
                 if in_tiles:
-                    blob = tiles.blob(self._shape, len(work.encoder.states), sizes, body, data[start:middle])
+                    blob = tiles.blob(self._shape, tiles.STATES, sizes, body, data[start:middle])
                     if not max(nearly_empty, len(body) / _LARGE_LIST) < len(blob) <= _TOLERANCE * least_bytes:
                         doubted.append(len(blobs))
                 else:
@@ -128,7 +128,7 @@ def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
             return symbols.unpack(memoryview(blob))
         counts, small = map(np.ravel, tiles.decode(memoryview(blob), in_bytes=True))
     rare = symbols.places_from(tiles.NOT_SMALL, small)
-    found = counts[rare]
+    found = counts[len(counts) - len(rare) :]
     return Unpacked(small, rare[found == MASKED], rare[found != MASKED], found[found != MASKED])
 
 

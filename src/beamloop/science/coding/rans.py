@@ -1,27 +1,28 @@
 """Interleaved rANS, the entropy coder of one tile. `tiles` describes the format, and owns the bounds of all arrays.
 
-Every state lies in `LOWEST_STATE` to 2 ** 31 - 1 between steps. `states` has 32, 64 or 128 of them.
+Every state lies in `LOWEST_STATE` to 2 ** 31 - 1 between steps. `states` has the low halves of 32 to 256 of them as
+int16, and then their high halves, so that one vector serves a row of a tile.
 """
 
-from beamloop.science.compile.integer_lanes import (
+import numpy as np
+
+from beamloop.science.compile.jit import step
+from beamloop.science.compile.simd import Lanes, above, bits, filled_words, load_words, prefetch, store, where
+from beamloop.science.compile.word_lanes import (
     FIRST_WORD,
-    INTS,
     NEXT_WORD,
     among_8_words,
-    among_16,
-    choose,
+    among_16_words,
     count_true,
     load_8_words,
     load_chosen,
-    load_ints,
-    load_low_words,
+    plus,
     scaled,
+    shifted_down,
     store_chosen,
-    store_ints,
     truths_of,
+    unsigned_high,
 )
-from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import Lanes, larger, load, places, prefetch, store, where
 from beamloop.science.reduction.photons import Array
 
 SIDE = 32
@@ -30,33 +31,73 @@ BINS, NO_COUNT, ESCAPE, SYMBOLS = 14, 14, 15, 16  # Symbols under `BINS` are bin
 PRECISION = 12
 TOTAL = 1 << PRECISION
 LOWEST_STATE = 1 << 15
+# The places in `entries`: each symbol's frequency and start, and then the encoder's or the decoder's own tables.
+_FREQUENCY, _START, _FACTOR_LOW, _FACTOR_HIGH, _TREE, ENTRIES = (SYMBOLS * it for it in (0, 1, 2, 3, 2, 5))
 # Three roundings to float32 cannot undo this, and a quotient under 2 ** 19 loses less than 1 by all four.
-_SHORT = 1 - 2.0**-21
+_SHORT = np.float32(1 - 2.0**-21)
 
 
 @step(forceinline=True)
-def prepare(frequencies: Array, has_mask: bool, entries: Array) -> None:
-    """Each symbol's `frequency << PRECISION | start`. With a mask, a pixel without a count leaves the state alone."""
+def _prepare(frequencies: Array, has_mask: bool, entries: Array) -> None:
+    """With a mask, a pixel without a count leaves the state alone."""
     start = 0
     for symbol in range(SYMBOLS):
-        entries[symbol] = frequencies[symbol] << PRECISION | start
+        entries[_FREQUENCY + symbol], entries[_START + symbol] = frequencies[symbol], start
         start += frequencies[symbol]
     if has_mask:
-        entries[NO_COUNT] = TOTAL << PRECISION
+        entries[_FREQUENCY + NO_COUNT], entries[_START + NO_COUNT] = TOTAL, 0
+
+
+@step()
+def prepare_to_put(frequencies: Array, has_mask: bool, entries: Array) -> None:
+    """With the halves of the float32 that divides by each frequency."""
+    _prepare(frequencies, has_mask, entries)
+    for symbol in range(SYMBOLS):
+        factor = np.float32(_SHORT / np.float32(max(entries[_FREQUENCY + symbol], 1))).view(np.int32)
+        entries[_FACTOR_LOW + symbol], entries[_FACTOR_HIGH + symbol] = factor, factor >> 16
+
+
+@step()
+def prepare_to_take(frequencies: Array, has_mask: bool, entries: Array) -> None:
+    """With the last slot before each even symbol, then before each odd one. A search in those indexes no memory."""
+    _prepare(frequencies, has_mask, entries)
+    start = 0
+    for symbol in range(SYMBOLS):
+        entries[_TREE + symbol // 2 + symbol % 2 * 8] = start - 1
+        start += frequencies[symbol]
 
 
 @step(forceinline=True)
-def invert(frequencies: Array, has_mask: bool, reciprocals: Array) -> None:
-    """The factors that divide by the frequencies of `prepare`."""
-    used = where(places() == (NO_COUNT if has_mask else -1), TOTAL, load(frequencies, 0))
-    store(reciprocals, 0, _SHORT / larger(used, 1))
+def _load(states: Array, place: int) -> tuple[Lanes, Lanes]:
+    return load_words(states, len(states) // 2 + place), load_words(states, place)
+
+
+@step(forceinline=True)
+def _store(states: Array, place: int, high: Lanes, low: Lanes) -> None:
+    store(states, len(states) // 2 + place, high)
+    store(states, place, low)
+
+
+@step(forceinline=True)
+def _drained(high: Lanes, low: Lanes, fits: Lanes, data: Array, at: int) -> tuple[Lanes, Lanes, int]:
+    """States that would not fit after their next step give their low halves to `data`."""
+    full = bits(fits) ^ 0xFFFFFFFF
+    store_chosen(data, at, low, full)
+    return where(fits, high, 0), where(fits, low, high), at + 2 * count_true(full)
+
+
+@step(forceinline=True)
+def _refilled(high: Lanes, low: Lanes, data: Array, at: int) -> tuple[Lanes, Lanes, int]:
+    """Damage can make `at` negative, for good. No read begins before `data`."""
+    short = (high | low & -LOWEST_STATE) == 0
+    at -= 2 * count_true(bits(short))
+    return where(short, low, high), where(short, load_chosen(data, max(at, 0), bits(short)), low), at
 
 
 @step(forceinline=True)
 def put_symbols(
     symbols: Array,
     entries: Array,
-    reciprocals: Array,
     states: Array,
     data: Array,
     at: int,
@@ -64,31 +105,34 @@ def put_symbols(
     pixel: int,
 ) -> int:
     """Returns the new end of `data`. Meanwhile a tile's worth of `upcoming`, from `pixel` on, is prefetched."""
-    entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
-    factors_0, factors_1 = load_ints(reciprocals, 0), load_ints(reciprocals, SYMBOLS - INTS)
-    limits_0 = (entries_0 >> PRECISION << 31 - PRECISION) - 1
-    limits_1 = (entries_1 >> PRECISION << 31 - PRECISION) - 1
-    first_array, second_array, third_array = upcoming
-    # A step waits long for its own results. Two short loops let the processor overlap more steps than one long one.
-    for first in range(0, TILE, len(states)):
-        for place in range(0, len(states), SIDE):
+    frequencies, starts = load_words(entries, _FREQUENCY), load_words(entries, _START)
+    factors_high, factors_low = load_words(entries, _FACTOR_HIGH), load_words(entries, _FACTOR_LOW)
+    (first_array, second_array, third_array), n_states = upcoming, len(states) // 2
+    # A step waits long for its own results. Short loops let the processor overlap more steps than one long one.
+    for first in range(0, TILE, n_states):
+        for place in range(0, n_states, SIDE):
             prefetch(first_array, pixel + first + place)
             prefetch(second_array, pixel + first + place)
             prefetch(third_array, pixel + first + place)
-            for lane in range(0, SIDE, INTS):
-                state = load_ints(states, place + lane)
-                full = state > among_16(limits_0, limits_1, load_ints(symbols, first + place + lane))
-                store_chosen(data, at, state, full)
-                at += 2 * count_true(full)
-                store_ints(states, place + lane, choose(full, state >> 16, state))
-        for place in range(0, len(states), INTS):
-            symbol, state = load_ints(symbols, first + place), load_ints(states, place)
-            entry = among_16(entries_0, entries_1, symbol)
-            frequency = entry >> PRECISION
-            quotient = scaled(state, among_16(factors_0, factors_1, symbol))  # Right, or one short.
-            rest = state - quotient * frequency
-            rest = rest + choose(rest < frequency, 0, TOTAL - frequency)
-            store_ints(states, place, (quotient << PRECISION) + (entry & TOTAL - 1) + rest)
+            frequency = among_16_words(frequencies, load_words(symbols, first + place))
+            high, low = _load(states, place)
+            high, low, at = _drained(high, low, frequency > high >> 3, data, at)
+            _store(states, place, high, low)
+        for place in range(0, n_states, SIDE):
+            symbol, (high, low) = load_words(symbols, first + place), _load(states, place)
+            frequency, start = among_16_words(frequencies, symbol), among_16_words(starts, symbol)
+            factor_high, factor_low = (
+                among_16_words(factors_high, symbol),
+                among_16_words(factors_low, symbol),
+            )
+            quotient = scaled(high, low, factor_high, factor_low, 0)  # Right, or one short.
+            high, rest = (
+                scaled(high, low, factor_high, factor_low, 16 - PRECISION),
+                low - quotient * frequency,
+            )
+            rest = plus(plus(rest, start), where(frequency > rest, 0, TOTAL - frequency))
+            low = plus(quotient << PRECISION, rest)
+            _store(states, place, high - where(above(rest, low), filled_words(-1), 0), low)
     return at
 
 
@@ -97,29 +141,20 @@ def put_low_bits(
     codes: Array, symbols: Array, base: int, shift: int, states: Array, data: Array, at: int
 ) -> int:
     """Those of the counts that lie in a bin. Returns the new end of `data`."""
-    last = len(states) - 1
-    for place in range(0, TILE, INTS):
-        width, state = choose(load_ints(symbols, place) < BINS, shift, 0), load_ints(states, place & last)
-        full = state >> 31 - width > 0
-        store_chosen(data, at, state, full)
-        state, at = choose(full, state >> 16, state), at + 2 * count_true(full)
-        store_ints(states, place & last, state << width | load_ints(codes, place) - base & (1 << width) - 1)
+    last = len(states) // 2 - 1
+    for place in range(0, TILE, SIDE):
+        binned, (high, low) = load_words(symbols, place) < BINS, _load(states, place & last)
+        high, low, at = _drained(high, low, where(binned, high, 0) < 1 << 15 - shift, data, at)
+        high = where(binned, high << shift | shifted_down(low, 16 - shift), high)
+        low = where(binned, low << shift | load_words(codes, place) - base & (1 << shift) - 1, low)
+        _store(states, place & last, high, low)
     return at
-
-
-@step(forceinline=True)
-def _refilled(state: Lanes, data: Array, at: int) -> tuple[Lanes, int]:
-    """Damage can make `at` negative, for good. No read begins before `data`."""
-    low = state < LOWEST_STATE
-    at -= 2 * count_true(low)
-    return choose(low, state << 16 | load_chosen(data, max(at, 0), low), state), at
 
 
 @step(forceinline=True)
 def take_symbols(
     symbols: Array,
     entries: Array,
-    tree: Array,
     mask: Array,
     states: Array,
     data: Array,
@@ -127,23 +162,20 @@ def take_symbols(
     output: Array,
     pixel: int,
 ) -> int:
-    """Undoes `put_symbols`. `tree` is from `plant_tree`, and `mask` has a word for each row, or is empty.
+    """Undoes `put_symbols`. `mask` has a word for each row, or is empty.
 
     Meanwhile a tile's worth of `output`, from `pixel` on, is prefetched, unless that is negative.
     """
-    entries_0, entries_1 = load_ints(entries, 0), load_ints(entries, SYMBOLS - INTS)
-    half, quarters, eighths, sixteenths = (
-        tree[4],
-        load_8_words(tree, 2),
-        load_8_words(tree, 1),
-        load_8_words(tree, 8),
-    )
-    for first in range(TILE - len(states), -1, -len(states)):
-        for place in range(0, len(states), SIDE):
+    eightfolds, starts = load_words(entries, _FREQUENCY) << 3, load_words(entries, _START)
+    half, quarters = entries[_TREE + 4], load_8_words(entries, _TREE + 2)
+    eighths, sixteenths = load_8_words(entries, _TREE + 1), load_8_words(entries, _TREE + 8)
+    n_states = len(states) // 2
+    for first in range(TILE - n_states, -1, -n_states):
+        for place in range(n_states - SIDE, -1, -SIDE):
             if pixel >= 0:
                 prefetch(output, pixel + first + place)
                 prefetch(output, pixel + first + place + SIDE // 2)
-            slot = load_low_words(states, place) & TOTAL - 1
+            slot = load_words(states, place) & TOTAL - 1
             pair = where(slot > half, FIRST_WORD + 4 * NEXT_WORD, FIRST_WORD)
             pair = where(slot > among_8_words(quarters, pair), pair | 2 * NEXT_WORD, pair)
             pair = where(slot > among_8_words(eighths, pair), pair | NEXT_WORD, pair)
@@ -151,36 +183,31 @@ def take_symbols(
             if len(mask):
                 symbol = where(truths_of(mask[(first + place) // SIDE]), NO_COUNT, symbol)
             store(symbols, first + place, symbol)
-        for place in range(0, len(states), INTS):
-            state, entry = (
-                load_ints(states, place),
-                among_16(entries_0, entries_1, load_ints(symbols, first + place)),
-            )
-            rest = (state & TOTAL - 1) - (entry & TOTAL - 1)
-            store_ints(states, place, (entry >> PRECISION) * (state >> PRECISION) + rest)
         prefetch(data, at - 1024)
-        for place in range(len(states) - INTS, -1, -INTS):
-            state, at = _refilled(load_ints(states, place), data, at)
-            store_ints(states, place, state)
+        for place in range(n_states - SIDE, -1, -SIDE):
+            symbol, (high, low) = load_words(symbols, first + place), _load(states, place)
+            # The high half is multiplied by 16 times the frequency, which may not fit a word.
+            eightfold, twice = among_16_words(eightfolds, symbol), high << 1
+            rest = shifted_down(eightfold, 3) * shifted_down(low, PRECISION)
+            rest = plus(rest, (low & TOTAL - 1) - among_16_words(starts, symbol))
+            low = plus(twice * eightfold, rest)
+            high = unsigned_high(twice, eightfold) - where(above(rest, low), filled_words(-1), 0)
+            _store(states, place, high, low)
+        for place in range(n_states - SIDE, -1, -SIDE):
+            high, low = _load(states, place)
+            high, low, at = _refilled(high, low, data, at)
+            _store(states, place, high, low)
     return at
 
 
 @step(forceinline=True)
-def plant_tree(frequencies: Array, tree: Array) -> None:
-    """The last slot before each even symbol, then before each odd one. A search in them indexes no memory."""
-    start = 0
-    for symbol in range(SYMBOLS):
-        tree[symbol // 2 + symbol % 2 * 8] = start - 1
-        start += frequencies[symbol]
-
-
-@step(forceinline=True)
 def take_low_bits(lows: Array, symbols: Array, shift: int, states: Array, data: Array, at: int) -> int:
-    """Undoes `put_low_bits`."""
-    last = len(states) - 1
-    for place in range(TILE - INTS, -1, -INTS):
-        width, state = choose(load_ints(symbols, place) < BINS, shift, 0), load_ints(states, place & last)
-        store_ints(lows, place, state & (1 << width) - 1)
-        state, at = _refilled(state >> width, data, at)
-        store_ints(states, place & last, state)
+    """Undoes `put_low_bits`. Higher bits of `lows` are rubbish."""
+    last = len(states) // 2 - 1
+    for place in range(TILE - SIDE, -1, -SIDE):
+        binned, (high, low) = load_words(symbols, place) < BINS, _load(states, place & last)
+        store(lows, place, low)
+        low = where(binned, high << 16 - shift | shifted_down(low, shift), low)
+        high, low, at = _refilled(where(binned, high >> shift, high), low, data, at)
+        _store(states, place & last, high, low)
     return at

@@ -2,15 +2,16 @@
 
 All numbers are little-endian. A blob is:
 
-1. `HEADER`: the version, 2; the number of states, 32, 64 or 128; two zero bytes; then as uint32 the numbers of pixels,
-   columns, tables, masks and escapes, and the bytes of part 2.
+1. `HEADER`: the version, 2; as uint16 the number of states, 32, 64, 128 or 256; a zero byte; then as uint32 the numbers
+   of pixels, columns, tables, masks and escapes, and the bytes of part 2.
 2. One Zstandard frame with a list of int32: the lowest byte of each, then the second byte of each, and so on.
 3. The coder's words, as uint16, and then its final states, as int32.
 4. The XXH3-64 of all that, as uint64.
 
 Tiles of 32 x 32 pixels cover the frame row by row, and their pixels beyond its edges are masked. The list holds:
 
-- The tables: a base, a shift from 0 to 8, and the frequencies of 16 symbols, which add up to 4096.
+- The tables: a base within plus or minus 24,576, a shift from 0 to 8, and the frequencies of 16 symbols, which add
+  up to 4096.
 - For each tile, twice the number of its table, plus 1 if it has a mask.
 - The masks, in the order of their tiles: a word for each row, whose bit `c` says that column `c` is masked.
 - The escapes, in the order of their tiles and pixels: `2 * n` for a count `n` of 0 or more, and otherwise `-2 * n - 1`.
@@ -33,19 +34,18 @@ import xxhash
 import zstandard
 
 from beamloop.errors import Corrupt
-from beamloop.science.coding.counts import MASKED, MASKED_CODE, Band, count_at
+from beamloop.science.coding.counts import LARGE_CODE, MASKED, MASKED_CODE, Band, count_at
 from beamloop.science.coding.rans import (
     BINS,
+    ENTRIES,
     ESCAPE,
     LOWEST_STATE,
     NO_COUNT,
     SIDE,
-    SYMBOLS,
     TILE,
     TOTAL,
-    invert,
-    plant_tree,
-    prepare,
+    prepare_to_put,
+    prepare_to_take,
     put_low_bits,
     put_symbols,
     take_low_bits,
@@ -62,10 +62,10 @@ from beamloop.science.coding.tables import (
     level_of,
     new_levels,
 )
-from beamloop.science.compile.integer_lanes import INTS, choose, count_true, load_ints, store_ints
 from beamloop.science.compile.jit import kernel, step
 from beamloop.science.compile.simd import (
     WIDTH,
+    above,
     aligned_zeros,
     bits,
     filled_words,
@@ -77,14 +77,16 @@ from beamloop.science.compile.simd import (
     total,
     where,
 )
+from beamloop.science.compile.word_lanes import count_true, plus, store_joined
 from beamloop.science.reduction.photons import Array
 
 VERSION = 2
-HEADER = struct.Struct("<BBxxIIIIII")
+HEADER = struct.Struct("<BHxIIIIII")
 CHECKSUM_BYTES = 8
 NOT_SMALL = 255
+STATES = 256  # With 128 the processor waits for their results. Each takes three bytes.
 
-_MOST_SHIFT = 8
+_MOST_BASE, _MOST_SHIFT = 24_576, 8  # So a count in a bin fits an int16.
 _LEAST_FOR_A_MASK = 32  # Masked pixels in a tile. Fewer take less room as symbols.
 _TABLES, _TILES, _MASKS, _ESCAPES = range(4)
 
@@ -100,9 +102,8 @@ class Encoder(NamedTuple):
     states: Array
     levels: Levels
     codes: Array  # A band's, tile by tile.
-    symbols: Array  # Of one tile, as are the next two.
+    symbols: Array  # Of one tile, as are the entries.
     entries: Array
-    reciprocals: Array
 
 
 def _tiles_in(rows: int, columns: int) -> int:
@@ -122,13 +123,11 @@ def new_encoder(shape: tuple[int, int], band_rows: int) -> Encoder:
         masks=np.empty(n_tiles * SIDE, np.int32),
         escapes=np.empty(n_tiles * TILE, np.int32),
         used=np.zeros(4, np.int64),
-        # More states keep the processor busier, and each takes three bytes.
-        states=aligned_zeros((128,), np.int32),
+        states=aligned_zeros((2 * STATES,), np.int16),
         levels=new_levels(),
         codes=aligned_zeros((_tiles_in(band_rows, shape[1]), TILE), np.int16),
         symbols=aligned_zeros((TILE,), np.int16),
-        entries=aligned_zeros((SYMBOLS,), np.int32),
-        reciprocals=aligned_zeros((SYMBOLS,), np.float32),
+        entries=aligned_zeros((ENTRIES,), np.int16),
     )
 
 
@@ -136,7 +135,8 @@ def new_encoder(shape: tuple[int, int], band_rows: int) -> Encoder:
 def begin(encoder: Encoder) -> None:
     """Forget the frame before."""
     encoder.used.fill(0)
-    encoder.states.fill(LOWEST_STATE)
+    encoder.states[:STATES].fill(-LOWEST_STATE)
+    encoder.states[STATES:].fill(0)
     encoder.levels.n_tiles.fill(0)
 
 
@@ -182,15 +182,13 @@ def encode_band(
         tiles[number] = 2 * levels.table[level] + has_mask
         table, tile = encoder.tables[levels.table[level] * TABLE :], encoder.codes[number]
         corner = number // across * SIDE * n_columns + number % across * SIDE
-        prepare(table[FREQUENCIES:], has_mask, encoder.entries)
-        invert(table[FREQUENCIES:], has_mask, encoder.reciprocals)
+        if not number or tiles[number] != tiles[number - 1]:
+            prepare_to_put(table[FREQUENCIES:], has_mask, encoder.entries)
         _find_symbols(encoder, tile, table, has_mask, band, corner, n_columns)
         if table[SHIFT]:
             at = put_low_bits(tile, encoder.symbols, table[BASE], table[SHIFT], encoder.states, data, at)
         ahead = pixel + number * TILE
-        at = put_symbols(
-            encoder.symbols, encoder.entries, encoder.reciprocals, encoder.states, data, at, upcoming, ahead
-        )
+        at = put_symbols(encoder.symbols, encoder.entries, encoder.states, data, at, upcoming, ahead)
     used[_TILES] += n_tiles
     return at
 
@@ -244,9 +242,9 @@ def _find_symbols(
 @step()
 def finish(encoder: Encoder, data: Array, at: int, sizes: Array) -> tuple[int, int]:
     """Append the states, then the list's bytes. Returns the end of each; `sizes` gets what `blob` needs."""
-    for state in encoder.states:
+    for place in range(STATES):
         for byte in range(4):
-            data[at], at = state >> 8 * byte, at + 1
+            data[at], at = encoder.states[byte // 2 * STATES + place] >> byte % 2 * 8, at + 1
     middle, used = at, encoder.used
     for byte in range(4):
         for part, numbers in enumerate((encoder.tables, encoder.tiles, encoder.masks, encoder.escapes)):
@@ -269,7 +267,7 @@ def blob(shape: tuple[int, int], n_states: int, sizes: list[int], listed: bytes,
 def decode(stored: memoryview, in_bytes: bool = False) -> tuple[Array, Array]:
     """The counts as int32, and an empty array. The caller has checked the number of pixels, which bounds the memory.
 
-    With `in_bytes` the second array has the counts as uint8, and the first is set only where that is `NOT_SMALL`.
+    With `in_bytes` the second has the counts as uint8, and the first ends with those for which that is `NOT_SMALL`.
     Raises `Corrupt`, `struct.error` or `ZstdError`. The checksum finds damage, but no bound relies on it.
     """
     content, checksum = stored[:-CHECKSUM_BYTES], int.from_bytes(stored[-CHECKSUM_BYTES:], "little")
@@ -280,7 +278,7 @@ def decode(stored: memoryview, in_bytes: bool = False) -> tuple[Array, Array]:
     n_tiles = _tiles_in(n_pixels // n_columns, n_columns) if n_columns and not n_pixels % n_columns else 0
     ends = np.cumsum([n_tables * TABLE, n_tiles, n_masks * SIDE, n_escapes]).tolist()
     if not (
-        n_states in (32, 64, 128)
+        n_states in (32, 64, 128, 256)
         and len(data) >= 4 * n_states
         and 0 < n_tables <= n_tiles
         and n_masks <= n_tiles
@@ -291,11 +289,11 @@ def decode(stored: memoryview, in_bytes: bool = False) -> tuple[Array, Array]:
     counts = np.empty((n_pixels // n_columns, n_columns), np.int32)
     small = np.empty((len(counts) * in_bytes, n_columns), np.uint8)
     planes = np.frombuffer(zstandard.decompress(listed), np.uint8).reshape(4, ends[-1])
-    states = aligned_zeros((n_states,), np.int32)
-    work = aligned_zeros((2, TILE), np.int16), aligned_zeros((2, TILE), np.int32)
-    states[:] = np.frombuffer(data[-4 * n_states :], "<i4")
+    states, work = aligned_zeros((2 * n_states,), np.int16), aligned_zeros((3, TILE), np.int16)
+    states[:] = np.frombuffer(data[-4 * n_states :], "<i2").reshape(-1, 2).T.ravel()
     numbers, words = np.empty(ends[-1], np.int32), np.frombuffer(data.toreadonly(), np.uint8)
-    band = aligned_zeros((SIDE, -(-n_columns // SIDE) * SIDE + 16), np.int32)  # Rows in different cache sets.
+    padded = SIDE, (-(-n_columns // SIDE) | 1) * SIDE  # Rows in different cache sets.
+    band = aligned_zeros(padded, np.int16), np.empty(padded, np.int32)
     if not _decode(planes, numbers, tuple(ends), states, words, work, band, counts, small):
         raise Corrupt("A stored frame's symbols contradict its header.")
     return counts, small
@@ -316,20 +314,23 @@ def _decode(
     ends: tuple[int, ...],
     states: Array,
     data: Array,
-    work: tuple[Array, Array],
-    band: Array,
+    work: Array,
+    band: tuple[Array, Array],
     counts: Array,
     small: Array,
 ) -> bool:
-    """Whether the blob was sound. `data` ends with the states, so a register can be loaded from any of its words."""
+    """Whether the blob was sound. `data` ends with the states, so a register can be loaded from any of its words.
+
+    `band` has the codes of 32 rows, and their counts wherever the code is `LARGE_CODE`.
+    """
     for place in range(len(numbers)):
         low, high = planes[0, place] | planes[1, place] << 8, planes[2, place] | planes[3, place] << 8
         numbers[place] = low | high << 16
     tables, tiles = numbers[: ends[_TABLES]], numbers[ends[_TABLES] : ends[_TILES]]
     masks, escapes = numbers[ends[_TILES] : ends[_MASKS]], numbers[ends[_MASKS] :]
-    symbols, tree, lows, entries = work[0][0], work[0][1], work[1][0], work[1][1]
-    at, n_masks, n_escapes = len(data) - 4 * len(states), len(masks), len(escapes)
-    across = -(-counts.shape[1] // SIDE)
+    symbols, lows, entries = work[0], work[1], work[2]
+    at, n_masks, n_escapes = len(data) - 2 * len(states), len(masks), len(escapes)
+    across, first_other = -(-counts.shape[1] // SIDE), counts.size
     for first in range(0, len(tables), TABLE):
         if not _is_sound(tables[first : first + TABLE]):
             return False
@@ -339,20 +340,22 @@ def _decode(
             return False
         table, mask = tables[first : first + TABLE], masks[n_masks - mask_rows : n_masks]
         n_masks -= mask_rows
-        prepare(table[FREQUENCIES:], mask_rows > 0, entries)
-        plant_tree(table[FREQUENCIES:], tree)
+        if number == len(tiles) - 1 or tiles[number] != tiles[number + 1]:
+            prepare_to_take(table[FREQUENCIES:], mask_rows > 0, entries)
         top, left = number // across * SIDE, number % across * SIDE
         pixel = -1 if len(small) else top * counts.shape[1] + left * SIDE
-        at = take_symbols(symbols, entries, tree, mask, states, data, at, counts, pixel)
+        at = take_symbols(symbols, entries, mask, states, data, at, counts, pixel)
         if table[SHIFT]:
             at = take_low_bits(lows, symbols, table[SHIFT], states, data, at)
         n_escapes = _write_tile(symbols, lows, table, escapes, n_escapes, band, left)
         if n_escapes < 0:
             return False
-        if not left:
-            _copy_rows(band, counts, small, top)
-    for state in states:
-        if state != LOWEST_STATE:
+        if not left and len(small):
+            first_other = _narrow_rows(band, small[top : top + SIDE], counts, first_other)
+        elif not left:
+            _copy_rows(band, counts[top : top + SIDE])
+    for place in range(len(states) // 2):
+        if states[place] != -LOWEST_STATE or states[len(states) // 2 + place]:
             return False
     return at == 0 and n_masks == 0 and n_escapes == 0
 
@@ -364,45 +367,78 @@ def _is_sound(table: Array) -> bool:
         if frequency < 0:
             return False
         left -= frequency
-    return left == 0 and 0 <= table[SHIFT] <= _MOST_SHIFT
+    return left == 0 and -_MOST_BASE <= table[BASE] <= _MOST_BASE and 0 <= table[SHIFT] <= _MOST_SHIFT
 
 
 @step(forceinline=True)
 def _write_tile(
-    symbols: Array, lows: Array, table: Array, escapes: Array, n_escapes: int, band: Array, left: int
+    symbols: Array,
+    lows: Array,
+    table: Array,
+    escapes: Array,
+    n_escapes: int,
+    band: tuple[Array, Array],
+    left: int,
 ) -> int:
     """Returns how many escapes are left, or -1 if there were too few."""
-    base, shift, stride = table[BASE], table[SHIFT], band.shape[1]
-    low_bits = (1 << shift) - 1
-    for row in range(SIDE - 1, -1, -1):
-        for column in range(0, SIDE, INTS):
-            symbol = load_ints(symbols, row * SIDE + column)
-            count = (symbol << shift) + (load_ints(lows, row * SIDE + column) & low_bits) + base
-            store_ints(band, row * stride + left + column, choose(symbol == NO_COUNT, MASKED, count))
+    (codes, large), base, shift, highest = band, table[BASE], table[SHIFT], filled_words(0)
+    for row in range(SIDE):
+        symbol = load_words(symbols, row * SIDE)
+        count = plus(symbol << shift | load_words(lows, row * SIDE) & (1 << shift) - 1, filled_words(base))
+        store(codes, row * codes.shape[1] + left, where(symbol == NO_COUNT, MASKED_CODE, count))
+        highest = where(symbol > highest, symbol, highest)
+    for row in range(SIDE - 1 if bits(highest == ESCAPE) else -1, -1, -1):
         escaped = bits(load_words(symbols, row * SIDE) == ESCAPE)
         if escaped:
             n_escapes -= count_true(escaped)
             if n_escapes < 0:
                 return -1
             for folded in escapes[n_escapes : n_escapes + count_true(escaped)]:
-                band[row, left + lowest_bit(escaped)] = (folded & 0xFFFFFFFF) >> 1 ^ -(folded & 1)
-                escaped &= escaped - 1
+                column, number = left + lowest_bit(escaped), (folded & 0xFFFFFFFF) >> 1 ^ -(folded & 1)
+                codes[row, column] = number if abs(number) < LARGE_CODE else LARGE_CODE
+                large[row, column], escaped = number, escaped & escaped - 1
     return n_escapes
 
 
 @step(forceinline=True)
-def _copy_rows(band: Array, counts: Array, small: Array, top: int) -> None:
+def _count_in(band: tuple[Array, Array], row: int, column: int) -> int:
+    code = band[0][row, column]
+    return int(MASKED if code == MASKED_CODE else band[1][row, column] if code == LARGE_CODE else code)
+
+
+@step(forceinline=True)
+def _copy_rows(band: tuple[Array, Array], counts: Array) -> None:
     """Tiles are gathered in the cache first, because memory takes whole rows much faster."""
-    n_rows, n_columns = counts.shape
-    for row in range(min(SIDE, n_rows - top)):
-        source, target = band[row], counts[top + row]
-        if len(small):
-            line = small[top + row]
-            for column in range(n_columns):
-                line[column] = min(np.uint32(source[column]), np.uint32(NOT_SMALL))
-        for column in range(0, n_columns - SIDE + 1, SIDE):
-            if not len(small) or bits(load_words(small, (top + row) * n_columns + column) == NOT_SMALL):
-                for lane in range(0, SIDE, INTS):
-                    store_ints(target, column + lane, load_ints(source, column + lane))
-        for column in range(n_columns & -SIDE, n_columns):
-            target[column] = source[column]
+    codes, n_columns = band[0], counts.shape[1]
+    for row in range(len(counts)):
+        for first in range(0, n_columns, SIDE):
+            line = load_words(codes, row * codes.shape[1] + first)
+            if first + SIDE <= n_columns and not bits(line == LARGE_CODE):
+                masked = line == MASKED_CODE
+                high, low = where(masked, line, line >> 15), where(masked, 0, line)
+                store_joined(counts, row * n_columns + first, high, low)
+            else:
+                for column in range(first, min(first + SIDE, n_columns)):
+                    counts[row, column] = _count_in(band, row, column)
+
+
+@step(forceinline=True)
+def _narrow_rows(band: tuple[Array, Array], small: Array, others: Array, at: int) -> int:
+    """Like `_copy_rows`. Counts that are not small go into `others`, before `at`. Returns where those now start."""
+    codes, n_columns = band[0], small.shape[1]
+    for row in range(len(small) - 1, -1, -1):
+        for first in range(n_columns - 1 & -SIDE, -1, -SIDE):
+            line = load_words(codes, row * codes.shape[1] + first)
+            rare = bits(above(line, NOT_SMALL - 1))
+            if first + SIDE <= n_columns:
+                store(small, row * n_columns + first, where(above(line, NOT_SMALL), NOT_SMALL, line))
+            else:
+                rare &= (1 << n_columns - first) - 1
+                for column in range(first, n_columns):
+                    small[row, column] = min(codes[row, column] & 0xFFFF, NOT_SMALL)
+            if rare:
+                at = place = at - count_true(rare)
+                while rare:
+                    others.flat[place] = _count_in(band, row, first + lowest_bit(rare))
+                    place, rare = place + 1, rare & rare - 1
+    return at
