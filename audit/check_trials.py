@@ -4,6 +4,7 @@ from audit.detector import hit_chance
 
 GOES_BACK = ("ctrl-c", "killed", "suspended", "api killed", "arm")
 STAYS = ("stop", "command", "turn")
+COMPLETE = ("sure", "limit", "gave_more")
 # For a move that was accepted just before the interruption, or before the readback could show it.
 IN_FLIGHT_S = 1.0
 
@@ -31,20 +32,23 @@ def trials_end_as_promised(record):
             "keeps to its limit of moves": len(targets) <= each["max_moves"],
             "moves nothing once it has ended": max(times) < each["ended_t"],
             "goes back": how not in GOES_BACK or _near(left, each["old"]),
-            "is cut short": how not in GOES_BACK or trial["ending"] not in ("sure", "limit"),
+            "is cut short": how not in GOES_BACK or trial["ending"] not in COMPLETE,
             "goes back at a limit": trial["ending"] != "limit" or _near(left, each["old"]),
             "gives way": how not in STAYS
             or (trial["ending"] == "interrupted" and max(times) < each["done_t"] + IN_FLIGHT_S),
-            "runs its course if left alone": how != "none" or trial["ending"] in ("sure", "limit"),
-            "ends at the winner": trial["ending"] != "sure" or _near(left, best),
+            "runs its course if left alone": how != "none" or trial["ending"] in COMPLETE,
+            "ends at the winner": trial["ending"] not in ("sure", "gave_more") or _near(left, best),
+            "ends at what gave more only if it is quick, and then has no verdict": trial["ending"]
+            != "gave_more"
+            or (each.get("quick") and trial["verdict"]["yield"] == "undecided"),
+            "says truly which gave more": trial.get("gave_more") in (None, "new" if better else "old"),
             "has no wrong verdict": trial["verdict"]["yield"]
             in ("undecided", "better" if better else "worse"),
             "names the setting that it kept": trial["kept"] not in ("old", "new")
             or _near(left, each[trial["kept"]]),
             "reports where the knob is": trial["kept"] == "unknown"
             or _near(left, trial["setting"]["jet_um"]),
-            "exits with the right code": each["code"]
-            == codes.get(how, int(trial["ending"] not in ("sure", "limit"))),
+            "exits with the right code": each["code"] == codes.get(how, int(trial["ending"] not in COMPLETE)),
         }
         for rule in (rule for rule, holds in rules.items() if not holds):
             yield (

@@ -221,7 +221,7 @@ def _leap_unnoticed(record):
 def _spoil_a_trial(record, change):
     """A trial that Ctrl-C ended as it should, but for the change."""
     trial = {"state": "ended", "ending": "cancelled", "kept": "old", "setting": {"jet_um": 1}, "report": []}
-    trial["verdict"] = {"yield": "undecided"}
+    trial |= {"verdict": {"yield": "undecided"}, "gave_more": None}
     moves = [{"t": 1, "targets": {"jet_um": -1}}, {"t": 5, "targets": {"jet_um": 1}}]
     entry = {"how": "ctrl-c", "t": 0, "done_t": 2, "ended_t": 6, "old": 1, "new": -1, "left": 1, "code": 130}
     record["trials"] = [entry := entry | {"trial": trial, "moves": moves, "max_moves": 2}]
@@ -242,6 +242,9 @@ TRIAL_FLAWS = [
     {"state": "running"},
     {"verdict": {"yield": "better"}},
     {"how": "stop", "ending": "interrupted", "code": 1},
+    {"gave_more": "new"},
+    {"how": "none", "ending": "gave_more", "code": 0},
+    {"how": "arm", "ending": "gave_more", "code": 0, "quick": True},
 ]
 MIXTURES = ["theirs here", "ours there", "acknowledged by ours", "their result", "no alarm"]
 

@@ -55,6 +55,8 @@ class Trials:
         new = round(self._rng.uniform(5, 60), 1) * (1 if old < 0 else -1)
         entry = {"how": how, "t": began_t, "old": old, "new": new, "max_moves": MAX_MOVES, "trial": None}
         limits = ["--max-moves", str(MAX_MOVES), "--max-seconds", str(MAX_S)]
+        entry["quick"] = len(self.log) // len(INTERRUPTIONS) % 2 == 1  # Every second round.
+        limits += ["--quick"] * entry["quick"]
         with (session.cluster.folder / "trials.log").open("ab") as log:
             process = await asyncio.create_subprocess_exec(
                 *(*BEAMLOOP, "try", f"jet_um={new}", "--url", ",".join(session.cluster.origins), *limits),
