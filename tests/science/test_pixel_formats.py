@@ -89,6 +89,7 @@ KINDS = {
     "extremes": lambda rng: rng.choice(
         [-(2**30), -32768, -16384, -16383, 0, 16383, 16384, 32767, 2**30], SHAPE
     ),
+    "masked among large": lambda rng: rng.choice([MASKED, -32767, -1, 3, 254, 255, 256, 32766, 32767], SHAPE),
     "gaps": lambda rng: np.where(
         (ROWS % 212 > 194) | (COLUMNS % 194 > 186), MASKED, rng.poisson(20 * water())
     ),

@@ -129,7 +129,8 @@ def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
         counts, small = map(np.ravel, tiles.decode(memoryview(blob), in_bytes=True))
     rare = symbols.places_from(tiles.NOT_SMALL, small)
     found = counts[len(counts) - len(rare) :]
-    return Unpacked(small, rare[found == MASKED], rare[found != MASKED], found[found != MASKED])
+    counted = np.flatnonzero(~(masked := found == MASKED))
+    return Unpacked(small, rare[masked], rare[counted], found[counted])
 
 
 def load_kernels() -> None:

@@ -294,7 +294,7 @@ def decode(stored: memoryview, in_bytes: bool = False) -> tuple[Array, Array]:
     numbers, words = np.empty(ends[-1], np.int32), np.frombuffer(data.toreadonly(), np.uint8)
     padded = SIDE, (-(-n_columns // SIDE) | 1) * SIDE  # Rows in different cache sets.
     band = aligned_zeros(padded, np.int16), np.empty(padded, np.int32)
-    if not _decode(planes, numbers, tuple(ends), states, words, work, band, counts, small):
+    if not _decode(planes, numbers, tuple(ends), states, words, work, band, counts, counts.ravel(), small):
         raise Corrupt("A stored frame's symbols contradict its header.")
     return counts, small
 
@@ -317,11 +317,13 @@ def _decode(
     work: Array,
     band: tuple[Array, Array],
     counts: Array,
+    others: Array,
     small: Array,
 ) -> bool:
     """Whether the blob was sound. `data` ends with the states, so a register can be loaded from any of its words.
 
-    `band` has the codes of 32 rows, and their counts wherever the code is `LARGE_CODE`.
+    `band` has the codes of 32 rows, and their counts wherever the code is `LARGE_CODE`. `others` is `counts` as
+    one row.
     """
     for place in range(len(numbers)):
         low, high = planes[0, place] | planes[1, place] << 8, planes[2, place] | planes[3, place] << 8
@@ -351,7 +353,7 @@ def _decode(
         if n_escapes < 0:
             return False
         if not left and len(small):
-            first_other = _narrow_rows(band, small[top : top + SIDE], counts, first_other)
+            first_other = _narrow_rows(band, small[top : top + SIDE], others, first_other)
         elif not left:
             _copy_rows(band, counts[top : top + SIDE])
     for place in range(len(states) // 2):
@@ -437,8 +439,9 @@ def _narrow_rows(band: tuple[Array, Array], small: Array, others: Array, at: int
                 for column in range(first, n_columns):
                     small[row, column] = min(codes[row, column] & 0xFFFF, NOT_SMALL)
             if rare:
-                at = place = at - count_true(rare)
-                while rare:
-                    others.flat[place] = _count_in(band, row, first + lowest_bit(rare))
-                    place, rare = place + 1, rare & rare - 1
+                at, counted = at - count_true(rare), rare & bits(line != MASKED_CODE)
+                others[at : at + count_true(rare)].fill(MASKED)
+                while counted:
+                    lane, counted = lowest_bit(counted), counted & counted - 1
+                    others[at + count_true(rare & (1 << lane) - 1)] = _count_in(band, row, first + lane)
     return at
