@@ -22,7 +22,7 @@ processor. It had fixed Poisson tables, needed the mask to decode, trusted its i
 Not built, and judged on paper only: scalar tANS on pairs of pixels, with streams sorted by level. It needs an exact histogram, about 0.5 ms, and then about 1.3 ms on any
 processor. In hindsight it might have beaten this coder on AVX2.
 
-## Results
+## Results of the first version
 
 Simulated frames are 2048 x 2048 with three gains. Each cell has the first format, then the new one. Times are ms of one core of a busy AMD EPYC (Zen 5), and include
 calibration. The two coders ran in turn, 40 frames each, in three runs: the cells give the range of the runs' medians. AVX2 is the same processor, with the code compiled for Haswell.
@@ -74,6 +74,39 @@ The machine was busy, and times moved by 20% between runs, so only the larger st
 | Decode straight to bytes for export. The first format takes 1.3 | 3.2 | 2.4 |
 | Take a tile's level from 208 pixels, not 352. It costs 1.1 kB | Within the noise | |
 
+## Results
+
+A profile with AVX2 put half of the encoder's time, and two thirds of the decoder's, in steps on eight states of 32 bits. The decoder was also waiting
+for its own results: 128 states are too few. The changes, for the usual hit, as the fastest of 100 calls or more, in ms:
+
+| Change | Encoding | Decoding | Export's `unpack` | The same with AVX2 |
+|---|---|---|---|---|
+| Before | | | | 3.7, 3.3, 3.4 |
+| States as two halves of 16 bits, tables read by byte shuffles, and a decoded band of 16 bits. The bytes stay the same | 2.6 | 2.2 | 2.7 | 3.5, 2.2, 3.0 |
+| Shorter loops, and `unpack` without a frame of int32 (made together) | 2.5 | 2.2 | 2.3 | 3.5, 2.2, 3.1 |
+| The same code, with each call repeated and not in turn, as in the rows below | 2.4 | 2.0 | 2.0 | 3.3, 2.1, 2.1 |
+| 256 states, for 0.4 kB. The format was widened for them | 2.0 | 1.4 | 1.2 | 3.2, 1.8, 1.8 |
+| 512 states: not kept | 2.1 | 1.3 | 1.1 | 3.3, 2.0, 1.8 |
+| The first format | 2.4 | 1.8 | 1.2 | 2.6, 1.8, 1.2 |
+
+Filling in masked pixels a vector at a time then took `unpack` of real frames from 1.2 to 1.5 times the first format's time to 0.8 to 1.3.
+On the busy machine, measured as for the first version (three runs of 24 frames; the first format, then the new one):
+
+| Frames | Encoding | Decoding | Encoding, AVX2 | Decoding, AVX2 |
+|---|---|---|---|---|
+| 0.07 photons a pixel | 6.0 to 6.2; 3.6 to 3.7 | 3.0 to 3.2; 2.2 to 2.4 | 5.4 to 5.6; 4.4 | 2.8 to 3.0; 2.8 to 2.9 |
+| The usual hit | 3.7 to 4.4; 2.6 to 3.4 | 3.5 to 4.1; 2.5 to 3.2 | 4.1; 4.4 to 4.5 | 2.4 to 2.9; 3.0 to 3.1 |
+| 13.5 | 10.6 to 14.0; 8.8 to 9.2 | 3.4 to 3.8; 2.1 to 2.5 | 11.0 to 11.9; 8.7 to 9.6 | 3.9 to 4.1; 2.7 to 4.3 |
+| 54 | 7.7 to 11.3; 8.1 to 9.7 | 6.2 to 6.5; 3.1 to 3.3 | 8.1 to 11.2; 7.6 to 10.5 | 5.5 to 5.7; 4.6 to 4.9 |
+| Thaumatin 0001 | 10.5 to 13.0; 6.3 to 7.9 | 9.1 to 9.5; 4.7 to 4.9 | 14.1 to 14.4; 10.0 to 10.3 | 8.4 to 9.1; 5.0 to 5.1 |
+| Thaumatin 0007 | 10.8 to 14.2; 6.6 to 7.5 | 7.2 to 10.3; 3.5 to 4.4 | 13.9 to 14.0; 10.1 to 10.4 | 6.4 to 8.4; 3.6 to 4.1 |
+| Thaumatin 0019 | 6.9 to 9.5; 5.3 to 7.9 | 5.8 to 7.9; 2.7 to 4.1 | 6.3 to 7.3; 6.9 to 7.6 | 5.5 to 6.9; 3.4 to 4.6 |
+
+**Half the time is still missed.** With AVX2 alone, the usual hit still takes 0.3 to 0.6 ms longer to encode than in the first format, and 0.6 to 1.2 longer to unpack.
+We judge the new coder the better one there too. That hit is the first format's best case: faint, bright and real hits are as fast or faster. And the time buys 115 kB on each of
+four copies, so a link or a disk that is the limit carries 11% more hits, and the buffer lasts 11% longer. At 500 hits a second it costs 0.3 of a core, and saves 58 MB/s on each copy.
+The CPU that the smaller copies save was not measured. Nor was a processor that really lacks AVX-512.
+
 ## The first format is still written
 
 It is smaller for nearly empty frames (39 bytes for an empty one), spots on no background, counts that are all multiples of ten, and by a hair for some flat fields.
@@ -89,9 +122,14 @@ in about twice the time. None of the frames in the table above needs that; a per
 | 2,000 photons a pixel | Both were made: 17 ms, not 1.1 | Counting what the first format's escapes cost |
 
 After that, the worst of 700 new random frames (levels, steps, spots and masks) was 0.01% larger than in the first format, and the median 9% smaller. Both were made for 85% of
-them, since most are flat or crowded with spots. This is a measurement, not a proof: a frame that repeats itself exactly may still be smaller in the first format.
+them, since most are flat or crowded with spots. This is a measurement, not a proof: frames that repeat one row or a short pattern exactly, as only a test signal does, were up to 500 times smaller in the first format (0.4 kB against 212).
+The estimate does not see that. Of about 1,400 other frames, many made to mislead it, one was over 1% larger: a chequerboard of bright and dark pixels, by 3.5%.
 
 ## Safety
+
+The encoder does not decode what it wrote, so its one inexact step matters: it divides in float32, without fast maths, and corrects a quotient that is one short. The estimate never falls as the state rises,
+so the first and last state of each quotient bound it. All 2^31 pairs of a frequency and a quotient were tried, and the estimate was right or one short for each.
+Records of one frame are told apart by their time and their peaks, never by their pixels' size, so a frame that two releases reduce is still one frame.
 
 The decoder checks an XXH3 of the blob, but no bound relies on it. 60,000 forged blobs with right checksums were decoded with every array against a guard page, and none
 left its arrays. With one clamp removed, the same test ends in a segmentation fault. The tests also hold a pinned blob, and a second decoder in plain Python that follows the description.

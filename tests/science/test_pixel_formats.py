@@ -171,7 +171,7 @@ def test_a_blob_does_not_depend_on_the_frames_before_it():
     assert stored(frames) == stored(frames[::-1])[::-1]
 
 
-def test_a_quotient_in_float32_is_right_or_one_short_for_every_frequency():
+def test_a_sample_of_quotients_in_float32_is_right_or_one_short_for_every_frequency():
     """The estimate never falls as the state rises, so the first and last state of each quotient bound it."""
     quotients = np.r_[:2048, 2048 : 2**19 - 2048 : 251, 2**19 - 2048 : 2**19]
     for frequency in range(1, rans.TOTAL + 1):

@@ -2,7 +2,7 @@
 
 A blob starts with its format's number, and has its number of pixels at byte 4. Most are in the format of
 `coding.tiles`, which comes close to the entropy of photon noise. That of `coding.symbols` is the older one. It is
-still written for small frames, and where it is smaller: nearly empty ones, and counts that are not like noise.
+still written for small frames, and where an estimate finds that it may be smaller, as for nearly empty ones.
 """
 
 import struct
