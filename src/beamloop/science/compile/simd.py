@@ -241,6 +241,24 @@ def load_words(*call: Any) -> Any:
 
 
 @operation(WORD_LANES)
+def load_narrowed(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    """`load_narrowed(array, index, lowest, highest)`, from int32: at most 0xFFFE, or 0xFFFF if out of that range."""
+    counts = _read(WORDS, context, builder, signature, values)
+    lowest, highest = (
+        spread(builder, context.cast(builder, values[at], signature.args[at], types.int32), WORDS)
+        for at in (2, 3)
+    )
+    within = builder.and_(
+        builder.icmp_signed(">=", counts, lowest), builder.icmp_signed("<=", counts, highest)
+    )
+    fitting = call_llvm(builder, f"smin.v{WORDS}i32", counts.type, counts, counts.type(0xFFFE))
+    chosen = builder.select(within, fitting, counts.type(0xFFFF))
+    halves = (_fenced(builder, pick(builder, chosen, chosen, range(at, at + WIDTH))) for at in (0, WIDTH))
+    first, second = (builder.bitcast(half, LAYOUTS[WORD_LANES]) for half in halves)
+    return pick(builder, first, second, range(0, 2 * WORDS, 2))
+
+
+@operation(WORD_LANES)
 def as_words(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`as_words(first, second)`: twice sixteen floats, which must be whole and in range."""
     return builder.trunc(
@@ -346,6 +364,14 @@ def store(context: Any, builder: Any, signature: Any, values: Any) -> Any:
     return _write(context, builder, signature, values, lanes)
 
 
+@operation(types.none)
+def accumulate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    """`accumulate(array, index, lanes)`: add sixteen floats to an array of float64, from that place on."""
+    before = _read(WIDTH, context, builder, signature, values)
+    after = builder.fadd(before, builder.fpext(values[2], before.type))
+    return _write(context, builder, signature, values, after)
+
+
 def _write(context: Any, builder: Any, signature: Any, values: Any, lanes: Any) -> Any:
     address, _, _ = address_of(context, builder, signature, values)
     builder.store(lanes, builder.bitcast(address, lanes.type.as_pointer()), align=1)
@@ -363,7 +389,11 @@ def _prefetch_with(locality: int) -> Any:
 
 
 prefetch = _prefetch_with(2)
-prefetch_once = _prefetch_with(0)  # For what is read once, and should displace nothing else.
+# For what is read once, and should displace nothing else. That helps on AMD's processors, and halves the speed on
+# Intel's, so all others get a plain prefetch. See journal/peak-finding.md.
+prefetch_once = _prefetch_with(
+    0 if (config.CPU_NAME or binding.get_host_cpu_name()).startswith("znver") else 2
+)
 
 
 @operation(_FLOATS)

@@ -237,6 +237,21 @@ def prefetch_constants(conversion: Conversion, pixel: int) -> None:
 
 
 @step(forceinline=True)
+def prefetch_pixel(frame: Raw, conversion: Conversion, pixel: int) -> None:
+    """Its value, and its constants of the first stage."""
+    if not len(frame.planes):
+        if len(frame.words):
+            prefetch(frame.words, pixel)
+        elif len(frame.wide):
+            prefetch(frame.wide, pixel)
+        else:
+            prefetch(frame.real, pixel)
+    prefetch(conversion.scale, pixel)
+    if len(conversion.pedestal):
+        prefetch(conversion.pedestal, pixel)
+
+
+@step(forceinline=True)
 def _in_stage(value: Lanes, conversion: Conversion, place: int) -> Lanes:
     if len(conversion.pedestal):
         value -= load_clipped(conversion.pedestal, place)

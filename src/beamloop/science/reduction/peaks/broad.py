@@ -11,9 +11,25 @@ import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import WIDTH, store
+from beamloop.science.compile.simd import (
+    WIDTH,
+    Lanes,
+    accumulate,
+    aligned_zeros,
+    bits,
+    filled,
+    lane,
+    larger,
+    load,
+    load_clipped,
+    look_up,
+    magnitude,
+    places,
+    store,
+    where,
+)
 from beamloop.science.reduction.peaks.background import Background
-from beamloop.science.reduction.peaks.measure import Shape, exceeds
+from beamloop.science.reduction.peaks.measure import MOST_SHIFT, Shape, exceeds, prefetch_run
 from beamloop.science.reduction.peaks.scan import BROAD_APART, ROW_SHIFT, Scan, keep_summits
 from beamloop.science.reduction.photons import Array, Conversion, Raw, raw_lanes, to_photons
 
@@ -23,19 +39,29 @@ _RIM = _REACH - 1  # Where the boxes of 3 x 3 blocks lie that the middle box is 
 _LEAST_RIM_BOXES = 15  # Of 24.
 _LEAST_CONTRAST = 0.25  # Of the background. A mottled one, or an uneven response, makes lower islands.
 _OVER_A_RING = 1.5
-_EXCESS, _MEAN, _VARIANCE, _COUNT, _TOP = range(5)
+_OUT_OF_ORDER = 2 * MOST_SHIFT + 1  # In rows. No peak lies so far beyond one that follows it.
+_ROWS_AHEAD = 8
+_BLOCKS = 2 * _REACH + 1
+_COLUMNS = (_BLOCKS * max(_BLOCK_SIDES) // WIDTH + 2) * WIDTH  # The last vector of a row sticks out.
+_EXCESS, _MEAN, _VARIANCE, _COUNT = range(4)
 
 
 class Blocks(NamedTuple):
     """Room to work."""
 
-    sums: Array  # For each block: photons over the background, its mean and variance, pixels, and the top excess.
-    photons: Array  # Of one row.
+    sums: Array  # For each block: photons over the background, its mean and variance, and pixels.
+    by_column: Array  # The same four, for each column of pixels in one row of blocks.
+    tops: Array  # The highest excess in each of those columns.
+    looked_up: Array  # Two vectors.
 
 
 def new_blocks() -> Blocks:
-    side = 2 * _REACH + 1
-    return Blocks(np.zeros((side, side, 5)), np.zeros(side * max(_BLOCK_SIDES) + WIDTH, np.float32))
+    return Blocks(
+        np.zeros((_BLOCKS, _BLOCKS, 4)),
+        aligned_zeros((4, _COLUMNS), np.float64),
+        aligned_zeros((_COLUMNS,), np.float32),
+        aligned_zeros((2 * WIDTH,), np.float32),
+    )
 
 
 @step()
@@ -51,11 +77,15 @@ def add_broad_spots(
     found: Table,
     count: int,
 ) -> int:
-    """Add those at `tops` to the `count` that one frame has in `found`, and return the new count."""
+    """Add those at `tops` to the `count` that one frame has in `found`, and return the new count.
+
+    Those are in the order of their candidates' rows.
+    """
+    n_sorted = count
     for top in tops.place[: keep_summits(tops, n_tops, BROAD_APART, BROAD_APART)]:
         ss, fs = float(top >> ROW_SHIFT), float(top & (1 << ROW_SHIFT) - 1)
         for side in _BLOCK_SIDES:
-            if _has_spot(found[:count], fs, ss, 2 * side):
+            if _has_spot(found[:count], n_sorted, fs, ss, 2 * side):
                 break
             for _ in range(2):  # The brightest pixels of a faint spot need not be in its middle.
                 row, column = round(ss), round(fs)
@@ -67,7 +97,7 @@ def add_broad_spots(
                 if abs(x) + abs(y) < 0.3 or not _is_lit(blocks.sums, min(level, 0.0), sigmas):
                     break
             if _is_island(blocks.sums, level, highest, sigmas):
-                if not _has_spot(found[:count], fs, ss, 2 * side):
+                if not _has_spot(found[:count], n_sorted, fs, ss, 2 * side):
                     _drop_streaks(found[:count], fs, ss, _REACH * side)
                     peak, count = found[count], count + 1
                     peak["fs"], peak["ss"], peak["shape"] = fs, ss, Shape.BROAD.value
@@ -79,7 +109,24 @@ def add_broad_spots(
 
 
 @step()
-def _has_spot(found: Table, fs: float, ss: float, reach: int) -> bool:
+def _has_spot(found: Table, n_sorted: int, fs: float, ss: float, reach: int) -> bool:
+    first = _first_from(found[:n_sorted], ss - reach - _OUT_OF_ORDER)
+    end = _first_from(found[:n_sorted], ss + reach + _OUT_OF_ORDER)
+    return _any_near(found[first:end], fs, ss, reach) or _any_near(found[n_sorted:], fs, ss, reach)
+
+
+@step()
+def _first_from(found: Table, ss: float) -> int:
+    """Bisect by row."""
+    low, high = 0, len(found)
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (middle + 1, high) if found[middle]["ss"] < ss else (low, middle)
+    return low
+
+
+@step()
+def _any_near(found: Table, fs: float, ss: float, reach: int) -> bool:
     for peak in found:
         near = abs(peak["ss"] - ss) <= reach and abs(peak["fs"] - fs) <= reach
         if near and peak["shape"] not in (Shape.NOTHING.value, Shape.LONE.value, Shape.STREAK.value):
@@ -106,44 +153,75 @@ def _add_up(
     side: int,
     blocks: Blocks,
 ) -> None:
-    sums, photons, (rows, columns) = blocks.sums, blocks.photons, radial.shape
-    sums[:] = 0
-    width = len(sums) * side
+    """Fill in `blocks.sums`, for blocks of `side` pixels around this one."""
+    by_column, tops, (rows, columns) = blocks.by_column, blocks.tops, radial.shape
+    width, middle = _BLOCKS * side, radial[row, column]
     up, left = row - width // 2, column - width // 2
     first, end = max(left, 0), min(left + width, columns)
-    for y in range(max(up, 0), min(up + width, rows)):
-        for x in range(first, end, WIDTH):
-            store(
-                photons, x - first, to_photons(raw_lanes(frame, y * columns + x), conversion, y * columns + x)
-            )
-        down = (y - up) // side
-        for across in range(len(sums)):
-            excesses = means = variances = count = top = 0.0
-            for x in range(max(left + across * side, first), min(left + (across + 1) * side, end)):
-                ring = radial[y, x]
-                excess = photons[x - first] - background.mean[ring]
+    for y in range(up, up + _ROWS_AHEAD):
+        prefetch_run(frame, conversion, radial, y * columns + first, end - first)
+    for down in range(_BLOCKS):
+        for at in range(0, _COLUMNS, WIDTH):
+            store(tops, at, filled(0))
+            for what in range(len(by_column)):
+                for x in range(WIDTH):
+                    by_column[what, np.uint32(at + x)] = 0
+        for y in range(max(up + down * side, 0), min(up + (down + 1) * side, rows)):
+            if y + _ROWS_AHEAD < up + width:
+                prefetch_run(frame, conversion, radial, (y + _ROWS_AHEAD) * columns + first, end - first)
+            for x in range(first, end, WIDTH):
+                pixel, at = y * columns + x, x - left
+                rings = load_clipped(radial, pixel)
                 # A neighbour in the array that lies at quite another radius is on another panel.
-                if excess == excess and abs(float(ring) - radial[row, column]) <= width:
-                    excesses, means = excesses + excess, means + background.mean[ring]
-                    variances, count, top = variances + background.variance[ring], count + 1, max(top, excess)
-            block = sums[down, across]
-            block[_EXCESS] += excesses
-            block[_MEAN] += means
-            block[_VARIANCE] += variances
-            block[_COUNT] += count
-            block[_TOP] = max(block[_TOP], top)
-    for down in range(len(sums)):
-        for block in sums[down]:
-            if block[_TOP] > 0.6 * block[_EXCESS] + 2 * math.sqrt(block[_VARIANCE]) + 3:
-                block[_EXCESS] -= block[_TOP]  # A hot pixel.
+                wanted = (places() < end - x) & (magnitude(rings - middle) <= width)
+                mean, variance = _background_at(rings, wanted, background, blocks.looked_up)
+                excess = to_photons(raw_lanes(frame, pixel), conversion, pixel) - mean
+                known = wanted & (excess == excess)
+                excess = where(known, excess, 0)
+                accumulate(by_column, _EXCESS * _COLUMNS + at, excess)
+                accumulate(by_column, _MEAN * _COLUMNS + at, where(known, mean, 0))
+                accumulate(by_column, _VARIANCE * _COLUMNS + at, where(known, variance, 0))
+                accumulate(by_column, _COUNT * _COLUMNS + at, where(known, 1, 0))
+                store(tops, at, larger(excess, load(tops, at)))
+        _join_columns(by_column, tops, side, blocks.sums[down])
 
 
-@step()
+@step(forceinline=True)
+def _background_at(rings: Lanes, wanted: Lanes, background: Background, room: Array) -> tuple[Lanes, Lanes]:
+    """Mean and variance of the wanted lanes. Within a panel, sixteen pixels in a row span at most sixteen bins."""
+    mean, variance = background.mean, background.variance
+    first = int(lane(rings, 0) + lane(rings, WIDTH - 1)) // 2 - (WIDTH // 2 - 1)
+    first = 0 if first < 0 else first if first < len(mean) - WIDTH else len(mean) - WIDTH
+    bins = rings - first
+    if not bits(wanted & ((bins < 0) | (bins >= WIDTH))):
+        return look_up(load(mean, first), bins), look_up(load(variance, first), bins)
+    store(room, 0, rings)
+    for place in range(WIDTH):
+        ring = np.uint32(room[place])
+        room[place], room[WIDTH + place] = mean[ring], variance[ring]
+    return load(room, 0), load(room, WIDTH)
+
+
+@step(forceinline=True)
+def _join_columns(by_column: Array, tops: Array, side: int, sums: Array) -> None:
+    for across in range(_BLOCKS):
+        excess = mean = variance = count = top = 0.0
+        for x in range(np.uint32(across * side), np.uint32((across + 1) * side)):
+            excess, mean = excess + by_column[_EXCESS, x], mean + by_column[_MEAN, x]
+            variance, count = variance + by_column[_VARIANCE, x], count + by_column[_COUNT, x]
+            top = tops[x] if tops[x] > top else top
+        if top > 0.6 * excess + 2 * math.sqrt(variance) + 3:
+            excess -= top  # A hot pixel.
+        block = sums[across]
+        block[_EXCESS], block[_MEAN], block[_VARIANCE], block[_COUNT] = excess, mean, variance, count
+
+
+@step(forceinline=True)
 def _box(sums: Array, down: int, across: int, reach: int, what: int) -> float:
     total = 0.0
-    for y in range(_REACH + down - reach, _REACH + down + reach + 1):
-        for x in range(_REACH + across - reach, _REACH + across + reach + 1):
-            total += sums[y, x, what]
+    for y in range(-reach, reach + 1):
+        for x in range(-reach, reach + 1):
+            total += sums[np.uint32(_REACH + down + y), np.uint32(_REACH + across + x), what]
     return total
 
 
@@ -159,8 +237,8 @@ def _rim(sums: Array) -> tuple[float, float, float]:
     enough = max(_box(sums, 0, 0, 1, _COUNT) / 3, 1.0)
     total, count, lowest, highest = 0.0, 0, np.inf, -np.inf
     for down in range(-_RIM, _RIM + 1):
-        for across in range(-_RIM, _RIM + 1):
-            pixels = _box(sums, down, across, 1, _COUNT) if max(abs(down), abs(across)) == _RIM else 0.0
+        for across in range(-_RIM, _RIM + 1, 1 if abs(down) == _RIM else 2 * _RIM):
+            pixels = _box(sums, down, across, 1, _COUNT)
             if pixels >= enough:
                 level = _box(sums, down, across, 1, _EXCESS) / pixels
                 total, count = total + level, count + 1

@@ -35,7 +35,7 @@ from beamloop.science.reduction.peaks.local_scan import (
     find_local_tops,
     new_boxes,
 )
-from beamloop.science.reduction.peaks.measure import Patch, Shape, measure, new_patch
+from beamloop.science.reduction.peaks.measure import Patch, Shape, measure, new_patch, prefetch_patch
 from beamloop.science.reduction.peaks.plan import Plan, make_plan
 from beamloop.science.reduction.peaks.saturated import join_saturated
 from beamloop.science.reduction.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
@@ -178,6 +178,9 @@ def _find(
         if n_candidates * _PIXELS_A_CANDIDATE > plan.bins.size:
             bring(frame.planes, 0, plan.bins.size)
         for at, candidate in enumerate(scan.place[:n_candidates]):
+            if at + 1 < n_candidates:
+                ahead = scan.place[at + 1]
+                prefetch_patch(frame, sound, plan.bins, ahead >> ROW_SHIFT, ahead & (1 << ROW_SHIFT) - 1)
             row, column = candidate >> ROW_SHIFT, candidate & (1 << ROW_SHIFT) - 1
             (shape, fs, ss, intensity), lit = (
                 (measure_locally(frame, sound, plan.bins, sigmas, row, column, surroundings, patch), False)

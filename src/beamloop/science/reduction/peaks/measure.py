@@ -22,6 +22,7 @@ from beamloop.science.compile.simd import (
     look_up,
     magnitude,
     places,
+    prefetch,
     root,
     store,
     total,
@@ -29,7 +30,7 @@ from beamloop.science.compile.simd import (
 )
 from beamloop.science.reduction.peaks.background import Background
 from beamloop.science.reduction.peaks.plan import Plan
-from beamloop.science.reduction.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.reduction.photons import Array, Conversion, Raw, prefetch_pixel, raw_lanes, to_photons
 
 
 class Shape(IntEnum):
@@ -44,6 +45,7 @@ class Shape(IntEnum):
 
 
 NEAR, FAR = 4, 7  # How far a patch reaches. `FAR` is also the row and the column of its centre.
+MOST_SHIFT = 2.0  # From a candidate to its peak, in rows and in columns.
 _CLOSE_CALL_SIGMAS = 1.0
 _LIT_RIM = 0.4  # Of a pixel's noise. Chance gives a third of that.
 # Where the centroid's window falls to zero. It is close to a Gaussian of a third of that.
@@ -93,6 +95,21 @@ def measure(
         load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
         _allow_for(level, noise, FAR, patch)
     return describe(patch, shape, row, column, top_y, top_x, sigmas), lit
+
+
+@step(forceinline=True)
+def prefetch_patch(frame: Raw, conversion: Conversion, radial: Array, row: int, column: int) -> None:
+    """Each of its rows would otherwise wait for memory in turn."""
+    for down in range(-NEAR, NEAR + 1):
+        prefetch_run(frame, conversion, radial, (row + down) * radial.shape[1] + column - FAR, WIDTH)
+
+
+@step(forceinline=True)
+def prefetch_run(frame: Raw, conversion: Conversion, radial: Array, first: int, count: int) -> None:
+    """All that the whole vectors will read that cover `count` pixels from `first` on."""
+    for pixel in range(first, first + count + WIDTH, WIDTH):
+        prefetch_pixel(frame, conversion, pixel)
+        prefetch(radial, pixel)
 
 
 @step()
@@ -326,7 +343,8 @@ def _centroid(patch: Patch) -> tuple[float, float]:
         # The window pulls the centre towards itself, so each step goes a little further.
         x_step = 1.35 * (total(mass * window * across) / photons - x_shift)
         y_step = 1.35 * (total(y_moment * window) / photons - y_shift)
-        x_shift, y_shift = min(max(x_shift + x_step, -2.0), 2.0), min(max(y_shift + y_step, -2.0), 2.0)
+        x_shift = min(max(x_shift + x_step, -MOST_SHIFT), MOST_SHIFT)
+        y_shift = min(max(y_shift + y_step, -MOST_SHIFT), MOST_SHIFT)
         if abs(x_step) + abs(y_step) < 0.02:
             break
     return x_shift, y_shift

@@ -23,10 +23,10 @@ def join_saturated(frame: Raw, conversion: Conversion, shape: tuple[int, int], f
         for _ in range(2):  # From the middle, it also reaches the pieces that lay beside it.
             for other in range(len(found)):
                 piece = found[other]
-                if piece["intensity"] < _LEAST_PHOTONS or piece["shape"] == Shape.NOTHING.value:
-                    continue
                 across, down = piece["fs"] - peak["fs"], piece["ss"] - peak["ss"]
-                if other == one or across**2 + down**2 > _WIDEST_PIXELS**2:
+                if abs(down) > _WIDEST_PIXELS or other == one or across**2 + down**2 > _WIDEST_PIXELS**2:
+                    continue
+                if piece["intensity"] < _LEAST_PHOTONS or piece["shape"] == Shape.NOTHING.value:
                     continue
                 if _share_a_patch(frame, conversion, shape, peak["fs"], peak["ss"], across, down):
                     pieces += 1

@@ -15,6 +15,7 @@ from beamloop.science.compile.simd import (
     larger,
     load,
     lowest_bit,
+    prefetch,
     shifted,
     store,
     total,
@@ -55,7 +56,7 @@ def new_scan(plan: Plan) -> tuple[Scan, Sieve]:
         summit=np.empty(capacity, bool),
         thresholds=np.full(1 + plan.levels * len(plan.bin_share), np.inf, np.float32),
         exact=np.zeros(WIDTH, np.float32),
-        cursors=np.zeros(2 * BROAD_APART + 1, np.int64),
+        cursors=np.zeros(BROAD_APART + 1, np.int64),
     )
     return scan, new_sieve(plan)
 
@@ -129,6 +130,9 @@ def _list_marked(
 ) -> int:
     """Add the sums that are over their own bin's threshold, and higher than those beside them."""
     columns = plan.bins.shape[1]
+    for mark in range(n_marked):
+        pixel = sieve.marks[mark, 0] * columns + sieve.marks[mark, 1]
+        prefetch(plan.bins, pixel + lowest_bit(sieve.marks[mark, 2]))
     last_place, last_height, rising, exact_from = -2, np.float32(0), False, -WIDTH
     for mark in range(n_marked):
         row, first, over = sieve.marks[mark, 0], sieve.marks[mark, 1], sieve.marks[mark, 2]
@@ -171,21 +175,23 @@ def _add_up(frame: Raw, conversion: Conversion, first: int, columns: int, sums: 
 @step()
 def keep_summits(scan: Scan, count: int, rows_apart: int, columns_apart: int) -> int:
     """Keep each candidate that no near one exceeds. Of equals, the first stays."""
-    place, height, cursors = scan.place, scan.height, scan.cursors
+    place, height, summit, cursors = scan.place, scan.height, scan.summit, scan.cursors
     cursors[:] = 0
     for i in range(count):
-        summit = True
-        for down in range(2 * rows_apart + 1):
-            level, other = place[i] + ((down - rows_apart) << ROW_SHIFT), cursors[down]
-            while other < count and place[other] < level - columns_apart:
+        summit[i] = height[i] == height[i]
+    for i in range(count):  # Each pair is compared once, from the first of the two.
+        cursors[0] = i + 1
+        for down in range(rows_apart + 1):
+            level, other = place[i] + (down << ROW_SHIFT), cursors[down]
+            while other < count and place[np.uint64(other)] < level - columns_apart:
                 other += 1
             cursors[down] = other
-            while other < count and place[other] <= level + columns_apart:
-                summit &= (height[other] < height[i]) | ((height[other] == height[i]) & (other >= i))
+            while other < count and place[np.uint64(other)] <= level + columns_apart:
+                summit[i] &= height[np.uint64(other)] <= height[i]
+                summit[np.uint64(other)] &= height[i] < height[np.uint64(other)]
                 other += 1
-        scan.summit[i] = summit
     kept = 0
     for i in range(count):
         place[kept], height[kept] = place[i], height[i]
-        kept += scan.summit[i]
+        kept += summit[i]
     return kept

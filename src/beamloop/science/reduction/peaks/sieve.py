@@ -4,6 +4,7 @@ It reads the frame and one byte a pixel, and adds up 32 pixels at a time, in 16-
 A sum that is too high for those saturates, and so is always marked.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,6 @@ from beamloop.science.compile.simd import (
     Lanes,
     above,
     aligned_zeros,
-    as_words,
     bits,
     fenced,
     filled,
@@ -23,8 +23,8 @@ from beamloop.science.compile.simd import (
     larger,
     load,
     load_clipped,
+    load_narrowed,
     load_words,
-    lowest_bit,
     multiply_add,
     outside,
     prefetch,
@@ -92,7 +92,7 @@ def units_a_photon(frame: Raw, conversion: Conversion, rough: Rough) -> float:
 
 @step(forceinline=True)
 def _in_words(frame: Raw, conversion: Conversion, rough: Rough) -> bool:
-    """A photon counter's 32 bits are narrowed, since nearly all of its counts fit."""
+    """A photon counter's 32 bits are narrowed, since nearly all of its counts fit. Each count is then a unit."""
     return rough.whole and (len(frame.words) > 0 or (len(frame.wide) > 0 and len(conversion.pedestal) == 0))
 
 
@@ -162,8 +162,9 @@ def _sift_words(
     lowest, codes = int(conversion.lowest), rough.pedestal[plan.code_start[row] :]
     values, counts = frame.words[start:], frame.wide[start:]
     span = int(_highest_count(conversion)) - lowest
+    least, most = math.ceil(conversion.lowest), math.floor(conversion.highest)
     if wide:
-        counts, lowest, span = _padded(counts, sieve.last_counts), 0, _NO_COUNT - 1
+        counts = _padded(counts, sieve.last_counts)
     else:
         values = _padded(values, sieve.last_words)
     shift, step = rough.unit_shift, int(rough.pedestal_step)
@@ -171,16 +172,17 @@ def _sift_words(
     before = top = filled_words(0)
     for column in range(0, len(sieve.limits), WORDS):
         if wide:
-            first = _narrowed(counts, column, conversion)
-            value = as_words(first, _narrowed(counts, column + WIDTH, conversion))
+            prefetch(counts, column + _AHEAD)
+            prefetch(counts, column + _AHEAD + WIDTH)
+            value = load_narrowed(counts, column, least, most)
         else:
             prefetch_once(values, column + _AHEAD)  # So that the codes can stay in the cache.
             value = load_words(values, column)
         prefetch(codes, column + _AHEAD)
         code = load_words(codes, column)
-        unknown = (code == 0) | outside(value, lowest, span)
+        unknown = (code == 0) | (value == _NO_COUNT if wide else outside(value, lowest, span))
         value = fenced(where(unknown, 0, value))
-        units = where(unknown, 0, (value - origin - code * step) >> shift)
+        units = value if wide else where(unknown, 0, (value - origin - code * step) >> shift)
         store(sieve.units[row % 3], column, units)
         top = where(above(value, top), value, top)
         before, count = _mark(units, before, row, column, plan, sieve, count)
@@ -194,14 +196,6 @@ def _padded(pixels: Array, room: Array) -> Array:
     for column in range(len(pixels)):
         room[column] = pixels[column]
     return room
-
-
-@step(forceinline=True)
-def _narrowed(counts: Array, column: int, conversion: Conversion) -> Lanes:
-    prefetch(counts, column + _AHEAD)
-    count = load(counts, column)
-    fitting = where(count < _NO_COUNT - 1, count, _NO_COUNT - 1)
-    return fenced(where((count >= conversion.lowest) & (count <= conversion.highest), fitting, _NO_COUNT))
 
 
 @step(forceinline=True)
@@ -247,7 +241,6 @@ def _mark(
     sums = down + (shifted(before, down) + shifted_twice(before, down))
     over = bits(sums > load_words(sieve.limits, column))
     if over:
-        prefetch(plan.bins, (row - 1) * plan.bins.shape[1] + column + lowest_bit(over))
         mark = sieve.marks[np.uint64(count)]
         mark[0], mark[1], mark[2] = row - 1, column - 1, over
         store(sieve.sums, count * WORDS, sums)
