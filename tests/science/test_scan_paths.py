@@ -7,6 +7,9 @@ import pytest
 import beamloop
 from beamloop.science.compile import simd
 from beamloop.science.geometry import tiled_geometry
+from beamloop.science.reduction.peaks import broad
+from beamloop.science.reduction.peaks.background import new_background
+from beamloop.science.reduction.photons import Converter, as_raw, frame_of
 from tests.science.frames import add_spots, detector, jungfrau, jungfrau_words, match, scattered, water
 
 
@@ -54,3 +57,26 @@ def test_a_radial_background_that_saturates_the_sieve_keeps_its_spots_and_makes_
     distance, false = match(hit, at)
     assert np.mean(distance < 2) >= 0.98
     assert false + sum(map(len, blanks)) <= 2
+
+
+@numba.njit(_nrt=False)
+def _add_up_blocks(frames, conversion, radial, background, row, column, side, blocks):
+    broad._add_up(frame_of(frames, 0), conversion, radial, background, row, column, side, blocks)
+
+
+@pytest.mark.parametrize("side", [3, 5, 8])
+@pytest.mark.parametrize(("row", "column"), [(0, 0), (45, 50), (40, 70), (89, 100)])
+def test_blocks_hold_the_sums_of_their_pixels_at_edges_and_where_the_radius_jumps(side, row, column):
+    rng, shape, width = np.random.default_rng(2), (90, 101), 9 * side
+    ss, fs = np.indices(shape)
+    radial = (np.hypot(ss, fs) + 19 * (fs > 55) + 90 * (fs > 80)).astype(np.uint16)
+    background, bad = new_background(256), rng.random(shape) < 0.05
+    background.mean[:], background.variance[:] = rng.uniform(4, 6, (2, 256))
+    counts, blocks = rng.integers(3, 9, shape, np.int32), broad.new_blocks()
+    conversion = Converter(tiled_geometry(shape, 0.4, 100.0, 9500.0), None, bad).conversion(counts.dtype)
+    _add_up_blocks(as_raw(counts[None]), conversion, radial, background, row, column, side, blocks)
+
+    mean, known = background.mean[radial], ~bad & (abs(radial - float(radial[row, column])) <= width)
+    pixels = np.dstack([counts - mean, mean, background.variance[radial], known]) * known[..., None]
+    around = np.pad(pixels, [(width // 2, width)] * 2 + [(0, 0)])[row:, column:][:width, :width]
+    assert np.allclose(blocks.sums, around.reshape(9, side, 9, side, 4).sum((1, 3)), atol=1e-4)
