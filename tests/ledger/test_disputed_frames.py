@@ -153,6 +153,7 @@ def test_stray_hits_that_were_published_and_indexed_are_taken_back(monkeypatch, 
         await until_read(hutch)
         await hutch.until(lambda: hutch.seen.results[0].state == "final")
         check()
+        monkeypatch.setattr("tests.ledger.test_history.READ_S", 0)  # Or the audit's calls would time out.
         assert (await audit(hutch)).agrees
 
     hutch.run(story)
