@@ -18,6 +18,7 @@ SEEDS = [*range(8), 22929, 3942, 8903, HARSH_FROM + 8, HARSH_FROM + 19]
 SEEDS += [MACHINES_FROM, MACHINES_FROM + 12]  # Machines of several nodes die whole.
 SEEDS += [CHANGES_FROM, CHANGES_FROM + 1]  # Nodes are added and retired.
 SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # The edge may lack network or disk. In one, rows go ahead at once.
+SEEDS += [ROWS_FROM + 11]  # A node dies and is retired while its partner is still writing.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

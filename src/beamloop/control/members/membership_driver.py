@@ -40,7 +40,7 @@ from beamloop.net.health import Progress
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import ask_holdings
-from beamloop.storage.protocol import Holdings
+from beamloop.storage.protocol import AskPulse, Holdings, Pulse
 
 log = logging.getLogger(__name__)
 
@@ -62,6 +62,7 @@ class MembershipDriver:
         self._earlier: dict[
             Member, BatchSet
         ] = {}  # What its tier held when a node had stopped taking batches.
+        self._dead_since: dict[Member, float] = {}
 
     def register(self, router: Router) -> None:
         router.call(AddNode, self._add)
@@ -245,6 +246,9 @@ class MembershipDriver:
 
     async def _draining(self, entry: Member, known: MemberList) -> Progress:
         name, tier = entry.node.name, known.applied_to(self._cluster).nodes(entry.node.role)
+        is_due = entry.stage == Stage.DEAD and entry not in self._earlier
+        if is_due and (writing := await self._writing_since_death(entry, tier)):
+            return Progress(f"{', '.join(writing)} to finish the writes that they shared with it")
         held = await self._holdings(tier)
         staying = [it.name for it in known.active(tier)]
         # Two that answer are proof enough for what a live node holds. What a dead one held, only all can tell.
@@ -260,6 +264,21 @@ class MembershipDriver:
         if entry.node.role == "edge" and not await self._watermark_moved(list(held)):
             return Progress("two other edge nodes to save the watermark")
         return Progress()
+
+    async def _writing_since_death(self, entry: Member, nodes: Sequence[Node]) -> list[str]:
+        """The nodes with a write from before `entry` was known to be dead. Its batch is in no holdings yet."""
+        dead_since = self._dead_since.setdefault(entry, self._host.now())
+
+        async def is_writing(node: Node) -> bool:
+            dead_for_s = self._host.now() - dead_since
+            with suppress(BeamloopError):  # Its holdings are waited for too.
+                pulse = await self._caller(node).call(AskPulse(), Pulse, timeout_s=ANSWER_WITHIN_S)
+                return pulse.waited_s > dead_for_s
+            return False
+
+        nodes = [node for node in nodes if node.name != entry.node.name]
+        writing = await asyncio.gather(*map(is_writing, nodes))
+        return [node.name for node, is_so in zip(nodes, writing, strict=True) if is_so]
 
     async def _watermark_moved(self, holders: Sequence[str]) -> bool:
         with (
