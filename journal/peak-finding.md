@@ -191,3 +191,52 @@ the same two seconds. CPU time now, as a share of 0.2.2's, in three runs:
 
 Rows and peaks were identical in all four builds. Hits gain little, because 40% of one is Zstandard. The frame's words are now prefetched past the cache after all:
 that changed nothing here, but one run on 32 Zen 3 cores gave 10,492 frames a second against 9,298 to 9,669.
+
+## Real frames
+
+The thaumatin frames (PILATUS 6M, 32-bit counts; 488, 1,721 and 1 peaks) took twice as long as in 0.3.0. We expected the uneven background
+to have sent them to the local scan. It had not. Samples of the instruction pointer showed the search for broad spots, which adds up
+blocks around each rejected candidate with a lit rim: about 590 in the richer frame, for 43 spots. Only changes that keep every peak were considered.
+
+| ms a frame, mean of the three, from one profile each on a busy core | Before | Now |
+|---|---|---|
+| Adding up blocks for broad spots | 5.1 | 1.2 |
+| The sieve, and listing what it marks | 2.6 | 1.9 |
+| Measuring candidates | 1.3 | 1.0 |
+| All else, of which Python is about 0.4 | 2.2 | 1.3 |
+
+The machine was busier during the first profile, so the gains come from the next table. Each version ran in a process of its own, in turns, on
+an AMD EPYC (Zen 5). Figures are median CPU times in three runs. Each row includes those above it.
+
+| Change | ms a frame | Its own gain |
+|---|---|---|
+| None | 5.94, 7.05, 7.12 | |
+| Blocks are added up sixteen columns at a time, still in float64 | 5.00, 5.44, 5.84 | 0.9 to 1.6 |
+| The next candidate's patch, a block's next rows and the marks' bins are prefetched | 4.39, 4.80, 5.16 | 0.6 to 0.7 |
+| Counts are narrowed as integers, and skip the pedestal's arithmetic | 4.23, 4.71, 4.92 | 0.1 to 0.2 |
+| Near peaks are found by bisection, each pair of candidates is compared once, and boxes of blocks are inlined | 3.76, 4.31, 4.32 | 0.4 to 0.6 |
+
+Compiled for AVX2 alone, it went from 10.1 to 6.7 ms (one run). Simulated frames of three gains took 3 to 7% less. In one run beside 0.3.0,
+which looks for no broad spots, that release took 4.3 ms, the code before 8.7 and this 5.2.
+
+**The aim of 12 times OM's fast mode is missed.** In 13 rounds we were 4.4 to 12.3 times as fast, with a median of 8.4. OM's own time ranged from 25 to 49 ms.
+Reading a frame's 25 MB takes 0.7 to 0.8 ms, and the blank takes 1.8 to 2.4. Each peak adds about 2.6 microseconds, with the rejected candidates around it.
+Much of that is waiting for memory: a patch reads the frame, the bins and the scale. Two things are left to try. A photon counter's scale is
+25 MB of ones and NaN, which a mask could replace. And a band's candidates could be measured while it is still in the cache.
+
+| Also tried | Outcome |
+|---|---|
+| No prefetch of the counts | 1.2 ms slower |
+| Every prefetch into the first cache | 3% quicker, in one run. Not kept: it could not be tried on Intel, where the other prefetch of that kind does harm |
+| Prefetch 1,536 pixels and 4 rows ahead, for 4,096 and 8 | No change |
+| Timing copies of the package in one process | Every copy but the first was about 1.2 ms a call slower, presumably because numba confuses tuples of the same name |
+
+Peaks, shapes, rows and drifts were bit for bit the same as before on 495 frames: the real ones in five forms, and 480 made with seven kinds of pixel,
+masks, gaps, shuffled panels, shadows, streaks, rings, and broad and saturated spots. In principle two things can differ. A block's float64 sum is
+taken in another order, which shows only if its terms span over seven decades. And the sieve compares counts over 2^24 with their limit unrounded.
+
+### Prefetching past the cache
+
+On Intel's Emerald Rapids, prefetching the frame's words past the cache doubled the time: 4.3 ms against 2.15 with a plain prefetch. On this Zen 5, on
+2048 x 2048 with three gains, it took 0.93, 0.99, 1.04 and 1.10 ms against the plain one's 0.98, 1.04, 1.16 and 1.09. It had also helped on 32 Zen 3 cores.
+So Zen keeps it, and every other processor gets the plain one. The new code was not run on Intel.
