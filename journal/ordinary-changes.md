@@ -1,4 +1,4 @@
-# Ordinary changes get a verdict, and fears fade while moves stay calm
+# Ordinary changes get a verdict, and fears must not fade
 
 ## The problem
 
@@ -8,7 +8,7 @@ Of twofold ones 5.8% took over 3 s. No move without effect was called there, so 
 ## Method
 
 Each look of about 4,500 moves was recorded as the density of its estimate under each fear and each kind of change. Any weights could then be tried at once.
-The record is of the hit rate alone, with 240 to 360 changes and 300 first moves a cell. Seeds 11, 12, 21 and 22 were used for tuning. docs/verdicts.md has seed 835561.
+The record is of the hit rate alone, with 240 to 360 changes and 300 first moves a cell. Seeds 11, 12, 21 and 22 were used for tuning. Seed 835561 was kept for the final sweep.
 
 | By itself | Twofold later than 3 s | 1.5; 1.3 times called | Drifting, unwaited, later than 5 s | False: first rough and slow; first dip of 3 s |
 |---|---|---|---|---|
@@ -26,15 +26,15 @@ The whole rule on another seed had 5.6% of twofold changes late where the record
 ## What was taken
 
 - **13% of the weight lies on ordinary changes**, from 4%. A quarter called more of them, but made a twofold and a tenfold change of two tests late.
-- **Fears fade** as (5 / n)² after n calm moves in a row, down to a tenth. That took late twofold changes from 5.6% to 0.6% of 540. The count is the shift's, not a knob's.
+- **Fears faded** ([taken out again](#why-the-fading-was-taken-out)) as (5 / n)² after n calm moves in a row, down to a tenth. That took late twofold changes from 5.6% to 0.6% of 540. The count is the shift's, not a knob's.
   The price is that the first surprise after 20 calm moves is called 16 to 26% of the time. It is one move in over twenty, and restores the fears.
 - **Five calm moves earn a knob's trust**, not ten. Move 6 alone is a first upset with a chance of up to 6.7%, but under 3% of any shift's moves are.
 - **Yield is not asked to rule out the fears again** once the hit rate has, unless the indexing rate went the other way. Its gain was not measured by itself.
 - **A smooth return that a longer look no longer shows is forgotten.** Waits in vain on 38% over 18 s went from 28% to 25%, which is within the noise. False verdicts rose by 0.1 point at most.
 - **One fear of a rough jet**, for every jet, in place of two. A first move from 30% to 50% over 3 s is called 15 times in 300, against 17. On 30% over 0.5 s, 38% of 150 twofold changes are later than 5 s, against 31%.
 - **Smooth returns from 1.2 s on are learnt**, not from 2.5 s. The final sweep found 12.8% false on a jet that sinks to half by 0.7 s. The old rule had the fault too (7 in 150, against 10).
-  Then 0 of 540 were false. The other figures in docs/verdicts.md are from before this last change, which only adds waits.
-  Afterwards, on seeds 904417 and 904418 with fewer looks: 99.8% of 450 twofold changes in 3 s, 97% of 225 of 1.5 times and 72% of 900 of 1.3 times in the stay, and 81% of 450 in 5 s on the drifting jet.
+  Then 0 of 540 were false. The false shares in docs/verdicts.md are from before this change, which only adds waits.
+  Afterwards, still with fading, on seeds 904417 and 904418 with fewer looks: 99.8% of 450 twofold changes in 3 s, 97% of 225 of 1.5 times and 72% of 900 of 1.3 times in the stay, and 81% of 450 in 5 s on the drifting jet.
 - The shares added up to 5.25% with the tags. Yield alone and the tags now have 0.125% each.
 
 ## What failed
@@ -46,3 +46,30 @@ The whole rule on another seed had 5.6% of twofold changes late where the record
 | Judging returns by their mean chance; by a Poisson tail | Waits in vain on 38% over 18 s fell from 11% to 4%; 2.5%. But 78%; 91% of idle moves of a mixed knob went without a wait, against 62%, and that jet is near 5% already |
 
 So 90% in 5 s on the drifting jet stays missed. Sham moves are not used: they show what the jet does alone, and the time goes to what a move may do.
+
+## Why the fading was taken out
+
+The argument for it was that a surprise after n calm moves is one move in n + 1. But the 5% is a share of the moves *without effect*, and real changes counted as calm.
+So a shift of mostly real changes lulls the verdict, and its few other moves may all be surprises. The sweep had no such shift on a calm jet.
+
+These are on 8% over 0.4 s, with stays of 12 s, twofold real changes, nothing declared, and the same jets for both rules. Rough is 30% over 3 s. A dip comes back over 2 to 4 s.
+
+| Shift | Moves without effect | False with fading | Without |
+|---|---|---|---|
+| 17 real changes and a rough move, three times; 4 kHz | 150 | **10.0%** | 1.3% |
+| The same with a dip to 55% | 150 | 2.0% | 0 |
+| 14 real changes, then three rough moves; 2 kHz | 240 | **6.2%** | 1.2% |
+| The same with dips | 240 | 4.2%; **9 of 80** first ones | 0.4% |
+| 24 real changes, then four halvings that come back over 3 s; 10 kHz | 240 | 2.5%; **6 of 60** first ones | 0 |
+
+| The cost, at 10 kHz after the first five moves | With fading (1,035 each, seed 835561) | Without (360 each, seed 640217) |
+|---|---|---|
+| Twofold: median; in 3 s | 1.4 s; 99.6% | 2.0 s; 95.6% |
+| 1.5 times: median; in the stay | 3.9 s; 98% | 7.7 s; 92% |
+| 1.3 times: median; in the stay | 7.7 s; 73% | 13.4 s; 52% |
+
+Counting only calm moves without effect would mend the argument. It was not tried: it gains nothing in a shift of real changes, which is where the time matters.
+
+Without fading, moves 8 and 13 of a shift of otherwise real changes at 10 kHz were called as follows, of 200 each: a dip to 74% over 3 s, 0; over 3 to 10 s, 2%;
+20% over 3 s, 2.5%; 30% over 3 s, 4%. A dip to 60% that *holds* for 1.5 to 2.2 s got 9%. That outlasts the wait of a trusted knob, and has the same flaw in its bound:
+first upsets are at most 2.6% of all moves (1.6% if trust took ten moves), but 5.2% of those without effect if half of the moves are real. No count mends that for every shift.

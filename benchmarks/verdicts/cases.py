@@ -392,14 +392,13 @@ SHIFT_TRUST = [
         for jet in [_jet(**_DIP, upset_s=(it, it), upset_share=share)]
     ),
     Case("one move in eight makes it rough and slow", _USUAL, roughen_now_and_then, **_SHIFT),
-]
-# No rule bounds these by 5% once fears have faded. Each is one move in over twenty.
-LATE_SURPRISES = [
-    Case(f"after 20 calm moves, the first to {name}", jet, step, changes_a_run=1, least_quiet_moves=20)
-    for name, jet, step in [
-        ("roughen and slow it", _USUAL, roughen_and_slow),
-        ("halve it for 3 s", _jet(upset_s=(3, 3)), dip),
-    ]
+    *(
+        Case(f"after 20 calm moves, the first to {name}", jet, step, changes_a_run=1, least_quiet_moves=20)
+        for name, jet, step in [
+            ("roughen and slow it", _USUAL, roughen_and_slow),
+            ("halve it for 3 s", _jet(upset_s=(3, 3)), dip),
+        ]
+    ),
 ]
 
 # A new slurry takes a minute to reach the beam.
@@ -450,4 +449,4 @@ WITHOUT_CENTRE_SPEED = [
 ]
 WITHOUT_CENTRE_TRUST = [Case(name, _USUAL, no_effect, centre) for name, centre in _ABSENT_CENTRES.items()]
 
-OPEN = [Case("overload of ten times", _jet(shed_share=0.9), twofold_hits), *LATE_SURPRISES]
+OPEN = [Case("overload of ten times", _jet(shed_share=0.9), twofold_hits)]

@@ -1,14 +1,16 @@
-"""Changes of 30 to 50% are called, and calm moves make verdicts quicker. In virtual time, with fixed seeds."""
+"""Changes of 30 to 50% are called, and calm moves do not lull the verdicts. In virtual time, with fixed seeds."""
 
+from copy import deepcopy
 from dataclasses import replace
 from itertools import permutations
 
+import numpy as np
 import pytest
 
 from beamloop.verdicts.knob_memory import NO_KNOB, KnobMemory, Move
 from benchmarks.verdicts.cases import ODD_TRUST, SHIFT_SPEED
 from benchmarks.verdicts.direct import DirectShift
-from benchmarks.verdicts.jet import Setting
+from benchmarks.verdicts.jet import Jet, Setting
 from benchmarks.verdicts.watch import play
 
 CALM = Setting(0.1)
@@ -21,27 +23,19 @@ def test_changes_of_a_calm_jet_are_called_once_five_moves_have_been_calm(case, b
     assert not any(change.wrong for change in changes)
 
 
-def fear_after(settings):
-    shift = DirectShift(1, 2000)
+def test_real_changes_do_not_lull_the_verdict_on_a_move_that_only_upsets_the_jet():
+    shift, called = DirectShift(1, 4000, declared_s=None), 0
     shift.watching = False
-    for setting in settings:
-        list(shift.run(setting))
-    return shift.review.evidence(shift.review.current).lessons.jet.fear
-
-
-def test_fears_fade_only_after_a_shifts_first_five_moves():
-    assert fear_after([CALM] * 5) == 1
-    assert fear_after([CALM] * 20) < 0.3
-
-
-@pytest.mark.parametrize("surprise", [{"sigma": 0.3, "tau_s": 3}, {"upset": -0.69, "upset_s": (2, 2)}])
-def test_a_move_that_makes_the_jet_rough_or_upsets_it_restores_the_fears_for_five_more(surprise):
-    assert fear_after([CALM] * 20 + [replace(CALM, **surprise)] + [CALM] * 5) == 1
-
-
-@pytest.mark.parametrize("blind", [{"seconds": 3}, {"sigma": 0, "slow_sigma": 0.38, "slow_tau_s": 18}])
-def test_stays_that_could_hide_an_upset_allay_no_fear(blind):
-    assert fear_after([replace(CALM, **blind)] * 20) == 1
+    for hit_prob in [0.1, 0.2] * 10:
+        list(shift.run(Setting(hit_prob)))
+    for seed in range(100):
+        lulled = deepcopy(shift)
+        lulled.jet = Jet(np.random.default_rng(seed), 4000)
+        list(lulled.run(CALM))
+        before = lulled.review.current
+        list(lulled.run(replace(CALM, seconds=1.4, upset=-0.69, upset_s=(3, 3))))
+        called += lulled.review.verdict(lulled.review.current, before).hit_rate == "worse"
+    assert called <= 5
 
 
 @pytest.mark.parametrize(("sudden", "upset_s"), [(False, 3.2), (True, 6.0)])

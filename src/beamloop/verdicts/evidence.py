@@ -176,8 +176,6 @@ def weigh(
     if not steady:
         return Evidence(earlier, mean)
     oldest = learn(first, first + FIT_SLICES) if end - first > FIT_SLICES else newest
-    memory = remember(earlier.jet, newest.jet.beliefs, [each.beliefs for each in oldest], mean.seconds)
-    oldest = oldest.with_fear(earlier.jet.fear)
     bounds = [0, *sorted(places), size]
     found = _measure_steps(whole, bounds, {step.place: step for step in steps}, newest, profile)
     start = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
@@ -205,7 +203,7 @@ def weigh(
     elif step_s < SETTLING_S:
         start = _reaching_to(start, _log_values(whole.between(*bounds[1:3]).at_start(oldest, may_grow=False)))
     lessons = Lessons(
-        memory,
+        remember(earlier.jet, newest.jet.beliefs, [each.beliefs for each in oldest]),
         newest.index_rate.beliefs.wander,
         newest.resolution.beliefs.wander,
         repeat,
@@ -304,7 +302,7 @@ def _reaching_to(levels: Levels, log_values: Mapping[str, float]) -> Levels:
 def _measure_steps(
     whole: Stretch, bounds: list[int], known: dict[int, Step], noise: Noise, profile: Profile
 ) -> list[Step]:
-    steps, calm = [], noise.with_fear(0.0)
+    steps, calm = [], noise.without_fear()
     for first, place, end in zip(bounds, bounds[1:-1], bounds[2:], strict=False):
         step, age_s = known.get(place), (len(whole) - place) * whole.slice_s
         if step is None and age_s < CONFIRM_S:

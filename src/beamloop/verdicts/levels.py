@@ -55,9 +55,8 @@ class Learned(NamedTuple):
         heights = np.bincount(SHAPE_OF, (self.beliefs.expected * self.upsets.heights).sum(axis=1))
         return np.asarray(1 / (1 + ((heights[:, None] * shapes).sum(axis=0) / TOLERATED) ** 2))
 
-    def with_fear(self, share: float) -> "Learned":
-        expected, feared, cautious = self.beliefs
-        return self._replace(beliefs=Beliefs(expected, expected + share * (feared - expected), cautious))
+    def without_fear(self) -> "Learned":
+        return self._replace(beliefs=self.beliefs._replace(feared=self.beliefs.expected))
 
 
 class Noise(NamedTuple):
@@ -67,9 +66,9 @@ class Noise(NamedTuple):
     index_rate: Learned
     resolution: Learned
 
-    def with_fear(self, share: float) -> "Noise":
-        """With this share of what is feared of a move: 0 for a moment at which nothing was moved."""
-        return Noise(*(each.with_fear(share) for each in self))
+    def without_fear(self) -> "Noise":
+        """For a moment at which nothing was moved."""
+        return Noise(*(each.without_fear() for each in self))
 
 
 @dataclass(frozen=True, slots=True)
@@ -161,7 +160,7 @@ class Stretch:
     def at_end(self, noise: Noise) -> Levels:
         reach = self._horizon(self.hits.events[::-1], self.hits.trials[::-1])
         near = self.between(max(len(self) - reach, 0), len(self))
-        return near._levels(noise.with_fear(0.0), _AtMove(near, -1, may_grow=False))
+        return near._levels(noise.without_fear(), _AtMove(near, -1, may_grow=False))
 
     def _horizon(self, hits: Floats, frames: Floats) -> int:
         if len(self) * self.slice_s <= HORIZON_S:

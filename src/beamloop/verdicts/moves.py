@@ -2,8 +2,8 @@
 
 The first swing of a jet that has turned rough looks like a change of its level, and so does the start of an upset.
 Only what follows tells them apart, so a call must hold even then. A *fear* is the weight of such a jet, where one that
-stays as it was has 1. Within a stay only the slices can allay a fear. From move to move the fears fade for as long as
-none comes true, and one that does restores them in full: see `risk` and journal/ordinary-changes.md.
+stays as it was has 1. Only the slices of its own stay can allay a fear. Earlier calm moves cannot, since the moves
+without effect may be just those that are not calm: see journal/ordinary-changes.md.
 
 The constants were chosen together, on the jets of the benchmark: see journal/bugs/5.1-upset-jet-gets-false-verdicts.md.
 """
@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.upset import FEARS, SETTLING_S, USUAL, Upsets
+from beamloop.verdicts.upset import FEARS, USUAL, Upsets
 from beamloop.verdicts.wander import CRYSTALS, JET, SLOW_WANDER_S
 
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
@@ -35,14 +35,6 @@ EXPECTED_SHARE = 0.005
 # so that a habit fades unless it is seen again.
 EARLIER_WEIGHT, NEWEST_WEIGHT = 0.35, 0.6
 
-# After this many calm moves in a row the fears fall with the square of their number, down to this share.
-WARY_MOVES, LEAST_FEAR = 5, 0.1
-# A move is calm unless its stay is this much likelier with all that is feared than without. On a calm jet the fears
-# weigh 2.6 in all, so by Markov's inequality under 4% of calm moves are taken for surprises.
-SURPRISE_ODDS = 100.0
-# Nor is it calm if the jet may hide an upset in its drift: `_HAS_NO_DRIFT` is 1 without any, and 0.5 at `STRONG_DRIFT`.
-LEAST_STEADINESS = 0.75
-
 _SLOW_SIZE = np.maximum(JET.drift, JET.size * (JET.time_s >= SLOW_WANDER_S))
 _HAS_NO_DRIFT = 1 / (1 + (_SLOW_SIZE / STRONG_DRIFT) ** 6)
 
@@ -53,12 +45,6 @@ class Memory(NamedTuple):
     belief: Floats
     spare: float = 0.0  # Checkpoints of 0.3.0 have a number here.
     upsets: Floats = np.zeros(3 * len(FEARS))  # Made each kind: of hit rate, indexing rate and resolution.
-    calm_moves: int = 0  # In a row, that neither upset the jet nor made it rough.
-
-    @property
-    def fear(self) -> float:
-        """The share of the fears that the next call must rule out."""
-        return max(min(WARY_MOVES / max(self.calm_moves, 1), 1.0) ** 2, LEAST_FEAR)
 
 
 class Beliefs(NamedTuple):
@@ -86,17 +72,11 @@ def priors(memory: Memory, index_rate: Floats, resolution: Floats) -> list[Belie
     return _priors(*(each.tobytes() for each in (memory.belief, index_rate, resolution, memory.upsets)))
 
 
-def remember(memory: Memory, jet: Beliefs, at_start: Sequence[Beliefs], seconds: float) -> Memory:
-    """What the next epoch starts from, given the beliefs about the jet at the end and each metric at the start.
-
-    A stay of fewer `seconds` than an upset may hold for earns no trust, though it can end it.
-    """
+def remember(memory: Memory, jet: Beliefs, at_start: Sequence[Beliefs]) -> Memory:
+    """What the next epoch starts from, given the beliefs about the jet at the end and each metric at the start."""
     chances = np.array([each.expected.sum(axis=1) for each in at_start])
     chances = np.maximum(chances - USUAL, 0)  # So that stays which are too short to tell teach nothing.
-    upsets, hits = EARLIER_WEIGHT * memory.upsets + NEWEST_WEIGHT * chances.ravel(), at_start[0]
-    is_calm = hits.feared.sum() < SURPRISE_ODDS and hits.expected[0].dot(_HAS_NO_DRIFT) > LEAST_STEADINESS
-    calm_moves = memory.calm_moves + (seconds >= SETTLING_S) if is_calm else 0
-    return Memory(jet.wander, upsets=upsets, calm_moves=int(calm_moves))
+    return Memory(jet.wander, upsets=EARLIER_WEIGHT * memory.upsets + NEWEST_WEIGHT * chances.ravel())
 
 
 @lru_cache(maxsize=8)
