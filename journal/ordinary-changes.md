@@ -73,3 +73,9 @@ Counting only calm moves without effect would mend the argument. It was not trie
 Without fading, moves 8 and 13 of a shift of otherwise real changes at 10 kHz were called as follows, of 200 each: a dip to 74% over 3 s, 0; over 3 to 10 s, 2%;
 20% over 3 s, 2.5%; 30% over 3 s, 4%. A dip to 60% that *holds* for 1.5 to 2.2 s got 9%. That outlasts the wait of a trusted knob, and has the same flaw in its bound:
 first upsets are at most 2.6% of all moves (1.6% if trust took ten moves), but 5.2% of those without effect if half of the moves are real. No count mends that for every shift.
+
+## A burst taught a wait for 22 moves
+
+The first drill on real processes (2.5 kHz, stays of 7 s, seed 640218) called its first five twofold changes and none of the other 15. Late in the fifth stay, a look
+had seen the jump go back in a step at 5.2 s. The step was never confirmed, but an account with a step outranked all later ones, so the knob waited 7 s from then on.
+The benchmark hides this, since it stops looking a second after a call, while a ledger looks 20 times a second. Now only a step that has lasted 1.5 s outranks a longer look.

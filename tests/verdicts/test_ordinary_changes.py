@@ -10,7 +10,7 @@ import pytest
 from beamloop.verdicts.knob_memory import NO_KNOB, KnobMemory, Move
 from benchmarks.verdicts.cases import ODD_TRUST, SHIFT_SPEED
 from benchmarks.verdicts.direct import DirectShift
-from benchmarks.verdicts.jet import Jet, Setting
+from benchmarks.verdicts.jet import STEP_S, Jet, Setting
 from benchmarks.verdicts.watch import play
 
 CALM = Setting(0.1)
@@ -51,3 +51,14 @@ def test_a_smooth_upset_that_ends_soon_after_the_least_wait_is_learnt():
     (case,) = (it for it in ODD_TRUST if it.name == "sinks to half by 0.7 s, and back")
     changes = play(replace(case, changes_a_run=16, declared_s=None), run=3, seed=11, direct=True)
     assert not any(change.wrong for change in changes)
+
+
+def test_a_burst_that_a_few_looks_took_for_the_end_of_an_upset_teaches_no_wait(monkeypatch):
+    shift = DirectShift(0, 2500, every_look=True)
+    shift.watching = False
+    list(shift.run(CALM))
+    monkeypatch.setattr(shift.jet, "_upset", lambda _, n: 1 + (abs(np.arange(n) * STEP_S - 4.1) < 0.1))
+    shift.watching = True
+    known_s = [shift.memory.upset_s(["knob"], 99) for _ in shift.run(Setting(0.05, seconds=8))]
+    assert max(known_s) > 3
+    assert known_s[-1] == 1.2

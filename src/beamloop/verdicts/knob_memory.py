@@ -34,7 +34,7 @@ class Move(NamedTuple):
     watched_s: float  # The length of the stay, up to `LATE_S`.
     jumped: bool = False  # Some metric made a jump that could be called.
     held_s: float = 0.0  # When that jump had gone back. 0 if it has not.
-    sudden: bool = False  # It went back in a step. It is stored, but `chance` allows for it.
+    sudden: bool = False  # It went back in a step that has lasted. No later look takes that back.
     rose: bool = False  # The direction of the jump that went back.
     chance: float = 0.0  # That the jet alone undoes such a jump as soon.
 

@@ -16,7 +16,7 @@ from beamloop.verdicts.best import EVIDENCE_WORK, Merit, Ranking, Search, finish
 from beamloop.verdicts.between import NOTHING_BETWEEN, Between, Course
 from beamloop.verdicts.comparability import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.comparison import Pair, Terms, judge
-from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
+from beamloop.verdicts.evidence import CONFIRM_S, Evidence, Lessons, pack, unpack
 from beamloop.verdicts.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.reversals import Jump
@@ -160,7 +160,9 @@ class ShiftEvidence:
         if last.held_s <= evidence.wait_s:
             knobs = [it for it in knobs if wait_for(self.memory.upset_s([it], number)) >= evidence.wait_s]
         watched_s = min(evidence.seconds // 1, LATE_S)
-        move = Move(watched_s, bool(evidence.jumps), last.held_s, last.sudden, last.rose, last.chance)
+        # A young step may be a burst, so a longer look must be able to take it back.
+        is_sure_step = last.sudden and evidence.seconds - last.held_s >= CONFIRM_S
+        move = Move(watched_s, bool(evidence.jumps), last.held_s, is_sure_step, last.rose, last.chance)
         self.memory.learn({knob: {number: move} for knob in knobs})
 
     def _moved(self, number: int) -> tuple[str, ...]:
