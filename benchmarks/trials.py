@@ -20,7 +20,7 @@ import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.trials import DEFAULT_SECONDS, Stay, TrialRequest
-from beamloop.verdicts.alternation import Alternation
+from beamloop.verdicts.alternation import UNDECLARED_WAIT_S, Alternation
 from benchmarks.verdicts.cases import REAL_JETS
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
 
@@ -48,6 +48,11 @@ class Row:
     richer: float = 1.0  # A factor on the new setting's hits while its jet runs.
     salt: float = 0.0  # The share of the new setting's frames that become hits, and never index.
     lost: float = 0.0  # The share of frames that either setting loses one by one, whatever is in them.
+    upsets_at: tuple[bool, ...] = (
+        False,
+        True,
+    )  # The settings whose moves upset the jet. True is the new one.
+    wait_s: float = 0.0  # Of late pairs. A knob that declares its `upset_s` has none.
 
 
 def running_share(setting: Setting) -> float:
@@ -89,13 +94,14 @@ class Beam:
         old, new = ((chances * runs)[: int(until_s / STEP_S)].sum() for chances, runs in self._paths)
         return None if self._are_alike or old == new else "new" if new > old else "old"
 
-    def stay(self, is_new: bool, from_s: float, stay_s: float, moved: bool) -> Stay:
+    def stay(self, is_new: bool, from_s: float, stay_s: float, moved: bool, wait_s: float = 0.0) -> Stay:
         row, random, setting = self._row, self._random, self._settings[is_new]
         span = slice(int(from_s / STEP_S), int((from_s + stay_s) / STEP_S))
         chances, runs = (each[span] for each in self._paths[is_new])
-        if setting.upset or setting.upset_sigma:
+        if (setting.upset or setting.upset_sigma) and is_new in row.upsets_at:
             if moved:
-                self._upset, self._moved_at = self._upsets._upset(setting, len(self._upset)), span.start
+                self._upset = self._upsets._upset(setting, len(self._upset))
+                self._moved_at = span.start - round(wait_s / STEP_S)
             upset = self._upset[span.start - self._moved_at :][: len(chances)]
             chances = np.minimum(chances * upset, MAX_HIT_PROB)
         if setting.train_hz:  # Its frames see the jet only at the instants of their trains.
@@ -136,7 +142,7 @@ class Outcome(NamedTuple):
 
 def run_trial(design: Callable, row: Row, seed: int, number: int, *, quick: bool = False) -> Outcome:
     beam, move_s = Beam(row, number, seed), row.jet.move_s + COMMAND_S
-    trial = design(
+    trial = (partial(design, wait_s=row.wait_s) if row.wait_s else design)(
         TrialRequest("benchmark", 0, quick=quick), VerdictConfig(), Random(seed * 1_000_003 + number)
     )
     truth = "same" if beam.factor == 1 else "better" if beam.factor > 1 else "worse"
@@ -148,7 +154,8 @@ def run_trial(design: Callable, row: Row, seed: int, number: int, *, quick: bool
         if turn:
             moved, at_new = turn.is_new != at_new, turn.is_new
             now_s += move_s if moved or getattr(trial, "waits_without_a_move", True) else 0
-            stay = beam.stay(at_new, now_s, turn.stay_s, moved)
+            now_s += turn.wait_s
+            stay = beam.stay(at_new, now_s, turn.stay_s, moved, turn.wait_s)
             now_s, moves = now_s + turn.stay_s, moves + moved
             unread.append((now_s + row.read_s, turn, stay))
         while unread and not trial.ending and (turn is None or unread[0][0] <= now_s):
@@ -177,8 +184,30 @@ def rows(traces: list[Path]) -> list[Row]:
         jet = replace(usual, sigma=0.0, trace=str(path), index_prob=1.0)
         trace = Row(path.stem, jet, hit_probs=(1.0,), rate_hz=float(np.load(path)["rate_hz"]))
         found += [trace, replace(trace, name=f"{path.stem}: twofold", factor=2)]
+    one_sided = {
+        "halved, back over 1 s": replace(usual, upset=-0.69),
+        "halved, back over 3 s": replace(usual, upset=-0.69, upset_s=(3, 3)),
+        "halved for 3 s": replace(usual, upset=-0.69, upset_s=(3, 3), upset_shape="holds"),
+        "down 20%, back over 2 s": replace(usual, upset=-0.22, upset_s=(2, 2)),
+        "up 40%, back over 2 s": replace(usual, upset=0.34, upset_s=(2, 2)),
+        "halved, back over 2 s, on 38% over 18 s": replace(
+            jets["38% over 18 s"], upset=-0.69, upset_s=(2, 2)
+        ),
+    }
+    undeclared = [
+        *(
+            Row(f"to {side} only, {name}", jet, upsets_at=(side == "new",))
+            for name, jet in one_sided.items()
+            for side in ("new", "old")
+        ),
+        Row("to new only, halved: 20%", one_sided["halved, back over 1 s"], factor=1.2, upsets_at=(True,)),
+        *(Row(f"calm, moves of {it} s: 20%", replace(usual, move_s=it), factor=1.2) for it in (0.1, 0.5)),
+        Row("16% over 29 s: 20%", drifting, factor=1.2),
+        Row("38% over 18 s: twofold", jets["38% over 18 s"], factor=2),
+    ]
     return [
         *found,
+        *(replace(it, name=f"undeclared, {it.name}", wait_s=UNDECLARED_WAIT_S) for it in undeclared),
         Row("10% over 0.5 s, overloaded centre", usual, read_s=3.0, sampled=200),
         Row("new is rough and slow: 30% over 3 s", usual, rough),
         Row("new is rough: 10% to 30%, both over 3 s", replace(usual, tau_s=3.0), rough),

@@ -58,4 +58,21 @@ one sampled hit stands for. With samples of 1 to 60 hits, 2% of 60 trials needed
 
 If only the move to the new setting halves the hits, back over 1 s, then 20 of 20 quick trials kept the old setting, even where the new one was 20% better. With equal settings 14 of 20 ordinary
 trials called it worse. The coins cannot help, since the upset belongs to the setting. A declared `upset_s` of over 1.2 s is now waited out. Waiting 1.2 s after every move would make pairs of
-1.8 s over twice as long, and not outlast this upset. Not tried: a last pair of long stays that must agree, and the upsets that the ledger has learnt.
+1.8 s over twice as long, and not outlast this upset.
+
+For a knob that declares nothing, late pairs must now bear the answer out. [The manual](../docs/trials.md#late-pairs) has the figures on a fresh seed. Without them, all of 120 quick trials
+named a setting if the hits were halved, back over 3 s, and 97.5% of ordinary ones had a false verdict.
+
+One late pair that agrees in sign would pass half of the false answers, and the coins alone need at least five pairs, and far more for 20%. So the late pairs weigh the measured ratio against no change. That is a model,
+not an exact test. It also rejects what is left of a slow upset, which is nearer to no change than to the measured ratio. Quick trials, in virtual time:
+
+| Late pairs | Wrong on 38% over 18 s, upset at new; at old | Median for 20%, calm, motions of 0.1 s; 0.5 s |
+|---|---|---|
+| With coins, stays of 1 s, the short pairs' scatter, odds of 30 (120 trials) | 12.5%; 4.2% | 77 s; 101 s |
+| Beginning where the knobs are, stays of 1.5 s, the level's change over as long a time as scatter (240) | 3.8%; 7.5% | 59 s; 68 s |
+| The same with odds of 60 (kept; 600, fresh seed) | 2.7%; 2.5% | 66 s; 80 s |
+
+The second row's three changes were not measured apart. **The targets of 14 s and 22 s are missed for such knobs.** The time goes to telling 20% from nothing with one pair in 8 s.
+Late pairs after 1.2 s would cost a knob that declares a short upset 44 s and 60 s, against 11 s and 19 s. It has none, which is a known issue.
+
+Not tried: long stays from the start, the upsets that the ledger has learnt, which could spare a calm knob the late pairs, and a new answer from late pairs that contradict the short ones.

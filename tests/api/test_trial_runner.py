@@ -522,3 +522,39 @@ def test_frames_within_a_knobs_long_upset_do_not_count():
 
     bench.ledger.ask = ask
     bench.run(story)
+
+
+@pytest.mark.parametrize("quick", [True, False])
+@pytest.mark.parametrize(
+    ("declared_s", "upset_s", "upset_at", "early", "late"),
+    [
+        (None, 3.0, 5.0, 50, 100),
+        (None, 3.0, 0.0, 50, 100),
+        (None, 3.0, 5.0, 60, 120),
+        (None, 3.0, 5.0, 100, 150),
+        pytest.param(
+            *(1.2, 1.2, 5.0, 50, 100),
+            marks=pytest.mark.xfail(strict=True, reason="A declared upset of up to 1.2 s is not waited out."),
+        ),
+    ],
+)
+def test_an_upset_in_one_direction_decides_nothing(quick, declared_s, upset_s, upset_at, early, late):
+    """The hits at one setting are `early` and then `late`. The other always has 100."""
+    knob = KnobConfig((-200.0, 200.0), upset_s=declared_s)
+    bench = TrialBench(agents=1, edges=2, more_knobs={"jet_um": knob})
+    grid = Grid.at(bench.cluster.detector.rate_hz)
+
+    async def ask(query, _):
+        hits = 100
+        if bench.map.epochs[query.epoch].setting["jet_um"] == upset_at:
+            hits = early if query.first_slice * grid.slice_frames / grid.rate_hz < upset_s else late
+        return StayAnswer(Stay(3000, 3000, 0, 3000, hits, hits, hits, hits, None))
+
+    async def story():
+        await bench.begin(quick=quick, max_seconds=90)
+        assert await bench.ended(100) == ("limit", "old")
+        assert (bench.trial.gave_more, bench.trial.verdict.yield_) == (None, "undecided")
+        assert "Longer stays have not borne out" in " ".join(bench.trial.report)
+
+    bench.ledger.ask = ask
+    bench.run(story)

@@ -110,3 +110,9 @@ def test_one_sampled_hit_that_fails_does_not_hold_up_the_answer():
         sampled = 1 if turn.is_new and not turns.pairs else hits
         turns.record(turn, Stay(1000, 1000, 0.0, 1000, hits, sampled, sampled, int(0.6 * sampled), None))
     assert turns.verdict.yield_ == "better"
+
+
+@pytest.mark.parametrize("name", ["to new only, halved, back over 3 s", "to old only, up 40%, back over 2 s"])
+def test_an_undeclared_upset_in_one_direction_is_seldom_taken_for_a_change(name):
+    row = ROWS[f"undeclared, {name}"]
+    assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(60)]) <= 0.05

@@ -26,6 +26,8 @@ SWING_ERRORS, SWING_TIMES_S = 3.0, (3.0, 30.0)
 SWING_ODDS = 15.0  # How much likelier the pairs must be if the mean lies elsewhere, to rule a ratio out.
 SWING_WITH_EFFECT = 0.1  # The weight of each such swing beside a real effect, where none has 1.
 _SCATTERS = np.geomspace(0.1, 10, 14)  # Of one pair, in usual errors.
+# Late pairs bear a ratio out against another at these odds. They scatter as Student's t, since one may hold a drop-out.
+LATE_ODDS, LATE_DEGREES = 60.0, 3
 
 
 class Reading(NamedTuple):
@@ -46,6 +48,7 @@ class RatioTest:
         self._log_wealth = np.zeros((2, len(BOLDNESS), len(LOG_RATIOS)))
         self._pairs = np.zeros((0, 2))  # Old, new.
         self._lengths_s: list[float] = []
+        self._late_pairs: list[tuple[float, float]] = []  # The log ratio, and its error.
 
     def add(self, old: Reading, new: Reading, seconds: float = 2.0) -> None:
         """Give the pairs in their order, each with the time that it took."""
@@ -57,6 +60,26 @@ class RatioTest:
         # Each gambler takes what is not yet known to turn out against them.
         self._bet(np.array([new.low / half - old.high * half, old.low * half - new.high / half]) / unit)
         self._pairs = np.vstack([self._pairs, (old.value, new.value)])
+
+    def add_late(self, old: Reading, new: Reading, seconds: float = 2.0) -> None:
+        """Give a pair that was read long after its moves. It counts only towards `is_borne_out`.
+
+        Its stays lie far apart. So its error is how much the level of the other pairs changed over such a time.
+        """
+        if len(levels := np.log(self._pairs).mean(axis=1)) < 2:
+            return
+        lag = min(math.ceil(seconds / np.mean(self._lengths_s)), len(levels) // 2)
+        changes = np.r_[self._usual_error, levels[lag:] - levels[:-lag]]
+        self._late_pairs.append((math.log(new.value / old.value), math.sqrt(np.mean(changes**2))))
+
+    def is_borne_out(self, *rivals: float) -> bool:
+        """Whether the late pairs are far likelier with the measured ratio than with each of these ratios."""
+        if not (ratio := self.measured):
+            return False
+        logs, errors = np.reshape(self._late_pairs, (-1, 2)).T
+        misses = (logs - np.log([ratio, *rivals])[:, None]) / errors
+        own, *others = -(LATE_DEGREES + 1) / 2 * np.log1p(misses**2 / LATE_DEGREES).sum(axis=1)
+        return bool(own - max(others) >= math.log(LATE_ODDS))
 
     def interval(self) -> Interval | None:
         """An end that is still open is that of `LOG_RATIOS`."""

@@ -17,7 +17,14 @@ from beamloop.ledger.queries.messages import StayAnswer, StayQuery
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch
 from beamloop.model.trials import BACK, TO_THE_WINNER, TO_WHAT_GAVE_MORE
-from beamloop.verdicts.alternation import Alternation, Turn, is_ready, least_time_s, winner_of
+from beamloop.verdicts.alternation import (
+    UNDECLARED_WAIT_S,
+    Alternation,
+    Turn,
+    is_ready,
+    least_time_s,
+    winner_of,
+)
 from beamloop.verdicts.upset import UNSETTLED_S
 
 CLIENT_SILENCE_S = 3.0
@@ -38,15 +45,15 @@ class Turns:
         self._services, self._host, self._runner = services, services.host, runner
         self._request = runner.trial.request
         self._grid = Grid.at(services.cluster.detector.rate_hz)
-        self._alternation = Alternation(self._request, services.cluster.verdicts, self._host.random)
         self._gaps_s: list[float] = []  # From the end of a stay to the start of the next, across a move.
         self._unread: deque[_Unread] = deque()
         # An upset may follow moves in one direction only, and would pass for a change. So a long one is waited out.
         knobs = services.cluster.instrument.knobs
-        upset_s = max(
-            (it.upset_s or 0.0 for name, it in knobs.items() if name in runner.trial.new), default=0.0
-        )
+        declared_s = [it.upset_s for name, it in knobs.items() if name in runner.trial.new]
+        upset_s = max((it or 0.0 for it in declared_s), default=0.0)
         self._upset_s = upset_s if upset_s > UNSETTLED_S else 0.0
+        wait_s = UNDECLARED_WAIT_S if None in declared_s else 0.0
+        self._alternation = Alternation(self._request, services.cluster.verdicts, self._host.random, wait_s)
 
     async def steer(self) -> NoReturn:
         runner, grid, at_new = self._runner, self._grid, False
@@ -64,6 +71,7 @@ class Turns:
                 here = await self._take_turn(runner.trial.new if turn.is_new else runner.trial.old)
                 self._gaps_s.append(max(here.first_frame - left_at, 0) / rate_hz + self._upset_s)
                 first_slice, at_new = math.ceil(self._upset_s / slice_s), turn.is_new
+            first_slice += math.ceil(turn.wait_s / slice_s)
             end_slice = first_slice + max(round(turn.stay_s / slice_s), 1)
             while runner.counted_frames < end_slice * grid.slice_frames:
                 await self._services.feed.news(POLL_S)
