@@ -15,7 +15,7 @@ import numpy as np
 
 from beamloop.config.file import sync_path
 from beamloop.net.devices import device_of, file_system_of
-from beamloop.net.wire import Buffer, as_bytes
+from beamloop.net.wire import Buffer, as_bytes, split
 
 PAGE_BYTES = 4096
 # Larger appends bypass the page cache, on file systems where mixing the two ways of writing has been tested.
@@ -140,7 +140,7 @@ class FolderDisk:
 
     def _write_direct(self, descriptor: int, pieces: list[memoryview], offset: int) -> list[memoryview]:
         """Write up to the end of the last whole page, and return what is left. Whole pages bypass the page cache."""
-        head, pieces = _split(pieces, -offset % PAGE_BYTES)
+        head, pieces = split(pieces, -offset % PAGE_BYTES)
         _write(descriptor, head)
         try:
             aligned = self._aligned.pop()
@@ -152,9 +152,9 @@ class FolderDisk:
         try:
             fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
             while size_bytes := min(sum(map(len, pieces)) // PAGE_BYTES * PAGE_BYTES, len(buffer)):
-                step = [np.frombuffer(piece, np.uint8) for piece in _split(pieces, size_bytes)[0]]
+                step = [np.frombuffer(piece, np.uint8) for piece in split(pieces, size_bytes)[0]]
                 written = os.write(descriptor, np.concatenate(step, out=buffer[:size_bytes]).data)
-                pieces = _split(pieces, written)[1]
+                pieces = split(pieces, written)[1]
         except OSError as error:
             if error.errno != errno.EINVAL:  # It is not offered here, or needs a larger alignment.
                 raise
@@ -196,15 +196,6 @@ def _read(descriptor: int, offset: int, size: int) -> bytes:
     while len(data) < size and (more := os.pread(descriptor, size - len(data), offset + len(data))):
         data += more
     return data
-
-
-def _split(pieces: list[memoryview], size_bytes: int) -> tuple[list[memoryview], list[memoryview]]:
-    """The first so many bytes, and the others."""
-    for number, piece in enumerate(pieces):
-        if size_bytes < len(piece):
-            return [*pieces[:number], piece[:size_bytes]], [piece[size_bytes:], *pieces[number + 1 :]]
-        size_bytes -= len(piece)
-    return pieces, []
 
 
 def _write(descriptor: int, parts: Sequence[Buffer]) -> None:

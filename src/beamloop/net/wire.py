@@ -60,6 +60,15 @@ def as_bytes(part: Buffer) -> memoryview:
     return view.cast("B") if view.nbytes else memoryview(b"")
 
 
+def split(pieces: list[memoryview], size_bytes: int) -> tuple[list[memoryview], list[memoryview]]:
+    """The first so many bytes, and the others."""
+    for number, piece in enumerate(pieces):
+        if size_bytes < len(piece):
+            return [*pieces[:number], piece[:size_bytes]], [piece[size_bytes:], *pieces[number + 1 :]]
+        size_bytes -= len(piece)
+    return pieces, []
+
+
 def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[memoryview]:
     """The pieces to write, in order. The payload is not copied."""
     body = msgspec.msgpack.encode((type(message).__name__, message))

@@ -3,6 +3,9 @@
 From outside the two look alike, and they need opposite things. A slow sync needs large groups and many blocks in
 flight. A disk that is short of bandwidth needs few blocks, and small groups so that it never runs dry. So after commits
 that are slower than expected, the log times a sync of next to nothing. journal/overload.md has what else was tried.
+
+A sync waits for all that a disk was given before it. So a saturated disk gets its pixels in steps, each with a sync of
+its own, and what is urgent waits for one step only.
 """
 
 import math
@@ -12,6 +15,9 @@ EXPLAINED_FACTOR = 2.0  # Nor does one within this many times the sync alone.
 SATURATED_FACTOR = 4.0  # Commits of this many times the sync alone are mostly writing.
 LATELY_S = 1.0
 BETWEEN_PROBES_S, BETWEEN_PROBES_FACTOR = 0.5, 5  # At least so long, and so many times the last probe.
+STEP_S, STEP_SYNCS = 0.04, 8  # A step takes so long, and at least so many times the sync alone.
+LEAST_STEP_BYTES, MOST_STEP_BYTES = 16 << 10, 1 << 20  # A disk that manages more in a step needs none.
+LATE_STEPS = 4  # A write is overdue after the time of so many steps.
 
 
 class CommitTimes:
@@ -20,6 +26,7 @@ class CommitTimes:
     def __init__(self) -> None:
         self.mean_s = 0.0
         self._recent_s = self._sync_s = 0.0
+        self._written_bytes = self._writing_s = 0.0  # Of the latest few writes of pixels.
         self._probe_began: float | None = None
         self._next_probe_at = self._saturated_at = -math.inf
 
@@ -44,6 +51,30 @@ class CommitTimes:
         if self.saturated:
             self._saturated_at = now
 
+    def first_step_bytes(self, now: float) -> float:
+        """How much of a commit of pixels to write before a sync. Infinite unless the disk is saturated and slow."""
+        if not (self.saturated_lately(now) and self._writing_s):
+            return math.inf
+        size_bytes = max(self._step_s * self._written_bytes / self._writing_s, LEAST_STEP_BYTES)
+        return size_bytes if size_bytes < MOST_STEP_BYTES else math.inf
+
+    def next_step_bytes(self, size_bytes: int, took_s: float, now: float) -> float:
+        """After a step. One that was overdue is doubled, since it may be the sync that has become slow."""
+        self._saturated_at = now
+        return size_bytes * (2 if took_s < self._step_s / 2 or self.overdue(took_s) else 1)
+
+    def overdue(self, took_s: float) -> bool:
+        return took_s > LATE_STEPS * self._step_s
+
+    def wrote(self, size_bytes: int, took_s: float) -> None:
+        """Pixels were written and synced, as a step or as a whole commit."""
+        self._written_bytes += 0.3 * (size_bytes - self._written_bytes)
+        self._writing_s += 0.3 * (took_s - self._writing_s)
+
+    @property
+    def _step_s(self) -> float:
+        return max(STEP_S, STEP_SYNCS * self._sync_s)
+
     def probe_due(self, now: float) -> bool:
         return now >= self._next_probe_at and self._recent_s >= QUICK_S + EXPLAINED_FACTOR * self._sync_s
 
@@ -58,3 +89,5 @@ class CommitTimes:
         if self._probe_began is not None:
             self._sync_s, self._probe_began = now - self._probe_began, None
             self._next_probe_at = now + max(BETWEEN_PROBES_S, BETWEEN_PROBES_FACTOR * self._sync_s)
+            if self.saturated:
+                self._saturated_at = now

@@ -6,17 +6,20 @@ every failed write, because a second sync of the same file may report success fo
 dropped.
 
 Several committers work at once, each on a segment of its own. The first takes only what is urgent, which so never
-waits behind pixels. The second takes all else, and the others join in while much is waiting.
+waits behind pixels. The second takes all else, and the others join in while much is waiting,
+unless the disk is slow.
 """
 
 import asyncio
 import errno
 import logging
 import math
+from bisect import bisect
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 import numpy as np
@@ -24,6 +27,7 @@ import numpy as np
 from beamloop.errors import Corrupt, Refused
 from beamloop.model.records import BatchId, Kind, Table
 from beamloop.net.host import Host
+from beamloop.net.wire import as_bytes, split
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
@@ -84,12 +88,12 @@ class Log:
         self.recent = RecentBatches()
         self._waiting: dict[bool, list[_Append]] = {True: [], False: []}  # By whether they are urgent.
         self._unsettled_bytes = {True: 0, False: 0}  # The same, with those that are being written.
-        self._busy: set[int] = set()  # Committers.
+        self._busy: dict[int, float] = {}  # Committers, and when each began.
         self._probing = False  # No pixels are written meanwhile.
         # Both oldest first, with the time at which each began.
         self._appends: dict[asyncio.Future[str], float] = {}
         self._disk_calls: dict[object, float] = {}
-        self._arrived = asyncio.Event()
+        self._arrived, self._urgent_written = asyncio.Event(), asyncio.Event()
         self._indexes: OrderedDict[str, Table] = OrderedDict()
 
     @property
@@ -203,7 +207,7 @@ class Log:
                     ):
                         volumes.close(segment)
                     if group := self._next_group(number):
-                        self._busy.add(number)
+                        self._busy[number] = self.host.now()
                         commits.create_task(self._settle(number, group))
                     del group
 
@@ -330,11 +334,15 @@ class Log:
     def _next_group(self, committer: int) -> list[_Append]:
         """A saturated disk leaves half of the pixels for the next, so that it has work while the answers bring more."""
         waiting = self._waiting[urgent := committer == 0]
-        if not urgent and (
-            self._probing or (committer > 1 and sum(it.size_bytes for it in waiting) < SHARED_FROM_BYTES)
-        ):
-            return []
-        count = (len(waiting) + 1) // 2 if self.times.saturated and not urgent else len(waiting)
+        count = len(waiting)
+        if not urgent:
+            now, sizes = self.host.now(), list(accumulate(it.size_bytes for it in waiting))
+            step_bytes = self.times.first_step_bytes(now)
+            began = min((at for number, at in self._busy.items() if number), default=now)
+            slow = step_bytes < math.inf or self.times.overdue(now - began)
+            if self._probing or not sizes or (committer > 1 and (slow or sizes[-1] < SHARED_FROM_BYTES)):
+                return []
+            count = min((count + 1) // 2 if self.times.saturated else count, bisect(sizes, step_bytes) + 1)
         group, waiting[:count] = waiting[:count], []
         return group
 
@@ -352,14 +360,24 @@ class Log:
             if segment and (parity := segment.parity) and size_bytes >= PARITY_LATER_FROM_BYTES:
                 await self.host.offload(parity.add)
             self._probing |= committer > 0 and not reason and self.times.probe_due(self.host.now())
-            if self._probing and self._busy - {0} == {committer} and self.times.begin_probe(self.host.now()):
-                with suppress(OSError):  # The next commit meets the same fault.
-                    await self.on_disk(self._probe)
-                self.times.end_probe(self.host.now())
+            if self._probing and self._busy.keys() - {0} == {committer}:
+                await self._time_a_sync()
         finally:
-            self._busy.discard(committer)
-            self._probing &= bool(self._busy - {0})
+            del self._busy[committer]
+            if not committer:
+                self._urgent_written.set()
+            self._probing &= bool(self._busy.keys() - {0})
             self._arrived.set()
+
+    async def _time_a_sync(self) -> None:
+        """Behind rows that are being written, a slow disk would seem slow to sync, and lanes would flood it."""
+        if 0 in self._busy:
+            self._urgent_written.clear()
+            await self._urgent_written.wait()
+        if self.times.begin_probe(self.host.now()):
+            with suppress(OSError):  # The next commit meets the same fault.
+                await self.on_disk(self._probe)
+            self.times.end_probe(self.host.now())
 
     def _probe(self) -> None:
         self.host.disk.append(PROBE_NAME, bytes(1))
@@ -377,7 +395,7 @@ class Log:
         """Returns why they are not durable, or nothing."""
         began, stored_bytes = self.host.now(), segment.stored_bytes
         try:
-            await self.on_disk(self._write, segment, batches)
+            await self._write_in_steps(segment, batches, urgent=not committer)
         except OSError as error:
             self.note_error("write", error)
             log.warning("%s: %s", self.host.name, self.disk_error)
@@ -399,13 +417,29 @@ class Log:
             listener(tables)
         return ""
 
-    def _write(self, segment: Segment, batches: list[Batch]) -> None:
-        disk, parts = self.host.disk, [part for batch in batches for part in batch.stored]
-        disk.append(segment.name, *parts)
+    async def _write_in_steps(self, segment: Segment, batches: list[Batch], *, urgent: bool) -> None:
+        """To a restart, the end of a step looks like a write that a power loss cut short."""
+        parts = [as_bytes(part) for batch in batches for part in batch.stored]
+        left_bytes = sum(map(len, parts))
+        step_bytes, rest = math.inf if urgent else self.times.first_step_bytes(self.host.now()), parts
+        while left_bytes and self.volumes.is_open(segment):
+            size_bytes = left_bytes if left_bytes < 2 * step_bytes else int(step_bytes)
+            (step, rest), began = split(rest, size_bytes), self.host.now()
+            await self.on_disk(self._write, segment, step, [] if rest else parts)
+            left_bytes, now = left_bytes - size_bytes, self.host.now()
+            if not urgent:
+                self.times.wrote(size_bytes, now - began)
+            if rest:
+                step_bytes = self.times.next_step_bytes(size_bytes, now - began, now)
+
+    def _write(self, segment: Segment, step: list[memoryview], completed: list[memoryview]) -> None:
+        """`completed` is the whole commit, with its last step."""
+        disk = self.host.disk
+        disk.append(segment.name, *step)
         disk.sync(segment.name)
-        if parity := segment.parity:
-            large = sum(batch.header.size_bytes for batch in batches) >= PARITY_LATER_FROM_BYTES
-            (parity.add_later if large else parity.add)(parts)
+        if completed and (parity := segment.parity):
+            large = sum(map(len, completed)) >= PARITY_LATER_FROM_BYTES
+            (parity.add_later if large else parity.add)(completed)
 
     def _note_damage(self, segment: Segment, n_mended: int) -> None:
         if not segment.damaged:

@@ -216,11 +216,13 @@ class Writer:
         """For a copy that has been late since `began`. Later batches avoid a partner that is to blame."""
         now = self._host.now()
         late_s, silent_s = now - began, now - max(began, partner.copied_at)
-        least_s = SATURATED_PATIENCE_S if self._log.times.saturated_lately(now) else LEAST_PATIENCE_S
-        overdue = late_s > min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S)
+        saturated = self._log.times.saturated_lately(now)
+        least_s = SATURATED_PATIENCE_S if saturated else LEAST_PATIENCE_S
+        queue_s = saturated * 4 * self._log.sync_s + self._log.waited_s
+        overdue = late_s > min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S) + queue_s
         if pulse is None:
             delay = _Delay.STOPPED if silent_s > self._pulse_within_s else _Delay.NONE
-        elif min(pulse.waited_s, silent_s) > SILENCE_S + self._log.sync_s:
+        elif min(pulse.waited_s, silent_s) > SILENCE_S + self._log.sync_s + queue_s:
             delay = _Delay.STOPPED
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE

@@ -51,6 +51,7 @@ class Route:
     saturated: bool = False
     saved_at: float = -math.inf  # When it last saved anything twice.
     owing_since: float = -math.inf  # The same, or when it began to owe second copies, if that was later.
+    saturated_at: float = -math.inf  # When it last said that its disk is writing as fast as it can.
     crossing_at: float = -math.inf  # When it last said that its second copies wait for the network.
 
     def narrow(self, now: float) -> bool:
@@ -58,4 +59,4 @@ class Route:
 
     def silent_s(self, now: float) -> float:
         """For how long it has shown no progress with second copies."""
-        return now - max(self.saved_at, self.crossing_at)
+        return now - max(self.saved_at, self.saturated_at, self.crossing_at)

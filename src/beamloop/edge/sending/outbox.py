@@ -89,6 +89,8 @@ class Outbox:
         route = self.routes[node]
         route.sync_s, route.saturated = sync_s, saturated
         route.raw.delay_s = route.records.delay_s = SYNCS_AN_ANSWER * (sync_s + self._lateness_s)
+        if saturated:
+            route.saturated_at = now
         if crossing:
             route.crossing_at = now
 
