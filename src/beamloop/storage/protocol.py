@@ -200,6 +200,7 @@ class Holdings(Message, frozen=True):
     takes_rows: bool = False  # It can store more rows, whether or not it is `accepting`.
     # Batches whose second copies it has put off, so that none of them is acknowledged.
     deferred: BatchSet = msgspec.field(default_factory=BatchSet)
+    under_way: BatchSet = msgspec.field(default_factory=BatchSet)  # It is saving these twice just now.
 
 
 class AskEarlier(Message, frozen=True):

@@ -250,6 +250,7 @@ class Storage:
             failed=self.log.failed,
             takes_rows=self.log.takes_rows,
             deferred=self.writer.deferred,
+            under_way=self.writer.under_way,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

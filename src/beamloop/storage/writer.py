@@ -35,6 +35,7 @@ LEAST_PATIENCE_S = 0.1
 MOST_PATIENCE_S = 2.0
 # While its own disk is saturated, its partner's probably is too. Another has its own partner's copies to write.
 SATURATED_PATIENCE_S = 0.5
+QUEUED_COMMITS = 4
 SILENCE_S = 0.25  # A partner whose disk confirms nothing for this long has stopped.
 ASK_EVERY_S = 0.04  # While a copy is late.
 # A partner that answers nothing for this long has stopped too. A full network drops packets, and TCP sends them again
@@ -218,7 +219,8 @@ class Writer:
         late_s, silent_s = now - began, now - max(began, partner.copied_at)
         saturated = self._log.times.saturated_lately(now)
         least_s = SATURATED_PATIENCE_S if saturated else LEAST_PATIENCE_S
-        queue_s = saturated * 4 * self._log.sync_s + self._log.waited_s
+        # The partner's disk probably has as long a queue as this one, and a third copy would lengthen another's.
+        queue_s = saturated * (QUEUED_COMMITS * self._log.sync_s + self._log.waited_s)
         overdue = late_s > min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S) + queue_s
         if pulse is None:
             delay = _Delay.STOPPED if silent_s > self._pulse_within_s else _Delay.NONE

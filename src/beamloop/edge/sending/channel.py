@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from beamloop.edge.protocol import LaneState
+from beamloop.edge.protocol import HEARTBEAT_S, LaneState
 from beamloop.storage.window import Window
 
 HOME = 0  # The first in the lane's order of preference.
@@ -59,4 +59,4 @@ class Route:
 
     def silent_s(self, now: float) -> float:
         """For how long it has shown no progress with second copies."""
-        return now - max(self.saved_at, self.saturated_at, self.crossing_at)
+        return now - max(self.saved_at, self.saturated_at + HEARTBEAT_S, self.crossing_at)

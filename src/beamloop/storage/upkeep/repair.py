@@ -80,7 +80,11 @@ class Repair:
         await asyncio.sleep(SETTLE_S)
         await self._peers.asked_again()
         if (elsewhere := self._peers.vouched_for(self._peers.keepers())) is not None:
-            self.alone = (held - self._census.take(elsewhere).once - self._copied) & self._log.batches
+            # A second copy may be synced long before the first, which waits for a slow disk.
+            coming = BatchSet.union(it.under_way for _, it in self._peers.answering())
+            self.alone = (
+                held - self._census.take(elsewhere).once - self._copied - coming
+            ) & self._log.batches
             if self.alone:
                 self._compared.set()
                 self._compared.clear()
