@@ -134,9 +134,7 @@ class Edge:
     def _pixels_wait(self) -> bool:
         now, storage = self._host.now(), self._storage
         late = now - next(iter(self._saving.values()), now) > ROWS_AHEAD_AFTER_S
-        return (
-            bool(self.trouble) or self.copies.deferring or (late and storage.log.times.saturated_lately(now))
-        )
+        return bool(self.trouble) or self.copies.deferring or (late and storage.writer.disks_behind)
 
     @property
     def _crossing(self) -> bool:

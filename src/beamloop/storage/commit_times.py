@@ -27,6 +27,7 @@ class CommitTimes:
         self.mean_s = 0.0
         self._recent_s = self._sync_s = 0.0
         self._written_bytes = self._writing_s = 0.0  # Of the latest few writes of pixels.
+        self._least_sync_s = math.inf  # Of any write. Each probe lets it double.
         self._probe_began: float | None = None
         self._next_probe_at = self._saturated_at = -math.inf
 
@@ -66,14 +67,17 @@ class CommitTimes:
     def overdue(self, took_s: float) -> bool:
         return took_s > LATE_STEPS * self._step_s
 
-    def wrote(self, size_bytes: int, took_s: float) -> None:
-        """Pixels were written and synced, as a step or as a whole commit."""
-        self._written_bytes += 0.3 * (size_bytes - self._written_bytes)
-        self._writing_s += 0.3 * (took_s - self._writing_s)
+    def wrote(self, size_bytes: int, took_s: float, *, urgent: bool) -> None:
+        """A step or a whole commit was synced. A quick one shows that a slow probe had only waited for other work."""
+        self._sync_s = min(self._sync_s, EXPLAINED_FACTOR * took_s)
+        self._least_sync_s = min(self._least_sync_s, took_s)
+        if not urgent:
+            self._written_bytes += 0.3 * (size_bytes - self._written_bytes)
+            self._writing_s += 0.3 * (took_s - self._writing_s)
 
     @property
     def _step_s(self) -> float:
-        return max(STEP_S, STEP_SYNCS * self._sync_s)
+        return max(STEP_S, STEP_SYNCS * min(self._least_sync_s, self._sync_s))
 
     def probe_due(self, now: float) -> bool:
         return now >= self._next_probe_at and self._recent_s >= QUICK_S + EXPLAINED_FACTOR * self._sync_s
@@ -89,5 +93,6 @@ class CommitTimes:
         if self._probe_began is not None:
             self._sync_s, self._probe_began = now - self._probe_began, None
             self._next_probe_at = now + max(BETWEEN_PROBES_S, BETWEEN_PROBES_FACTOR * self._sync_s)
+            self._least_sync_s = min(2 * self._least_sync_s, self._sync_s)
             if self.saturated:
                 self._saturated_at = now

@@ -427,8 +427,7 @@ class Log:
             (step, rest), began = split(rest, size_bytes), self.host.now()
             await self.on_disk(self._write, segment, step, [] if rest else parts)
             left_bytes, now = left_bytes - size_bytes, self.host.now()
-            if not urgent:
-                self.times.wrote(size_bytes, now - began)
+            self.times.wrote(size_bytes, now - began, urgent=urgent)
             if rest:
                 step_bytes = self.times.next_step_bytes(size_bytes, now - began, now)
 

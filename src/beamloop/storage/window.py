@@ -61,8 +61,11 @@ class Window:
         self._sent[key] = _Sent(size_bytes, now, len(self._sent), self._unanswered_bytes, shared)
         self._unanswered_bytes += size_bytes
 
-    def answered(self, key: Hashable, now: float, *, gently: bool = False) -> None:
-        """`gently`: the path is not needed, and may be shared with one that is. So next to nothing may queue on it."""
+    def answered(self, key: Hashable, now: float, *, gently: bool = False, allowed_s: float = 0.0) -> None:
+        """`gently`: the path is not needed, and may be shared with one that is. So next to nothing may queue on it.
+
+        `allowed_s`: this answer may take so long, since it waited for work that the window does not govern.
+        """
         if not (sent := self.forget(key)):
             return
         took_s = max(now - sent.at, 1e-6)
@@ -73,7 +76,7 @@ class Window:
         if sent.ahead < FEWEST_BLOCKS and not sent.shared:
             self._unqueued_s = (self._unqueued_s + took_s) / 2
         self._unqueued_s = min(self._unqueued_s, took_s)
-        target_s = max(GENTLE_TARGET_S, self.delay_s) if gently else self.target_s
+        target_s = max(GENTLE_TARGET_S, self.delay_s) if gently else max(self.target_s, allowed_s)
         step = min(GAIN * (target_s / took_s - 1), 1.0)
         if (
             step < 0

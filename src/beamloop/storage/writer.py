@@ -21,6 +21,7 @@ from beamloop.net.calls import Caller
 from beamloop.net.wire import Buffer
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.commit_times import LATELY_S
 from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
@@ -71,6 +72,7 @@ class Writer:
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._late_at = -math.inf  # The same, on the first sign of it.
         self._narrow_since = -math.inf
+        self._queued_at = -math.inf  # When a partner's disk was last found to have a long queue.
         self.copied = RateMeter()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
@@ -94,6 +96,12 @@ class Writer:
     def narrow(self) -> bool:
         """Whether second copies have lately had to wait for the network."""
         return self._host.now() < self.crossing_at + NARROW_LASTS_S
+
+    @property
+    def disks_behind(self) -> bool:
+        """Whether this node's disk or its partner's has lately had more to write than it could."""
+        now = self._host.now()
+        return self._log.times.saturated_lately(now) or now < self._queued_at + LATELY_S
 
     @property
     def late(self) -> bool:
@@ -228,6 +236,8 @@ class Writer:
             delay = _Delay.STOPPED
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE
+            if partner.holdings and pulse.waited_s > SILENCE_S + QUEUED_COMMITS * partner.holdings.sync_s:
+                self._queued_at = now
         elif partner.copies.path_is_free:  # A processor is short, and putting copies off would only add work.
             delay = _Delay.NONE
         else:

@@ -24,6 +24,7 @@ from beamloop.storage.window import FEWEST_BLOCKS, LEAST_TARGET_S
 
 LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.2, 1.0
 SATURATED_PATIENCE_S = 5.0  # With a node that is getting on, as fast as its disk or network allows.
+RETURNED_WITHIN_S = 0.7  # Rows share slow disks with pixels, and fewer raw blocks would not speed them.
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 RAW_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
@@ -170,8 +171,8 @@ class Outbox:
 
     def returned(self, channel: Channel, ticket: int, record: Packed, now: float) -> Block | None:
         """The node has saved the rows of a raw block, and has no room for its record. The block, if that is news."""
-        self.routes[channel.node].saved_at = now
-        self._answered(channel, ticket, now)
+        (route := self.routes[channel.node]).saved_at = now
+        self._answered(channel, ticket, now, allowed_s=RETURNED_WITHIN_S * (not route.narrow(now)))
         if ticket in self._awaited and ticket not in self.held.blocks:
             self.held.add(self._awaited.pop(ticket)[0])
         if block := self.held.unreduced.get(ticket):
@@ -329,10 +330,10 @@ class Outbox:
         many_hits = self._frame_record_bytes > MANY_HITS_SHARE * self.frame_bytes
         return self.frame_bytes * (1 if many_hits else len(self.held.raw.oldest.info)) <= SMALL_BLOCK_BYTES
 
-    def _answered(self, channel: Channel, ticket: int, now: float) -> None:
+    def _answered(self, channel: Channel, ticket: int, now: float, allowed_s: float = 0.0) -> None:
         route, held = self.routes[channel.node], self.held
         for window in route.raw, route.records:
-            window.answered((channel, ticket), now, gently=channel.node != self._best)
+            window.answered((channel, ticket), now, gently=channel.node != self._best, allowed_s=allowed_s)
         sent_at = channel.unanswered.pop(ticket, None)
         if ticket in held.blocks and ticket not in channel.kept:
             waited_s = max(3 * self._latency_s, LEAST_PATIENCE_S) if sent_at is None else now - sent_at
