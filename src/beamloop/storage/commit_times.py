@@ -65,7 +65,7 @@ class CommitTimes:
         return size_bytes * (2 if took_s < self._step_s / 2 or self.overdue(took_s) else 1)
 
     def overdue(self, took_s: float) -> bool:
-        return took_s > LATE_STEPS * self._step_s
+        return took_s > LATE_STEPS * max(self._step_s, self._sync_s)
 
     def wrote(self, size_bytes: int, took_s: float, *, urgent: bool) -> None:
         """A step or a whole commit was synced. A quick one shows that a slow probe had only waited for other work."""
