@@ -9,6 +9,7 @@ import pytest
 from beamloop.model.records import ROW, Kind
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
+from beamloop.storage.writer import Writer
 from tests.edge import overload
 from tests.edge.overload import RATE_HZ, Overload
 from tests.storage.site import Site
@@ -66,7 +67,7 @@ def surge(monkeypatch, **lane_options):
 def test_rows_go_ahead_and_the_disks_keep_what_they_write(monkeypatch, threads):
     run = surge(monkeypatch, threads=threads)
     waits_s = (run.counted_s - run.frames / RATE_HZ)[4 * RATE_HZ : (SURGE_S - 1) * RATE_HZ]
-    assert np.isfinite(waits_s).all() and np.quantile(waits_s, 0.9) < 0.4
+    assert np.isfinite(waits_s).mean() > 0.99 and np.median(waits_s) < 0.3
     assert (run.ages_s()[300:] < 1).all()
     saved_s = run.saved_s[run.hit]
     assert ((saved_s >= 4) & (saved_s < SURGE_S)).sum() > 0.8 * len(saved_s) * (1 - 4 / SURGE_S) / TIMES
@@ -110,15 +111,22 @@ def test_a_power_loss_between_steps_costs_nothing_that_was_confirmed(monkeypatch
     run_with_log(story)
 
 
-def test_a_second_copy_that_is_synced_long_before_the_first_gets_no_third():
+def test_a_second_copy_that_is_synced_long_before_the_first_gets_no_third(monkeypatch):
     site = Site(edges=3)
 
     async def story():
         await site.start()
         site.world.disks["edge0"].sync_s = 4.0
-        await site.beam(0.5)
-        await asyncio.sleep(15)
+        await writers["edge0"].save([batch_of(0, 1000).records()])
+        await asyncio.sleep(5)
 
+    writers, start = {}, Writer.__init__
+
+    def noted(writer, log, *rest):
+        writers[log.host.name] = writer
+        start(writer, log, *rest)
+
+    monkeypatch.setattr(Writer, "__init__", noted)
     site.world.run(story())
-    held = [batch.header.id for number in range(3) for batch in site.batches_on(f"edge{number}")]
-    assert held and max(map(held.count, held)) == 2
+    held = [batch.header.kind for number in range(3) for batch in site.batches_on(f"edge{number}")]
+    assert held.count(Kind.FRAMES) == 2

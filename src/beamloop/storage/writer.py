@@ -236,7 +236,8 @@ class Writer:
             delay = _Delay.STOPPED
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE
-            if partner.holdings and pulse.waited_s > SILENCE_S + QUEUED_COMMITS * partner.holdings.sync_s:
+            timed = partner.holdings and partner.holdings.sync_s  # Until then, its syncs may be what is slow.
+            if timed and pulse.waited_s > SILENCE_S + QUEUED_COMMITS * max(timed, self.sync_s):
                 self._queued_at = now
         elif partner.copies.path_is_free:  # A processor is short, and putting copies off would only add work.
             delay = _Delay.NONE
