@@ -42,7 +42,7 @@ dropped frames unreduced. The network rows of `benchmarks/shortage.py` also had 
 
 With frames of 512 x 512 and a quarter of that network, on six busy cores, all frames were counted, all hits had a copy, and the network was 48% used for pixels.
 The rest is probably tables: each node sends each of its followers the rows that went ahead, its partner's, and its records' again. That was not measured.
-At 30 times the disks, one block takes a disk 0.35 s, and rows and commands wait for whole blocks. A window now falls to one block there, which was not run again.
+Alone on 32 cores, one later run with the kernel's limit gave: fresh 100%, counted 96.5%, network 70% used, 91.2% of hits with a copy.
 
 ## What was tried
 
@@ -77,6 +77,24 @@ counted row from 1.43 to 0.05 s. With a restart, it saved the frames of a neighb
 
 A slow node leaves its partner for one that another node uses, which halves both. So after a fault, about half of the network carries acknowledged pixels, against 84%.
 Going back when such a move had gained nothing did not raise that, and was removed.
+
+## Slow disks
+
+A sync waits for all that a disk was given before it, so a committer of their own did not keep rows from waiting behind pixels. The virtual disk hid that,
+since it serves calls side by side. `tests/edge/test_slow_disks.py` has one that queues. The figures are from such a disk at 30 times, with hits of 0.11 s, for 24 s.
+
+| Change, each added to those above | Disk used for acknowledged pixels | Copies of a stored hit | p99 to a counted row |
+|---|---|---|---|
+| A slow disk gets pixels from one committer, in steps of 40 ms with a sync each. The probe of a sync starts between urgent commits | 51% | 2.75 | 24% uncounted |
+| A node waits for its partner as long as its own disk's queue suggests | 71% | 2.28 | 5.9 s |
+| Repair leaves alone what another node is still saving. A lane waits for a node that says its disk is saturated | 86% | 2.03 | 0.6 s |
+
+Without steps, shorter runs on such disks were fresh under 2% of the time. Tripling the time limits of copies gained nothing there.
+On real processes, probes varied from 6 to 150 ms, so steps follow the quickest recent write. A raw block whose rows alone were saved may take 0.7 s without
+shrinking its window, and a partner's long queue returns raw blocks too. Before those three, the audit's raw lane still lost whole frames. They were not measured singly.
+
+One run of `benchmarks/shortage.py` at 30 times (AMD EPYC, 28 cores) then gave: fresh 100%, counted 97.7%, p99 0.51 s, disks 85% used, and 76% acknowledged promptly after the surge.
+Where a block takes a disk 0.35 s and a surge begins at once, first blocks are sent twice, and only 44 to 60% of the virtual disks' time gives acknowledged pixels.
 
 ## What remains
 

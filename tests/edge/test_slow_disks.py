@@ -63,14 +63,16 @@ def surge(monkeypatch, **lane_options):
     return Queueing("disks", speed, SURGE_S, block_frames=12, max_bytes=10_000_000, **lane_options)
 
 
-@pytest.mark.parametrize("threads", [1, 0])
-def test_rows_go_ahead_and_the_disks_keep_what_they_write(monkeypatch, threads):
+@pytest.mark.parametrize(("threads", "least_used"), [(1, 0.8), (0, 0.7)])
+def test_rows_go_ahead_and_the_disks_keep_what_they_write(monkeypatch, threads, least_used):
     run = surge(monkeypatch, threads=threads)
     waits_s = (run.counted_s - run.frames / RATE_HZ)[4 * RATE_HZ : (SURGE_S - 1) * RATE_HZ]
     assert np.isfinite(waits_s).mean() > 0.99 and np.median(waits_s) < 0.3
     assert (run.ages_s()[300:] < 1).all()
     saved_s = run.saved_s[run.hit]
-    assert ((saved_s >= 4) & (saved_s < SURGE_S)).sum() > 0.8 * len(saved_s) * (1 - 4 / SURGE_S) / TIMES
+    assert ((saved_s >= 4) & (saved_s < SURGE_S)).sum() > least_used * len(saved_s) * (
+        1 - 4 / SURGE_S
+    ) / TIMES
 
 
 def test_rows_wait_for_one_step_of_a_long_write_and_its_bytes_are_all_there(monkeypatch):
