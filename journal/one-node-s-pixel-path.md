@@ -50,6 +50,20 @@ answers, one run saved 229 hits/s, with p99 0.49 s and the archive under 2 s beh
 At its limit a node uses two cores. The GIL was held in about two fifths of the samples, spread over many functions, and handing it over took a sixth
 of the CPU. Reno in place of BBR for second copies did not raise the rate, in one run. Several connections for second copies were not tried.
 
+**Where the time goes.** Timers around each step, on six cores a node of a busy machine, with records made beforehand, one run each:
+
+| | |
+|---|---|
+| Four connections for second copies, against one | 326 and 435 hits/s, against 346 to 452. No gain |
+| Never putting copies off | 226 and 452. No clear gain |
+| A thread that sleeps for 2 ms runs again after | 4.1 to 4.7 ms |
+| A call on the pool waits to start; to be heard by the loop | 3.7 ms; 5.4 to 6.0 ms |
+| Making a batch: CPU; on its thread; as the loop sees it | 0.7 ms; 4 to 6 ms; 13 ms |
+| An append: CPU; on its thread; as the loop sees it | 3.5 ms; 9 ms; 36 ms |
+
+So the node is neither short of cores nor of a connection. Each change of thread costs 2 to 6 ms, and a batch makes dozens. That points to the GIL, though
+its wait was not told from the scheduler's. It favours pixel processes that block and seldom change threads ([logs-on-a-machine.md](logs-on-a-machine.md)).
+
 ## Choices
 
 **The compiled TLS loop was taken out** (`experiments/tls_loop.py`). It gave the GIL up once a packet and not once in 16 KiB, but it read OpenSSL's

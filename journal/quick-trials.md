@@ -73,6 +73,7 @@ not an exact test. It also rejects what is left of a slow upset, which is nearer
 | The same with odds of 60 (kept; 600, fresh seed) | 2.7%; 2.5% | 66 s; 80 s |
 
 The second row's three changes were not measured apart. **The targets of 14 s and 22 s are missed for such knobs.** The time goes to telling 20% from nothing with one pair in 8 s.
-Late pairs after 1.2 s would cost a knob that declares a short upset 44 s and 60 s, against 11 s and 19 s. It has none, which is a known issue.
+Late pairs after 1.2 s would cost a knob that declares a short upset 44 s and 60 s, against 11 s and 19 s. Its ordinary trials have them, since a verdict must be true. Its quick trials have none, which is a known issue.
+One could argue that no quick trial needs them, because "gave more during this trial" is true of an upset too. That was tried and put back: it keeps the worse setting every time.
 
 Not tried: long stays from the start, the upsets that the ledger has learnt, which could spare a calm knob the late pairs, and a new answer from late pairs that contradict the short ones.

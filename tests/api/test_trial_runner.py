@@ -532,14 +532,16 @@ def test_frames_within_a_knobs_long_upset_do_not_count():
         (None, 3.0, 0.0, 50, 100),
         (None, 3.0, 5.0, 60, 120),
         (None, 3.0, 5.0, 100, 150),
-        pytest.param(
-            *(1.2, 1.2, 5.0, 50, 100),
-            marks=pytest.mark.xfail(strict=True, reason="A declared upset of up to 1.2 s is not waited out."),
-        ),
+        (1.2, 1.2, 5.0, 50, 100),
     ],
 )
-def test_an_upset_in_one_direction_decides_nothing(quick, declared_s, upset_s, upset_at, early, late):
+def test_an_upset_in_one_direction_decides_nothing(
+    request, quick, declared_s, upset_s, upset_at, early, late
+):
     """The hits at one setting are `early` and then `late`. The other always has 100."""
+    if quick and declared_s:
+        reason = "A quick trial does not wait out a declared upset of up to 1.2 s."
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     knob = KnobConfig((-200.0, 200.0), upset_s=declared_s)
     bench = TrialBench(agents=1, edges=2, more_knobs={"jet_um": knob})
     grid = Grid.at(bench.cluster.detector.rate_hz)

@@ -47,12 +47,14 @@ class Turns:
         self._grid = Grid.at(services.cluster.detector.rate_hz)
         self._gaps_s: list[float] = []  # From the end of a stay to the start of the next, across a move.
         self._unread: deque[_Unread] = deque()
-        # An upset may follow moves in one direction only, and would pass for a change. So a long one is waited out.
+        # An upset may follow moves in one direction only, and would pass for a change. So a long one is waited out
+        # after every move, and any other before the late pairs.
         knobs = services.cluster.instrument.knobs
         declared_s = [it.upset_s for name, it in knobs.items() if name in runner.trial.new]
         upset_s = max((it or 0.0 for it in declared_s), default=0.0)
         self._upset_s = upset_s if upset_s > UNSETTLED_S else 0.0
-        wait_s = UNDECLARED_WAIT_S if None in declared_s else 0.0
+        short_upset_s = 0.0 if self._request.quick else upset_s - self._upset_s
+        wait_s = UNDECLARED_WAIT_S if None in declared_s else short_upset_s
         self._alternation = Alternation(self._request, services.cluster.verdicts, self._host.random, wait_s)
 
     async def steer(self) -> NoReturn:
