@@ -79,3 +79,8 @@ first upsets are at most 2.6% of all moves (1.6% if trust took ten moves), but 5
 The first drill on real processes (2.5 kHz, stays of 7 s, seed 640218) called its first five twofold changes and none of the other 15. Late in the fifth stay, a look
 had seen the jump go back in a step at 5.2 s. The step was never confirmed, but an account with a step outranked all later ones, so the knob waited 7 s from then on.
 The benchmark hides this, since it stops looking a second after a call, while a ledger looks 20 times a second. Now only a step that has lasted 1.5 s outranks a longer look.
+
+## Ten moves to trust a knob, not five
+
+With five, dips that hold for about 2 s at two of a knob's moves got 9% of 200 false verdicts. By calculation the worst case is 5.2% with five and 3.2% with ten, if half of
+the moves are real. The 5% outranks the time, so it is ten again. The times were not measured again.
