@@ -20,7 +20,7 @@ import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.trials import DEFAULT_SECONDS, Stay, TrialRequest
-from beamloop.verdicts.alternation import UNDECLARED_WAIT_S, Alternation
+from beamloop.verdicts.trial.alternation import UNDECLARED_WAIT_S, Alternation
 from benchmarks.verdicts.cases import REAL_JETS
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from beamloop.ledger.indexing import scheduler
 from beamloop.ledger.judging import verdict_state
-from beamloop.verdicts import outcomes
+from beamloop.verdicts.counts import outcomes
 from beamloop.verdicts.evidence import weigh
 from benchmarks.verdicts.cases import SPEED, TRUST
 from benchmarks.verdicts.watch import play

@@ -19,10 +19,12 @@ from unittest.mock import patch
 import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.verdicts import comparison, moves, steps, strata, wander
+from beamloop.verdicts import comparison
+from beamloop.verdicts.counts import strata
+from beamloop.verdicts.counts.outcomes import SENT
+from beamloop.verdicts.counts.tally import TALLY
 from beamloop.verdicts.evidence import Evidence, weigh
-from beamloop.verdicts.outcomes import SENT
-from beamloop.verdicts.tally import TALLY
+from beamloop.verdicts.jet import moves, steps, wander
 from benchmarks.verdicts.cases import (
     OPEN,
     REAL_SPEED,

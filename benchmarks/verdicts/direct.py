@@ -15,9 +15,9 @@ from beamloop.ledger.judging.verdict_state import Report, VerdictState
 from beamloop.model.entries import ENTRY, SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
-from beamloop.verdicts.outcomes import SENT
-from beamloop.verdicts.tally import TALLY, count_slice
-from beamloop.verdicts.upset import UNSETTLED_S
+from beamloop.verdicts.counts.outcomes import SENT
+from beamloop.verdicts.counts.tally import TALLY, count_slice
+from beamloop.verdicts.jet.upset import UNSETTLED_S
 from benchmarks.verdicts.jet import Frames, Setting
 from benchmarks.verdicts.looking import TICK_S, WatchedShift
 

@@ -14,8 +14,8 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.verdict_state import Report
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
-from beamloop.verdicts.knob_memory import KnobMemory
-from beamloop.verdicts.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.shift.knob_memory import KnobMemory
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
 TICK_S = 0.05

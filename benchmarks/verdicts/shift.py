@@ -24,7 +24,7 @@ from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, R
 from beamloop.model.tags import Tagging
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
-from beamloop.verdicts.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import UNSETTLED_S
 from benchmarks.verdicts.centre import BUILT_IN, Centre, Indexer
 from benchmarks.verdicts.jet import Frames, Setting
 from benchmarks.verdicts.looking import TICK_S, WatchedShift

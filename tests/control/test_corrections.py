@@ -22,7 +22,7 @@ from beamloop.model.results import Advice
 from beamloop.model.setups import Setup, content_name
 from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.sim.seeded.standins import CELL, GEOMETRY
-from beamloop.verdicts.comparability import Indexed, Screened
+from beamloop.verdicts.shift.comparability import Indexed, Screened
 from tests.control.bench import Bench
 from tests.ledger.corrections import OTHER_CELL, shifted
 

@@ -10,7 +10,7 @@ from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
 from beamloop.storage.batchset import BatchSet
-from beamloop.verdicts.knob_memory import KnobMemory
+from beamloop.verdicts.shift.knob_memory import KnobMemory
 
 GRID = Grid.at(10_000)
 BLANK = (Mark.INCLUDED | Mark.USABLE).value

@@ -23,7 +23,7 @@ from beamloop.net.background import Background
 from beamloop.net.calls import Caller
 from beamloop.refine.predicting import ORIENTED, Job
 from beamloop.sim.seeded.standins import CELL
-from beamloop.verdicts.comparability import Indexed
+from beamloop.verdicts.shift.comparability import Indexed
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 
 AIM = Aim(resolution_a=8.0, half_width=0.005, completeness=0.01, multiplicity=1e4)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.ledger import node as ledger
 from beamloop.ledger.judging.kept_moves import FILE_NAME, MOVES_KEY, KeptMoves
-from beamloop.verdicts.knob_memory import KnobMemory
+from beamloop.verdicts.shift.knob_memory import KnobMemory
 from tests.ledger import hutch as hutch_module
 from tests.ledger.hutch import CELL, GEOMETRY, RATE_HZ, Hutch
 

@@ -6,7 +6,7 @@ import pytest
 from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging import long_epochs
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.verdicts.knob_memory import KnobMemory
+from beamloop.verdicts.shift.knob_memory import KnobMemory
 from tests.ledger.books import GRID, Hand, finished, flags
 
 

@@ -13,7 +13,7 @@ from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.publishing import ledger_leader, publisher
 from beamloop.ledger.publishing.ledger_leader import LedgerLeader
 from beamloop.model.epochs import Epoch
-from beamloop.verdicts.shift_evidence import ShiftEvidence
+from beamloop.verdicts.shift.shift_evidence import ShiftEvidence
 from tests.ledger import hutch as hutches
 from tests.ledger.hutch import Hutch
 

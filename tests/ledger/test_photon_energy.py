@@ -29,7 +29,7 @@ from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Records
 from beamloop.model.setups import Setup
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import parse_geometry
-from beamloop.verdicts.comparability import Screened
+from beamloop.verdicts.shift.comparability import Screened
 from tests.api.support import make_cluster
 from tests.control.test_corrections import Shift
 from tests.control.test_headers import GEOMETRY, checked

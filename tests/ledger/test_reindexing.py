@@ -7,7 +7,7 @@ import pytest
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.sim.seeded.run import HARSH_FROM, TROUBLE_S
-from beamloop.verdicts.comparability import NOT_COMPARABLE
+from beamloop.verdicts.shift.comparability import NOT_COMPARABLE
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 
 # Both indexers then give another resolution, and the centre's indexes fewer hits.

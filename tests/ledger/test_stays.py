@@ -7,7 +7,7 @@ from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status
 from beamloop.model.trials import Stay
-from beamloop.verdicts.tally import TALLY
+from beamloop.verdicts.counts.tally import TALLY
 
 
 def test_hits_that_were_sent_count_as_sampled_and_frames_without_a_jet_as_nothing():

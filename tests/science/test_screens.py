@@ -20,7 +20,7 @@ from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
 from beamloop.science.reduction.history import Artefacts
 from beamloop.science.screening.screening import Finding, Screener
-from beamloop.verdicts.comparability import NOT_COMPARABLE, Indexed, as_far_as_alike, comparable
+from beamloop.verdicts.shift.comparability import NOT_COMPARABLE, Indexed, as_far_as_alike, comparable
 from tests.control.bench import Bench
 from tests.science.frames import PHOTON_EV, add_spots, detector, numbered, scattered, water
 

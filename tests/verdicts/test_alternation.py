@@ -13,8 +13,8 @@ from beamloop.ledger.judging.best_setting import never_best
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Verdict
 from beamloop.model.trials import Stay, Trial, TrialRequest
-from beamloop.verdicts.alternation import FEWEST_PAIRS, Alternation, is_ready, winner_of
-from beamloop.verdicts.randomisation import RatioTest, Reading
+from beamloop.verdicts.trial.alternation import FEWEST_PAIRS, Alternation, is_ready, winner_of
+from beamloop.verdicts.trial.randomisation import RatioTest, Reading
 from benchmarks.trials import rows, run_trial
 
 ROWS = {row.name: row for row in rows([])}

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.verdicts.shift_evidence import ShiftEvidence, Span
+from beamloop.verdicts.shift.shift_evidence import ShiftEvidence, Span
 from tests.ledger.books import calm_review, finished
 
 STAY_S = 15.0

@@ -16,8 +16,10 @@ from beamloop.ledger.judging import verdict_state as review_module
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import Mark
 from beamloop.model.results import Verdict
-from beamloop.verdicts import estimate, mixture, outcomes, rates, steps, strata, wander
-from beamloop.verdicts.upset import UNSETTLED_S
+from beamloop.verdicts import estimate, mixture
+from beamloop.verdicts.counts import outcomes, rates, strata
+from beamloop.verdicts.jet import steps, wander
+from beamloop.verdicts.jet.upset import UNSETTLED_S
 from tests.ledger.books import GRID, Hand, calm_review, finished, flags
 
 

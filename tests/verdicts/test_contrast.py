@@ -9,7 +9,7 @@ from beamloop.ledger.judging import sample
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.tags import Tagging
 from beamloop.verdicts.contrast import contrast, tag_ratios
-from beamloop.verdicts.tally import TALLY
+from beamloop.verdicts.counts.tally import TALLY
 from benchmarks.verdicts.centre import BUILT_IN
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.tags import TaggedShift

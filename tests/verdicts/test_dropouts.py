@@ -5,7 +5,7 @@ import pytest
 
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import SLICE, Mark
-from beamloop.verdicts.dropouts import Dropouts, dropouts_in, dropouts_of_stay, surely_differ
+from beamloop.verdicts.counts.dropouts import Dropouts, dropouts_in, dropouts_of_stay, surely_differ
 from tests.ledger.books import GRID, Hand, finished, flags
 
 

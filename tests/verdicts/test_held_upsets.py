@@ -7,7 +7,7 @@ import pytest
 from scipy.signal import lfilter
 
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.verdicts.knob_memory import NO_KNOB
+from beamloop.verdicts.shift.knob_memory import NO_KNOB
 from tests.ledger.books import GRID, Hand, calm_review
 
 

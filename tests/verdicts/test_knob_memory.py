@@ -5,7 +5,7 @@ import pytest
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.verdicts.knob_memory import MOVES_TO_TRUST, KnobMemory
+from beamloop.verdicts.shift.knob_memory import MOVES_TO_TRUST, KnobMemory
 from tests.ledger.books import GRID, Hand
 from tests.verdicts.test_drift import go_on, level
 

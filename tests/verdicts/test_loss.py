@@ -7,10 +7,10 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.entries import ENTRY, Grid
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import contrast, tag_ratios
+from beamloop.verdicts.counts.outcomes import SENT
+from beamloop.verdicts.counts.tag_tally import count_tag, with_own_loss
+from beamloop.verdicts.counts.tally import TALLY, count_slice
 from beamloop.verdicts.evidence import Lessons, weigh
-from beamloop.verdicts.outcomes import SENT
-from beamloop.verdicts.tag_tally import count_tag, with_own_loss
-from beamloop.verdicts.tally import TALLY, count_slice
 from tests.ledger.books import BLANK, HIT
 
 

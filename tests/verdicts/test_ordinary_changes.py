@@ -7,7 +7,7 @@ from itertools import permutations
 import numpy as np
 import pytest
 
-from beamloop.verdicts.knob_memory import NO_KNOB, KnobMemory, Move
+from beamloop.verdicts.shift.knob_memory import NO_KNOB, KnobMemory, Move
 from benchmarks.verdicts.cases import ODD_TRUST, SHIFT_SPEED
 from benchmarks.verdicts.direct import DirectShift
 from benchmarks.verdicts.jet import STEP_S, Jet, Setting

@@ -12,8 +12,8 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger.judging.best_setting import never_best
 from beamloop.model.epochs import Epoch
 from beamloop.model.trials import Stay, Trial, TrialRequest
-from beamloop.verdicts.alternation import GAVE_MORE_RISK, Alternation
-from beamloop.verdicts.randomisation import RatioTest, Reading
+from beamloop.verdicts.trial.alternation import GAVE_MORE_RISK, Alternation
+from beamloop.verdicts.trial.randomisation import RatioTest, Reading
 from benchmarks.trials import rows, run_trial
 
 ROWS = {row.name: row for row in rows([])}

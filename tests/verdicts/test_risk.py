@@ -3,8 +3,8 @@
 import numpy as np
 
 from beamloop.verdicts import risk
-from beamloop.verdicts.knob_memory import MOVES_TO_TRUST, REMEMBERED_MOVES
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR
+from beamloop.verdicts.shift.knob_memory import MOVES_TO_TRUST, REMEMBERED_MOVES
 
 
 def test_the_odds_of_all_metrics_and_tags_spend_no_more_than_is_allowed():

@@ -9,12 +9,12 @@ from beamloop.ledger.judging.hash_order import order_keys
 from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.model.entries import ENTRY, Fact, Mark
 from beamloop.model.records import Status
-from beamloop.verdicts.alternation import yield_of
 from beamloop.verdicts.contrast import tag_ratios
+from beamloop.verdicts.counts.outcomes import SENT
+from beamloop.verdicts.counts.tally import TALLY, count_slice
 from beamloop.verdicts.evidence import Lessons, weigh
-from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.tally import TALLY, count_slice
+from beamloop.verdicts.trial.alternation import yield_of
 from benchmarks.verdicts.centre import BUILT_IN
 from benchmarks.verdicts.salt import Salted, there_and_back
 

@@ -9,8 +9,8 @@ from functools import cache
 import numpy as np
 import pytest
 
-from beamloop.verdicts.moves import Memory, priors
-from beamloop.verdicts.wander import CRYSTALS, JET
+from beamloop.verdicts.jet.moves import Memory, priors
+from beamloop.verdicts.jet.wander import CRYSTALS, JET
 from benchmarks.verdicts.cases import ODD_SPEED, ODD_TRUST
 from benchmarks.verdicts.watch import play
 from tests.ledger.books import GRID, Hand, calm_review, flags

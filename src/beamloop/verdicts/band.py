@@ -13,13 +13,13 @@ import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.counts.outcomes import dispersion_of
+from beamloop.verdicts.counts.rates import hit_counts
+from beamloop.verdicts.counts.strata import exposures
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence, Lessons
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.outcomes import dispersion_of
-from beamloop.verdicts.rates import hit_counts
-from beamloop.verdicts.strata import exposures
-from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S
 
 # Each metric is a sum of the logs of these two factors: hits per frame, and indexed frames per hit.
 FACTORS = {"hit_rate": (0,), "index_rate": (1,), "yield": (0, 1)}

@@ -16,16 +16,16 @@ from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.results import Call, Interval, Verdict
-from beamloop.verdicts.between import NOTHING_BETWEEN, Between
+from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
 from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.explanation import Question, explain
+from beamloop.verdicts.jet.steps import PRIOR_STEPS, PRIOR_WATCHED_S, SHORTEST_PART_S, STEP_VARIANCE
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
 from beamloop.verdicts.mixture import Errors
-from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
 from beamloop.verdicts.risk import GAP_RISK
-from beamloop.verdicts.steps import PRIOR_STEPS, PRIOR_WATCHED_S, SHORTEST_PART_S, STEP_VARIANCE
-from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S
+from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
 
 # Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
 UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2

@@ -14,14 +14,14 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
 from beamloop.model.results import Call, Contrast
 from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.counts.outcomes import MIN_CRYSTALS, SENT, Outcomes
+from beamloop.verdicts.counts.rates import hit_counts, hit_rate, log_share
+from beamloop.verdicts.counts.screened import Recovered, allowing_for_screening
+from beamloop.verdicts.counts.tally import screened_weight
 from beamloop.verdicts.estimate import Estimate, Side, Standard
-from beamloop.verdicts.levels import USUAL_SPREAD
+from beamloop.verdicts.jet.levels import USUAL_SPREAD
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.outcomes import MIN_CRYSTALS, SENT, Outcomes
-from beamloop.verdicts.rates import hit_counts, hit_rate, log_share
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.screened import Recovered, allowing_for_screening
-from beamloop.verdicts.tally import screened_weight
 
 LEAST_GROUPS = 8  # Fewer say too little of their own scatter.
 FAIR_SHARE = 0.5  # In a group, no tag has less than this part of what its usual share would give it.

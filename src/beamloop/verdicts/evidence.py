@@ -16,21 +16,21 @@ import zstandard
 
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
-from beamloop.verdicts.dropouts import PER_FRAME, Dropouts, times_factor
+from beamloop.verdicts.counts.dropouts import PER_FRAME, Dropouts, times_factor
+from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
+from beamloop.verdicts.counts.rates import hit_counts
+from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
-from beamloop.verdicts.knob_memory import PROMPT_S
-from beamloop.verdicts.levels import Levels, Noise, Stretch
+from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
+from beamloop.verdicts.jet.moves import Memory, priors, remember
+from beamloop.verdicts.jet.reversals import JUMP_DEVIATIONS, SETTLED_S, Jump, find_jumps
+from beamloop.verdicts.jet.steps import PRIOR_STEPS, PRIOR_WATCHED_S
+from beamloop.verdicts.jet.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
+from beamloop.verdicts.jet.wander import CRYSTALS, JET
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.moves import Memory, priors, remember
-from beamloop.verdicts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
-from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.reversals import JUMP_DEVIATIONS, SETTLED_S, Jump, find_jumps
 from beamloop.verdicts.risk import GAP_RISK
-from beamloop.verdicts.steps import PRIOR_STEPS, PRIOR_WATCHED_S
-from beamloop.verdicts.strata import Profile, bias_between, learn_profile
-from beamloop.verdicts.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
-from beamloop.verdicts.wander import CRYSTALS, JET
+from beamloop.verdicts.shift.knob_memory import PROMPT_S
 
 FIT_SLICES = (
     1200  # Only this many slices at each end of a long epoch are fitted, which bounds the cost of an update.

@@ -4,11 +4,11 @@ import math
 from typing import NamedTuple
 
 from beamloop.model.results import Call, Interval
-from beamloop.verdicts import dropouts
+from beamloop.verdicts.counts import dropouts
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.headline import CANNOT_TELL, TOO_EARLY, headline
-from beamloop.verdicts.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import UNSETTLED_S
 
 EARLY_S = 5.0  # Until then a move may have upset the jet or made it rough, and waiting always helps.
 WORTH_WAITING = 0.3  # The share of a ratio's variance that more data must be able to remove.

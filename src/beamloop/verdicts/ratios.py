@@ -2,13 +2,13 @@
 
 from msgspec.structs import replace
 
-from beamloop.verdicts.dropouts import PER_FRAME, allowing_for
+from beamloop.verdicts.counts.dropouts import PER_FRAME, allowing_for
+from beamloop.verdicts.counts.loss import suspect_share
+from beamloop.verdicts.counts.screened import allowing_for_screening
+from beamloop.verdicts.counts.strata import Bias, Profile, bias_between
 from beamloop.verdicts.estimate import Estimate, Standard
-from beamloop.verdicts.levels import Levels
-from beamloop.verdicts.loss import suspect_share
+from beamloop.verdicts.jet.levels import Levels
 from beamloop.verdicts.risk import SHARES, YIELD_SHARE_AFTER_A_FACTOR
-from beamloop.verdicts.screened import allowing_for_screening
-from beamloop.verdicts.strata import Bias, Profile, bias_between
 
 STANDARDS = {
     "hit_rate": Standard(odds=1 / SHARES["hit_rate"], effect=0.7, is_aimed=True),

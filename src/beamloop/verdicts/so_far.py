@@ -25,11 +25,11 @@ from beamloop.verdicts.band import (
 )
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.jet.upset import UNSETTLED_S
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import ratios_between
 from beamloop.verdicts.risk import SO_FAR_DEVIATIONS
 from beamloop.verdicts.shams import GAP_S, SPANS_S, Record, Shams
-from beamloop.verdicts.upset import UNSETTLED_S
 
 STATED_BY_S = float(SPANS_S[-1])  # No direction is stated later in a stay.
 FOLLOWED_S = 60.0  # What the jet does later than this is news of its own.

@@ -17,7 +17,8 @@ from beamloop.ledger.queries.messages import StayAnswer, StayQuery
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch
 from beamloop.model.trials import BACK, TO_THE_WINNER, TO_WHAT_GAVE_MORE
-from beamloop.verdicts.alternation import (
+from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.trial.alternation import (
     UNDECLARED_WAIT_S,
     Alternation,
     Turn,
@@ -25,7 +26,6 @@ from beamloop.verdicts.alternation import (
     least_time_s,
     winner_of,
 )
-from beamloop.verdicts.upset import UNSETTLED_S
 
 CLIENT_SILENCE_S = 3.0
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.

@@ -1,4 +1,4 @@
-"""Which epochs compete for the best setting, and when that is worked out again. `verdicts.best` has the rule."""
+"""Which epochs compete for the best setting, and when that is worked out again. `verdicts.shift.best` has the rule."""
 
 import asyncio
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,8 +11,8 @@ from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.epochs import Epoch
 from beamloop.model.trials import has_won, passing_epochs, trial_behind
-from beamloop.verdicts.best import Search, finish
-from beamloop.verdicts.comparability import cell_name
+from beamloop.verdicts.shift.best import Search, finish
+from beamloop.verdicts.shift.comparability import cell_name
 
 AT_ONCE_EPOCHS = 1500  # With more, a search would hold up results. So they name what the last one found.
 STEP_WORK, STEP_PAUSE_S = 2000, 0.02  # A step takes about 10 ms.

@@ -21,8 +21,8 @@ from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
 from beamloop.model.records import Table
 from beamloop.model.results import HutchResult, IndexedRate, Interval, JetStep, Verdict
-from beamloop.verdicts.best import Search, finish
-from beamloop.verdicts.tally import TALLY, with_screened
+from beamloop.verdicts.counts.tally import TALLY, with_screened
+from beamloop.verdicts.shift.best import Search, finish
 
 # The share of the hutch's sample that the centre must have answered to take over, and then to stay.
 TAKES_OVER, STAYS = 0.9, 0.75

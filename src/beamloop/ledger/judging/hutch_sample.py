@@ -16,7 +16,7 @@ from beamloop.ledger.judging.sample import Book, Sample
 from beamloop.model.entries import ENTRY, SLICE, Fact, Grid, Mark
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.tally import TALLY, count_slice
+from beamloop.verdicts.counts.tally import TALLY, count_slice
 
 # Hits of a slice: 400 a second while the verdict on a move is awaited, and 100 a second from then on.
 FIRST_HITS, FIRST_S, LATER_HITS = 20, 2.0, 5

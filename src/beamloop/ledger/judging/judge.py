@@ -22,7 +22,7 @@ from beamloop.ledger.judging.sample import pending_hits
 from beamloop.ledger.judging.tag_review import judged_tags
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.results import IndexedRate, Result, TagResult, Verdict
-from beamloop.verdicts.knob_memory import KnobMemory
+from beamloop.verdicts.shift.knob_memory import KnobMemory
 
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
 LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000

@@ -17,7 +17,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
 from beamloop.net.host import Host
-from beamloop.verdicts.knob_memory import KnobMemory, Moves, for_next_experiment
+from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves, for_next_experiment
 
 log = logging.getLogger(__name__)
 

@@ -14,8 +14,8 @@ from beamloop.ledger.judging.hash_order import Integers, sample_key
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.evidence import KEPT_STEPS, Evidence, Lessons, Step, weigh
-from beamloop.verdicts.reversals import WATCHED_SLICES
-from beamloop.verdicts.upset import wait_for
+from beamloop.verdicts.jet.reversals import WATCHED_SLICES
+from beamloop.verdicts.jet.upset import wait_for
 
 END_SLICES = WATCHED_SLICES
 MOST_SPREAD_SLICES = 24_000

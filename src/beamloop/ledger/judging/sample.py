@@ -26,9 +26,9 @@ from beamloop.model.entries import ENTRY, Fact, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.outcomes import SCREENED, SENT
-from beamloop.verdicts.tag_tally import count_tag
-from beamloop.verdicts.tally import TALLY, count_slice, resolution_code, with_screened
+from beamloop.verdicts.counts.outcomes import SCREENED, SENT
+from beamloop.verdicts.counts.tag_tally import count_tag
+from beamloop.verdicts.counts.tally import TALLY, count_slice, resolution_code, with_screened
 
 # Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
 MAX_SENT = 100_000

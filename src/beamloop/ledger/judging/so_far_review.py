@@ -10,12 +10,12 @@ from beamloop.ledger.judging.long_epochs import END_SLICES
 from beamloop.ledger.judging.sample import Sample
 from beamloop.model.results import IndexedRate, SoFar, Verdict
 from beamloop.verdicts.band import FACTORS, Sums, motion_of
-from beamloop.verdicts.comparability import comparable
 from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.jet.upset import UNSETTLED_S
 from beamloop.verdicts.shams import Record, Shams
-from beamloop.verdicts.shift_evidence import ShiftEvidence
+from beamloop.verdicts.shift.comparability import comparable
+from beamloop.verdicts.shift.shift_evidence import ShiftEvidence
 from beamloop.verdicts.so_far import STATED_BY_S, Before, Stay, state
-from beamloop.verdicts.upset import UNSETTLED_S
 
 REMEMBERED_S = 600.0  # Of steady time. That is about 100 independent shams of the longest span.
 WORTH_SCORING = 0.05  # A stay is scored again once late frames have made it longer by this share.

@@ -17,13 +17,13 @@ from beamloop.ledger.judging.sample import Sample
 from beamloop.model.results import TagResult, Verdict
 from beamloop.model.tags import UNTAGGED, Tagging
 from beamloop.verdicts.contrast import contrast, has_changed, tag_ratios
+from beamloop.verdicts.counts.tag_tally import sent_with, with_own_loss
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence, pack, unpack
+from beamloop.verdicts.jet.reversals import RARE_CHANCE
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.reversals import RARE_CHANCE
 from beamloop.verdicts.risk import ALLOWED, TAGS_SHARE
-from beamloop.verdicts.shift_evidence import Part, ShiftEvidence
-from beamloop.verdicts.tag_tally import sent_with, with_own_loss
+from beamloop.verdicts.shift.shift_evidence import Part, ShiftEvidence
 
 # The tags of an older open epoch are weighed again only once its frames or outcomes have grown by this share.
 YOUNG_S, WORTH_WEIGHING = 10.0, 0.03

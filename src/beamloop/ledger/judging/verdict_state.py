@@ -21,18 +21,18 @@ from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
 from beamloop.model.results import IndexedRate, Interval, JetStep, Verdict
-from beamloop.verdicts.best import Search, finish
-from beamloop.verdicts.comparability import Indexed
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
-from beamloop.verdicts.dropouts import dropouts_of_stay
+from beamloop.verdicts.counts.dropouts import dropouts_of_stay
+from beamloop.verdicts.counts.outcomes import SENT
+from beamloop.verdicts.counts.tally import with_screened
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.headline import with_likely_change
-from beamloop.verdicts.knob_memory import KnobMemory, Moves
-from beamloop.verdicts.outcomes import SENT
-from beamloop.verdicts.shift_evidence import ShiftEvidence, Span
+from beamloop.verdicts.shift.best import Search, finish
+from beamloop.verdicts.shift.comparability import Indexed
+from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves
+from beamloop.verdicts.shift.shift_evidence import ShiftEvidence, Span
 from beamloop.verdicts.so_far import Stay, compile_so_far
-from beamloop.verdicts.tally import with_screened
 
 # An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
 # it may wait for this many updates, or for one update for every so many slices and sent hits that must be read.

@@ -11,7 +11,7 @@ from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
 from beamloop.refine.protocol import MISHAPS
 from beamloop.science.screening.screening import Finding, warnings_for
-from beamloop.verdicts.comparability import Screened
+from beamloop.verdicts.shift.comparability import Screened
 
 RECENT_WINDOWS = 4
 OTHER_RATE = 1.25  # A frame rate that is off by this factor is pointed out.

@@ -11,7 +11,7 @@ from beamloop.ledger.judging.hash_order import highest_answered, order_keys
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status, Table
 from beamloop.model.trials import ScreenedCounts, Stay
-from beamloop.verdicts.tally import missing_shares, screened_weight
+from beamloop.verdicts.counts.tally import missing_shares, screened_weight
 
 
 def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], bool]) -> Stay:

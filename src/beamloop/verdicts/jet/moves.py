@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.verdicts.jet.upset import FEARS, USUAL, Upsets
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, SLOW_WANDER_S
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.upset import FEARS, USUAL, Upsets
-from beamloop.verdicts.wander import CRYSTALS, JET, SLOW_WANDER_S
 
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
 ROUGHER = 1.6
@@ -24,7 +24,7 @@ ROUGHER = 1.6
 # and stays fast shows that within the least wait, and needs no fear.
 SLOW_FEAR = 0.1
 # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts. With a drift or a slow
-# wander of this size the fear of an upset is halved, and `knob_memory` has to learn it from the moves.
+# wander of this size the fear of an upset is halved, and `verdicts.shift.knob_memory` has to learn it from the moves.
 STRONG_DRIFT = 0.16
 CRYSTAL_SHARE = (
     0.1  # A move upsets the indexing rate or the resolution this much less often than the hit rate.

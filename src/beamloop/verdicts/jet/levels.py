@@ -16,18 +16,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.model.records import Table
-from beamloop.verdicts.dropouts import Dropouts
+from beamloop.verdicts.counts.dropouts import Dropouts
+from beamloop.verdicts.counts.loss import Delivery
+from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, Crystals, Outcomes
+from beamloop.verdicts.counts.rates import hit_rate
+from beamloop.verdicts.counts.screened import Recovered
+from beamloop.verdicts.counts.strata import Profile, exposures, mix_of
 from beamloop.verdicts.estimate import Estimate
-from beamloop.verdicts.loss import Delivery
+from beamloop.verdicts.jet.moves import Beliefs
+from beamloop.verdicts.jet.steps import Counts, fit_share
+from beamloop.verdicts.jet.upset import SHAPE_OF, TOLERATED, Upsets
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, Series, WanderModel
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.moves import Beliefs
-from beamloop.verdicts.outcomes import RESOLUTION_WANDER, Crystals, Outcomes
-from beamloop.verdicts.rates import hit_rate
-from beamloop.verdicts.screened import Recovered
-from beamloop.verdicts.steps import Counts, fit_share
-from beamloop.verdicts.strata import Profile, exposures, mix_of
-from beamloop.verdicts.upset import SHAPE_OF, TOLERATED, Upsets
-from beamloop.verdicts.wander import CRYSTALS, JET, Series, WanderModel
 
 # The level at a move rests on no more than this time, unless it takes longer to find this many hits.
 HORIZON_S, HORIZON_HITS = 30.0, 1000

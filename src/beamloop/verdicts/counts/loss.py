@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.verdicts.counts.tally import LANES
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.tally import LANES
 
 # A lane is failing if it delivers less than this share of its blanks alone, and that by this many deviations.
 FAILING_SHARE, FAILING_DEVIATIONS = 0.75, 6.0

@@ -11,7 +11,7 @@ import numpy.typing as npt
 from beamloop.model.entries import Fact, Mark
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.strata import ANSWERED, FRAMES, HITS, INDEXED, STRATA, strata_of
+from beamloop.verdicts.counts.strata import ANSWERED, FRAMES, HITS, INDEXED, STRATA, strata_of
 
 KEPT_RESOLUTIONS, KEPT_SCREENED_RESOLUTIONS = 32, 8
 # Each frame of a short gap may have been lost for being a hit, and a longer gap for holding one. A gap that is longer

@@ -12,15 +12,15 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL
 from beamloop.model.results import Call, Interval, Verdict
-from beamloop.verdicts.best import EVIDENCE_WORK, Merit, Ranking, Search, finish, merit_of
-from beamloop.verdicts.between import NOTHING_BETWEEN, Between, Course
-from beamloop.verdicts.comparability import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import CONFIRM_S, Evidence, Lessons, pack, unpack
-from beamloop.verdicts.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
+from beamloop.verdicts.jet.reversals import Jump
+from beamloop.verdicts.jet.upset import wait_for
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.reversals import Jump
-from beamloop.verdicts.upset import wait_for
+from beamloop.verdicts.shift.best import EVIDENCE_WORK, Merit, Ranking, Search, finish, merit_of
+from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between, Course
+from beamloop.verdicts.shift.comparability import Indexed, as_far_as_alike, with_unscreened_ice
+from beamloop.verdicts.shift.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
 
 UNPACKED_EPOCHS = 96
 

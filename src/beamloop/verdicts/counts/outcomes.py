@@ -14,12 +14,12 @@ import numpy as np
 
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.counts.rates import EARLIER_HITS, counting_limit, log_share, variance_out_to
+from beamloop.verdicts.counts.tally import CODE_ORIGIN, CODE_STEP, CODES, as_hits
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
+from beamloop.verdicts.jet.steps import Counts
+from beamloop.verdicts.jet.wander import Series, effective_count
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.rates import EARLIER_HITS, counting_limit, log_share, variance_out_to
-from beamloop.verdicts.steps import Counts
-from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES, as_hits
-from beamloop.verdicts.wander import Series, effective_count
 
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
 # `usable` is 0 for one that counts for nothing here, and otherwise one more than its tag. It has `SCREENED`

@@ -11,9 +11,9 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.jet.upset import Upsets
+from beamloop.verdicts.jet.wander import Series, WanderModel
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.upset import Upsets
-from beamloop.verdicts.wander import Series, WanderModel
 
 STEP_VARIANCE = 0.5  # Of the logarithm of a step's factor.
 STEP_ODDS = 1500.0  # How much likelier the slices must be with a step than without.

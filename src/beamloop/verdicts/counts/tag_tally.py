@@ -6,8 +6,8 @@ import numpy.typing as npt
 from beamloop.model.entries import Mark
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.outcomes import SCREENED
-from beamloop.verdicts.tally import LANES, count_slice
+from beamloop.verdicts.counts.outcomes import SCREENED
+from beamloop.verdicts.counts.tally import LANES, count_slice
 
 _HIT, _USABLE = Mark.HIT.value, Mark.USABLE.value
 

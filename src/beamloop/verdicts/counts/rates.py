@@ -7,11 +7,11 @@ from scipy.special import betaincinv, ndtr
 
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.counts.loss import Delivery
+from beamloop.verdicts.counts.tally import LANES
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
-from beamloop.verdicts.loss import Delivery
+from beamloop.verdicts.jet.steps import Counts
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.steps import Counts
-from beamloop.verdicts.tally import LANES
 
 # A slice is still arriving, and waits, if its scattered loss is over twice the usual one and this many frames more.
 UNUSUAL_FRAMES = 3.5

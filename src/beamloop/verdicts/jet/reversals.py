@@ -10,14 +10,14 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.estimate import Estimate
-from beamloop.verdicts.knob_memory import PROMPT_S
-from beamloop.verdicts.levels import HORIZON_S, Levels, Noise, Stretch
+from beamloop.verdicts.jet.levels import HORIZON_S, Levels, Noise, Stretch
+from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, Series
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.upset import UNSETTLED_S
-from beamloop.verdicts.wander import CRYSTALS, JET, Series
+from beamloop.verdicts.shift.knob_memory import PROMPT_S
 
 WATCHED_SLICES = 6000  # A long epoch keeps all of its first so many slices, which last five minutes.
 SETTLED_S = 2.5  # Without a step, a metric must be back for this long.

@@ -14,13 +14,13 @@ from typing import Literal, NamedTuple, Protocol
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.results import Verdict
-from beamloop.verdicts.between import Course
 from beamloop.verdicts.comparison import least_drift
 from beamloop.verdicts.estimate import CHANGE_ODDS, least_deviations
 from beamloop.verdicts.evidence import Evidence
-from beamloop.verdicts.levels import Levels
+from beamloop.verdicts.jet.levels import Levels
+from beamloop.verdicts.jet.wander import JET
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR
-from beamloop.verdicts.wander import JET
+from beamloop.verdicts.shift.between import Course
 
 _LOWEST_YIELD = 0.5  # That the limits of a sharper setting may allow, relative to the one that it beats.
 _FIRST_TRIED = (

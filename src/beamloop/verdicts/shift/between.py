@@ -5,7 +5,7 @@ from operator import add, sub
 from typing import NamedTuple
 
 from beamloop.verdicts.evidence import Evidence
-from beamloop.verdicts.levels import Levels
+from beamloop.verdicts.jet.levels import Levels
 from beamloop.verdicts.ratios import STANDARDS
 
 CLEAR_DEVIATIONS = 3.0  # A smaller jump at a move may be the jet's own trend, which many such jumps add up.

@@ -11,10 +11,10 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from beamloop.verdicts.counts.outcomes import Crystals, Outcomes
+from beamloop.verdicts.counts.rates import variance_out_to
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.outcomes import Crystals, Outcomes
-from beamloop.verdicts.rates import variance_out_to
 
 # Crystals beside salt are weak, and may index only half as often as others. So each lattice may stand for more of them.
 LESS_OFTEN_INDEXED = 2.0

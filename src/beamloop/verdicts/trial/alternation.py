@@ -24,11 +24,11 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.entries import SLICE
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.model.trials import Side, Stay, TrialRequest
-from beamloop.verdicts import dropouts
+from beamloop.verdicts.counts import dropouts
 from beamloop.verdicts.headline import headline
-from beamloop.verdicts.knob_memory import PRESUMED_UPSET_S
-from beamloop.verdicts.randomisation import RatioTest, Reading
-from beamloop.verdicts.upset import wait_for
+from beamloop.verdicts.jet.upset import wait_for
+from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S
+from beamloop.verdicts.trial.randomisation import RatioTest, Reading
 
 YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005
 GAVE_MORE_RISK = 0.05

@@ -13,8 +13,8 @@ import numpy as np
 from scipy.special import ndtr
 
 from beamloop.science.compile.jit import kernel
+from beamloop.verdicts.jet.upset import Upsets, fit_upsets
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.upset import Upsets, fit_upsets
 
 DRIFT_TIME_S = 25.0  # The correlation time of drift. Real jets have shown 18 to 29 s.
 # Over a gap, drift is taken for a random walk for this long, which allows for a longer correlation time than that.

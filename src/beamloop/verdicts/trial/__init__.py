@@ -1,0 +1,1 @@
+"""The statistics and decisions of a trial, which alternates two settings."""
