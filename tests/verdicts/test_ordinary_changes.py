@@ -17,8 +17,8 @@ CALM = Setting(0.1)
 
 
 @pytest.mark.parametrize(("case", "by_s", "least"), [(0, 3, 11), (1, 16, 10), (2, 16, 7)])
-def test_changes_of_a_calm_jet_are_called_once_five_moves_have_been_calm(case, by_s, least):
-    changes = play(replace(SHIFT_SPEED[case], changes_a_run=17), run=3, seed=1, direct=True)[5:]
+def test_changes_of_a_calm_jet_are_called_once_ten_moves_have_been_calm(case, by_s, least):
+    changes = play(replace(SHIFT_SPEED[case], changes_a_run=22), run=3, seed=1, direct=True)[10:]
     assert sum(change.time_s("yield_") <= by_s for change in changes) >= least
     assert not any(change.wrong for change in changes)
 
