@@ -59,3 +59,8 @@ hundreds of shuffles would multiply the memory. Pairing a real difference with a
 null, which left a correlation of 0.70 at only 5.5 sigmas. The threshold of 5 sigmas is reckoned for looking without a break.
 In 200 shifts with tags drawn at random on 2,000 crystals, looked at 20 times each, the highest value was 3.1 and the
 standard deviation 0.93.
+
+## Not yet in the product
+
+`experiments/live-merging.patch` connects these libraries to workers, brokers, `beamloop quality`, `enough` and the page. Apply it with `git am -3`. It adds
+`journal/live-merging.md`, with its design and gaps. It is kept apart because nobody but its author has tried it, and one broker relays all of a data set's pixels.
