@@ -153,3 +153,31 @@ def test_a_final_result_whose_pixels_vanish_warns_that_they_are_lost_and_not_tha
         assert warning.startswith(f"lost pixels: {len(AHEAD_HITS)} hits")
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize("case", ["kept twice", "also saved twice", "copied since"])
+def test_no_result_claims_a_copy_of_pixels_that_no_node_has(monkeypatch, case):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    kept = AHEAD[:100]
+    one = is_hit(kept).sum()
+
+    async def story():
+        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+        await hutch.until(lambda: hutch.captured > AHEAD[-1])
+        await hutch.log.save(replace(frame_records(AHEAD), kind=Kind.ROWS))
+        for _ in range(1 + (case == "kept twice")):
+            await writers[0].keep([frame_records(kept)], apart=True)
+        if case == "also saved twice":
+            await hutch.log.save(frame_records(kept))
+        await asyncio.sleep(4)
+        if case == "copied since":
+            assert hutch.seen.results[0].edge.pixels.one == one
+            for batch in list(writers[0].deferred):
+                writers[0].deferred.discard(batch)  # Repair copies it.
+        for _ in range(500):
+            assert hutch.seen.results[0].edge.pixels.pending == len(AHEAD_HITS) - one
+            await asyncio.sleep(0.02)
+        assert hutch.seen.results[0].edge.pixels.one == one * (case == "kept twice")
+
+    hutch.run(story)

@@ -17,10 +17,11 @@ import zstandard
 
 from beamloop.ledger.counting import kernels
 from beamloop.ledger.counting.page_cache import PLOTS_PAGE, PageCache, by_byte, from_by_byte
+from beamloop.ledger.counting.rules import counts_as_hit
 from beamloop.ledger.counting.sent_energies import SentEnergies
 from beamloop.ledger.counting.tag_counts import TagCounts
 from beamloop.ledger.counting.window_order import WindowOrder
-from beamloop.model.entries import SLICE, Grid, Mark
+from beamloop.model.entries import SLICE, Fact, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.model.results import PixelCopies
@@ -71,9 +72,9 @@ class EpochEntries:
         self.grid = grid
         self.captured = 0  # Frames that belong to the epoch for good.
         self.expired = 0  # Its first frames, whose resend window has passed.
-        self.hits_on_one_node = (
-            0  # As `single_copies` last found. It also counts those that screening takes for none.
-        )
+        # By window: the places whose whole records one node holds, and how many of them are hits without two copies.
+        self._single_places: dict[int, kernels.Places] = {}
+        self._single_hits: dict[int, int] = {}
         self._pixels_expired = 0  # Its first frames, whose pixels no sender holds any more.
         # Slices that are not finished, though they have frames and no hit without an outcome.
         self.answered: set[int] = set()
@@ -236,8 +237,31 @@ class EpochEntries:
     def pixels(self) -> PixelCopies:
         """Its hits, by what has become of their pixels."""
         totals, awaited = self.totals, self.awaited_pixels
-        one, without = min(self.hits_on_one_node, awaited), totals["without_pixels"]
+        one, without = min(sum(self._single_hits.values()), awaited), totals["without_pixels"]
         return PixelCopies(totals["hits"] - without, one, awaited - one, without - awaited)
+
+    def set_single_copies(self, frames: Table) -> bool:
+        """Note all the frames whose pixels one node holds, in any order and with repeats. Returns whether that is news.
+
+        Those whose page is on disk are counted by a later call.
+        """
+        numbers, places = np.divmod(np.unique(frames) - self.epoch.first_frame, self.grid.window_frames)
+        windows, starts = np.unique(numbers, return_index=True)
+        known, counted = self._single_places, self._single_hits
+        self._single_places = dict(zip(windows.tolist(), np.split(places, starts)[1:], strict=True))
+        self._single_hits = {}
+        for number, its in self._single_places.items():
+            if number in counted and np.array_equal(known[number], its):
+                self._single_hits[number] = counted[number]
+            elif (page := self.page(number)) is not None:
+                self._count_single_hits(number, page)
+        return self._single_hits != counted
+
+    def _count_single_hits(self, number: int, page: Table) -> None:
+        if number in self._single_places:
+            entries = page[self._single_places[number]]
+            alone = (entries["facts"] & Fact.ROW_ALONE.value != 0) & (entries["marks"] & Mark.LOST.value == 0)
+            self._single_hits[number] = int((counts_as_hit(entries) & alone).sum())
 
     @property
     def awaited_pixels(self) -> int:
@@ -422,6 +446,7 @@ class EpochEntries:
             kernels.measure_samples(page, self.epoch.run, first_frame, size, np.array(which), slices)
             kernels.take_notes(page, self._notes[place : place + 1])
             self.tags.recount(place, page)
+            self._count_single_hits(self.windows[place], page)
             self._totals += _sums(slices)
             self._find_full_run(first_frame, page, which[-1])
         self._finish_whole()

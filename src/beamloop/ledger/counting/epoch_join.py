@@ -7,7 +7,6 @@ Rows that the map does not hold never keep out those that it does: see `aside`.
 
 import sys
 from bisect import bisect_right
-from collections import Counter
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -164,12 +163,13 @@ class EpochJoin:
         young = self.books[self._first_awaiting_pixels :]
         return any(book.awaited_pixels for book in young)
 
-    def by_epoch(self, run: int, frames: Table) -> Counter[int] | None:
-        """How many of these frames lie in each epoch. None while the map has not reached them all."""
+    def by_epoch(self, run: int, frames: Table) -> dict[int, Table] | None:
+        """These frames, by the epoch that holds them. None while the map has not reached them all."""
         if len(frames) and Place(run, int(frames.max())) >= self._frontier:
             return None
-        numbers = (self._index_at(run, frame) for frame in frames.tolist())
-        return Counter(it for it in numbers if it >= 0 and self.books[it].epoch.run == run)
+        books = (self.locate(run, frame) for frame in frames.tolist())
+        numbers = np.array([book.epoch.number if book else -1 for book in books])
+        return {number: frames[numbers == number] for number in set(numbers.tolist()) - {-1}}
 
     def young_books(self, place: Place) -> Iterator[tuple[EpochEntries, int]]:
         """The books that have not expired as a whole, each with the number of its frames before this place.

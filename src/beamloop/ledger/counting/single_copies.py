@@ -5,16 +5,18 @@ only one node holds. So while rows wait for their pixels, it asks the nodes what
 """
 
 import asyncio
-from collections import Counter
+from collections import defaultdict
 from contextlib import aclosing, suppress
 from typing import NoReturn
+
+import numpy as np
 
 from beamloop.config.cluster import Node
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.model.records import BatchId, Kind, RowFlag
+from beamloop.model.records import BatchId, Kind, RowFlag, Table
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
@@ -29,24 +31,30 @@ class SingleCopies:
         self._seen = BatchSet()  # Those that were on one node at the last look.
         self._place: Place | None = None  # No sender held pixels of frames before it then.
         self._read = BatchSet()  # The keys of `_hits`.
-        self._hits: dict[BatchId, Counter[int]] = {}  # By epoch.
-        self._totals = Counter[int]()
+        self._hits: dict[BatchId, dict[int, Table]] = {}  # The frames of its stored hits, by epoch.
+        self._epochs: set[int] = set()  # Those whose books were last told of any.
 
     async def run(self) -> NoReturn:
         tally = self._accounts.tally
         while True:
             place = self._accounts.past_sending_pixels()
-            if asked := tally.awaits_pixels() or bool(self._totals):
+            if asked := tally.awaits_pixels() or bool(self._epochs):
                 place = await self._look(place)
-            for number, hits in self._totals.items():
-                if hits != (book := tally.books[number]).hits_on_one_node:
-                    book.hits_on_one_node = hits
-                    tally.touch(number)
-            self._totals = +self._totals
+                self._tell_books()
             if place:
-                epochs = (tally.books[number].epoch for number in self._totals)
+                epochs = (tally.books[number].epoch for number in self._epochs)
                 tally.expire_pixels(min([place, *(Place(it.run, it.first_frame) for it in epochs)]))
             await asyncio.sleep(ASK_EVERY_S if asked else LOOK_EVERY_S)
+
+    def _tell_books(self) -> None:
+        tally, found = self._accounts.tally, defaultdict[int, list[Table]](list)
+        for hits in self._hits.values():
+            for number, frames in hits.items():
+                found[number].append(frames)
+        told, self._epochs = self._epochs, set(found)
+        for number in told | self._epochs:
+            if tally.books[number].set_single_copies(np.concatenate([np.zeros(0, np.int64), *found[number]])):
+                tally.touch(number)
 
     async def _look(self, place: Place | None) -> Place | None:
         """Returns the `place` of the look before, if all that the nodes held alone then has been read or copied."""
@@ -56,7 +64,8 @@ class SingleCopies:
         single = single - accounts.reports.counted() - accounts.following.deferred
         self._seen, lasting = single, single & self._seen  # Most have their second copy a moment later.
         for batch in self._read - single:
-            self._totals.subtract(self._hits.pop(batch))
+            del self._hits[batch]
+        self._tell_books()  # Reading may take long, and copies that are gone must not be claimed meanwhile.
         self._read = self._read & single
         for name, held in holdings.items():
             if wanted := (lasting & held.whole) - self._read:
@@ -76,6 +85,5 @@ class SingleCopies:
                     ):
                         self._hits[batch] = hits
                         self._read.add(batch)
-                        self._totals.update(hits)
                 if delivery.caught_up:
                     return
