@@ -102,3 +102,28 @@ Where a block takes a disk 0.35 s and a surge begins at once, first blocks are s
 - The feed could leave out a batch until its second copy is made, and a second report could do without its table.
 - Slow disks keep two copies of fewer hits, rather than one copy of more. Nor is one copy kept while no partner has room.
 - A gateway whose buffer is full is stale for 10 s before it drops pixels, since the detector may hold the images. It does not read the detector's buffer.
+
+## A full lane and the sender's ring
+
+With slow disks and a lane whose memory fills, the pixels of 31% of hits were kept, where the lane before rows ahead kept 40%. Both saved 13% during the surge. All
+of the difference came after it. The earlier lane stopped reducing once it was full, so some of the last 5 s still lay raw in the sender. Rows need every frame reduced.
+
+The test that showed it was unreal: its raw frames had 512 bytes, and a hit's record 100,000. The loss is real all the same for a sender with a ring, whose raw
+blocks cost the lane nothing. So a full lane now first frees records whose pixels can be read again, and reduces those blocks a second time once the nodes catch up.
+Their rows have gone ahead by then. No block is reduced more than twice.
+
+Hits whose pixels were kept, in virtual time, with three lanes, one seed:
+
+| Pixels | Times the disks | Surge | Bytes a hit; a lane | Before rows ahead | Now |
+|---|---|---|---|---|---|
+| Ring | 3 | 8 s | 100 kB; 20 MB | 55.8% | 84.1% |
+| Ring | 7 | 8 s | 100 kB; 20 MB | 38.3% | 74.6% |
+| Ring | 7 | 20 s | 30 kB; 6 MB | 22.7% | 39.7% |
+| Ring | 3 | 8 s | 3 kB; 0.6 MB | 48.7% | 69.5% |
+| Arrays of 32 kB a frame, which this change does not touch | 7 | 8 s | 30 kB; 6 MB | 20.8% | 29.7% |
+
+Arrays count against the lane's memory and are larger than their records, so they are not held. The unreal test therefore still gives 31%.
+Resting the reducer again was not tried: the earlier lane counted only 25 to 61% of the ring's frames, with a hit rate of 0.82 to 0.99 of the truth. Now it is 73 to 100%, and 0.99 to 1.
+
+`edge.pixels.one` was a sum over batches, a second old. It counted a hit twice that two nodes had each kept, and went on counting one that had got its second copy.
+Books now hold the frame numbers, and count those whose entry is a hit with only its row, whenever that page changes.

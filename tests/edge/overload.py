@@ -166,6 +166,9 @@ class Overload:
                 node.second_address, lambda frames: asyncio.sleep(self._processor_s(self.hit[frames]))
             )
 
+    def _pixels(self):
+        return np.zeros((self._block_frames, 16, 16), np.uint16)
+
     def _at_first_frame(self):
         """For subclasses."""
 
@@ -196,7 +199,7 @@ class Overload:
             host.spawn(lane.run())
         await asyncio.sleep(1)
         self._at_first_frame()
-        self._began, pixels = world.now(), np.zeros((self._block_frames, 16, 16), np.uint16)
+        self._began, pixels = world.now(), self._pixels()
         for block, number in enumerate(self._lane_of):
             await asyncio.sleep(self._began + (block + 1) * self._block_frames / RATE_HZ - world.now())
             self.lanes[number].offer(1, info_for(block * self._block_frames, self._block_frames), pixels)

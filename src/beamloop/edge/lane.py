@@ -91,14 +91,15 @@ class Lane:
         threads: int | None = None,
         on_saved: Callable[[int, Table], None] = lambda run, info: None,
         on_lost: Callable[[int, Table, str], None] = _log_loss,
-        on_reduced: Callable[[int, Table], None] = lambda run, info: None,
+        on_reduced: Callable[[int, Table], None] | None = None,
         rows_after_s: float = ROWS_AHEAD_AFTER_S,
         build: Build = setup_transfer.build,
     ) -> None:
         """Lane `number` prefers the edge node at that place. It keeps pixels for `window_s`, and pixels and
         records up to `max_bytes`. It reduces on `threads`, by default as many as that node has, and never more than
         it has cores; with 0 it sends raw frames.
-        `on_reduced` is told when a block's pixels are needed no more, since the lane holds its record.
+        `on_reduced` is told when a block's pixels are needed no more, since the lane holds its record. Without
+        it, a lane whose memory is full may free a record, and call the block's function again within `window_s`.
         Rows go ahead of their pixels once a record has been unsaved for `rows_after_s`.
         `build` stands in for what makes the real reducer.
         """
@@ -156,8 +157,7 @@ class Lane:
         *,
         tags: npt.ArrayLike | None = None,
     ) -> None:
-        """Queue frames that are saved or lost together. Never waits: when the buffer is full, the oldest are
-        lost.
+        """Queue frames that are saved or lost together. Never waits: when the buffer is full, some are lost.
 
         `info` is a `FRAME_INFO` row for each frame. It is copied. The pixels may not change until the block is
         settled. A function in place of pixels is called on another thread, each time that they are needed.
@@ -276,10 +276,14 @@ class Lane:
                 log.debug("sending a block raw, after %r", error)
                 records = None
             self._age_out()  # Pixels are to be trusted only within the window.
+            pixels, first_time = block.content, not block.record_bytes
             self._outbox.reduced(block, records, self._host.now())
-            if records and block.content is records:
+            if records and block.content is records and first_time:
                 self._rows.add(block, records)
-                self._on_reduced(block.run, block.reported_info)
+                if self._on_reduced:
+                    self._on_reduced(block.run, block.reported_info)
+                elif callable(pixels):
+                    self._held.readers[block.ticket] = pixels
             self._hand_out()
 
     def _follow(self) -> None:
@@ -423,6 +427,8 @@ class Lane:
         for channel, block in self._outbox.assign(idle, self._host.now()):
             self._idle.pop(channel).set_result(block)
             self._used.add(channel.node)
+        if self._held.has_evicted:
+            self._offered.set()
 
     def _hear(self, channel: Channel, answers: BlockAnswers) -> None:
         now = self._host.now()
@@ -461,7 +467,8 @@ class Lane:
     def _take_back(self, channel: Channel, record: Packed) -> None:
         """The node has reduced a raw block and saved its rows. From here on it is a record like any other."""
         channel.heard_at = self._host.now()
-        if block := self._outbox.returned(channel, record.message.ticket, record, self._host.now()):
+        block = self._outbox.returned(channel, record.message.ticket, record, self._host.now())
+        if block and self._on_reduced:
             self._on_reduced(block.run, block.reported_info)
         self._hand_out()
 

@@ -1,9 +1,11 @@
 """The blocks that a lane holds, where they wait, and which it gives up when time or memory runs out. No I/O."""
 
 from collections import OrderedDict
+from collections.abc import Callable
+from heapq import heappop, heappush
 
 from beamloop.config.detector import RECORDS_KEPT_S
-from beamloop.edge.packing import Packed
+from beamloop.edge.packing import Packed, Pixels
 from beamloop.edge.sending.block import OVERHEAD_BYTES, Block
 from beamloop.edge.sending.send_order import SendOrder
 
@@ -13,7 +15,8 @@ ROOMY_SHARE = 0.8  # Of the lane's memory.
 class Holdings:
     """A block is raw for at most `window_s`, and is then a record for up to `records_kept_s` in all.
 
-    It waits in at most one of `raw`, `records` and `again`. In none, it is being reduced, or a node has it.
+    It waits in at most one of `raw`, `records` and `again`. In none, it is being reduced, or a node has it, or it is
+    evicted: its record was freed before it was ever sent, and can be made again while the sender has the pixels.
     """
 
     def __init__(self, window_s: float, max_bytes: int) -> None:
@@ -27,6 +30,9 @@ class Holdings:
         self._kept: OrderedDict[int, Block] = OrderedDict()  # Records that a node has synced once.
         self._doubtful: OrderedDict[int, Block] = OrderedDict()  # Those whose node has failed since.
         self._max_bytes = max_bytes
+        # By ticket, what reads the pixels of records that were never sent, until the end of their window.
+        self.readers: OrderedDict[int, Callable[[], Pixels]] = OrderedDict()
+        self._evicted: list[int] = []  # A heap of tickets. Some may have been removed since.
 
     @property
     def roomy(self) -> bool:
@@ -70,6 +76,26 @@ class Holdings:
         block.content, block.size_bytes = None, OVERHEAD_BYTES
         return True
 
+    def take_evicted(self, now: float) -> Block | None:
+        """The oldest evicted block, to be reduced again, if its record fits and the nodes are catching up."""
+        if not (block := self._oldest_evicted()) or not (self.roomy or self.records.gaining(now)):
+            return None
+        while self.raw_bytes + self.record_bytes + block.record_bytes > self._max_bytes:
+            if not self.release_a_kept():
+                return None
+        heappop(self._evicted)
+        self._empty(block)
+        block.size_bytes += block.record_bytes  # Reserved, so that other threads do not take the same room.
+        self.raw_bytes += block.size_bytes
+        self.unreduced[block.ticket] = block
+        for ticket in sorted(self.unreduced):
+            self.unreduced.move_to_end(ticket)
+        return block
+
+    @property
+    def has_evicted(self) -> bool:
+        return self._oldest_evicted() is not None
+
     def remove(self, ticket: int) -> Block | None:
         if block := self.blocks.get(ticket):
             self._empty(block)
@@ -87,8 +113,12 @@ class Holdings:
         for blocks, kept_s in (self.unreduced, self.window_s), (self.blocks, self.records_kept_s):
             if blocks and now - (oldest := next(iter(blocks.values()))).offered_at > kept_s:
                 return oldest
+        while self.readers and now - self.blocks[next(iter(self.readers))].offered_at > self.window_s:
+            self.readers.popitem(last=False)
+        if (evicted := self._oldest_evicted()) and now - evicted.offered_at > self.window_s:
+            return evicted
         while self.raw_bytes + self.record_bytes > self._max_bytes:
-            if not self.release_a_kept():
+            if not (self.release_a_kept() or self._evict(now)):
                 if self._doubtful:  # It probably still has its copy, and the others have none.
                     return next(iter(self._doubtful.values()))
                 order, blocks = self._fuller()
@@ -101,6 +131,23 @@ class Holdings:
             return block
         order = self._fuller()[0] or max(self.raw, self.records, key=len)
         return order.least_useful(now) if order else None
+
+    def _evict(self, now: float) -> bool:
+        """Free a record whose pixels the sender still has. Returns False if there is none."""
+        if not (self.readers and (block := self.records.deepest_among(self.readers))):
+            return False
+        block.content = self.readers[block.ticket]
+        self._dequeue(block.ticket)
+        self.record_bytes -= block.size_bytes - OVERHEAD_BYTES
+        block.size_bytes = OVERHEAD_BYTES
+        self.records.lost(now)
+        heappush(self._evicted, block.ticket)
+        return True
+
+    def _oldest_evicted(self) -> Block | None:
+        while self._evicted and self._evicted[0] not in self.blocks:
+            heappop(self._evicted)
+        return self.blocks[self._evicted[0]] if self._evicted else None
 
     def _fuller(self) -> tuple[SendOrder, OrderedDict[int, Block]]:
         """Neither raw blocks nor records may push the others out beyond half of the memory."""
@@ -119,3 +166,4 @@ class Holdings:
         self.raw.discard(ticket)
         self.records.discard(ticket)
         self.again.pop(ticket, None)
+        self.readers.pop(ticket, None)

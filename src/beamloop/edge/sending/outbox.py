@@ -101,7 +101,9 @@ class Outbox:
 
     def take_to_reduce(self, now: float) -> Block | None:
         """Hand it back with `reduced`."""
-        return self.held.raw.take(now) if self.reducing and self.held.raw else None
+        if not self.reducing:
+            return None
+        return self.held.raw.take(now) if self.held.raw else self.held.take_evicted(now)
 
     def reduced(self, block: Block, record: Packed | None, now: float) -> None:
         """None: it must be sent raw. The record of a block that was given up meanwhile is dropped, because its owner
@@ -148,6 +150,7 @@ class Outbox:
                     (channel, block.ticket), size_bytes, now, shared=shared
                 )
                 channel.unanswered[block.ticket] = now
+                held.readers.pop(block.ticket, None)
                 assigned.append((channel, block))
         return assigned
 

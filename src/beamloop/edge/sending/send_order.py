@@ -17,7 +17,7 @@ Depth is counted within each of a few parts of a period, since the end of one lo
 import math
 from bisect import insort
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from itertools import accumulate, pairwise
 
 from beamloop.edge.sending.block import Block
@@ -110,9 +110,17 @@ class SendOrder:
 
     def least_useful(self, now: float) -> Block:
         """The furthest into its period. If the backlog is shrinking, into the oldest period."""
-        periods = self._periods[:1] if self.gaining(now) else self._periods
+        return max(self._ends(self._periods[:1] if self.gaining(now) else self._periods), key=self._depth)
+
+    def deepest_among(self, tickets: Container[int]) -> Block | None:
+        """The furthest into its period, of those of these blocks that end a stretch."""
+        return max(
+            (it for it in self._ends(self._periods) if it.ticket in tickets), key=self._depth, default=None
+        )
+
+    def _ends(self, periods: list[Period]) -> Iterator[Block]:
         parts = (self._parts.get((period, part)) for period in periods for part in range(PARTS))
-        return max((next(reversed(blocks.values())) for blocks in parts if blocks), key=self._depth)
+        return (next(reversed(blocks.values())) for blocks in parts if blocks)
 
     def add(self, block: Block) -> None:
         period = block.run, math.floor(int(block.info["frame"][-1]) / self._period_frames)

@@ -1,0 +1,54 @@
+"""A lane whose memory is full of records, while the sender's ring still has the newest pixels."""
+
+import numpy as np
+import pytest
+
+from tests.edge import overload
+from tests.edge.overload import RATE_HZ, Overload
+
+HIT_BYTES, LANE_BYTES, WINDOW_S = 100_000, 20_000_000, 5
+
+
+class FromARing(Overload):
+    def _pixels(self):
+        pixels = super()._pixels()
+        return lambda: pixels
+
+    def _reducer(self, reducer, disk=None):
+        reduce = super()._reducer(reducer, disk).reduce
+
+        def noted(run, pixels, info):
+            self.reads.append(
+                (info["frame"][0], self.world.now() - self._began - info["frame"][-1] / RATE_HZ)
+            )
+            return reduce(run, pixels, info)
+
+        self.reads, reducer.reduce = [], noted  # Each block's first frame, and its age when it was reduced.
+        return reducer
+
+
+def surge(monkeypatch, times, surge_s, beam_s, **lane_options):
+    monkeypatch.setattr(overload, "HIT_BYTES", HIT_BYTES)
+    speed = lambda t: 1 / times if t < surge_s else 3  # noqa: E731
+    return FromARing("disks", speed, beam_s, block_frames=8, max_bytes=LANE_BYTES, **lane_options)
+
+
+def test_a_surge_that_overflows_the_lane_but_not_the_ring_loses_nothing(monkeypatch):
+    run = surge(monkeypatch, 7, 3, 6)
+    assert run.stored().all() and not run.lost.any()
+    assert (run.ages_s() < 1).all()
+
+
+@pytest.mark.parametrize("times", [3, 7])
+def test_a_longer_surge_keeps_what_is_still_in_the_ring_and_counts_everything(monkeypatch, times):
+    run = surge(monkeypatch, times, 8, 8)
+    assert run.stored()[5 * RATE_HZ :].all()
+    assert np.isfinite(run.counted_s).all() and (run.ages_s() < 1).all()
+    assert (run.lost != np.isfinite(run.saved_s)).all()
+    blocks, ages_s = np.array(run.reads).T
+    assert np.unique(blocks, return_counts=True)[1].max() == 2 and ages_s.max() < WINDOW_S + 0.05
+
+
+def test_pixels_are_not_read_again_once_the_sender_was_told_that_they_are_free(monkeypatch):
+    run = surge(monkeypatch, 7, 3, 3, on_reduced=lambda run, info: None)
+    assert run.lost.any() and len(run.reads) == len(dict(run.reads))
