@@ -18,9 +18,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.trials import DEFAULT_SECONDS, Stay, TrialRequest
-from beamloop.verdicts.trial.alternation import UNDECLARED_WAIT_S, Alternation
+from beamloop.verdicts.jet.onset import LEAST_RATIO, ONSET_S
+from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S, Caution, KnobMemory, Move
+from beamloop.verdicts.trial.alternation import Alternation
 from benchmarks.verdicts.cases import REAL_JETS
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
 
@@ -52,7 +55,8 @@ class Row:
         False,
         True,
     )  # The settings whose moves upset the jet. True is the new one.
-    wait_s: float = 0.0  # Of late pairs. A knob that declares its `upset_s` has none.
+    declared_s: float | None = 0.0  # The knob's `upset_s`.
+    earlier_moves: int = 0  # To and fro between the two settings, in the shift before the trial.
 
 
 def running_share(setting: Setting) -> float:
@@ -64,7 +68,7 @@ def running_share(setting: Setting) -> float:
 class Beam:
     """The counts that either setting would give at any time of one trial."""
 
-    def __init__(self, row: Row, number: int, seed: int) -> None:
+    def __init__(self, row: Row, number: int, seed: int, seconds: float = DEFAULT_SECONDS) -> None:
         self._row, self._random = row, np.random.default_rng([seed, number, 1])
         old = replace(row.jet, hit_prob=row.hit_probs[number // 2 % len(row.hit_probs)])
         self.factor = row.factor ** (1 if number % 2 else -1)
@@ -75,7 +79,7 @@ class Beam:
             for it, is_lower in ((old, self.factor > 1), (new, self.factor < 1))
         ]
         self.factor *= row.richer * running_share(new) / running_share(old)
-        steps = int((DEFAULT_SECONDS + 20) / STEP_S)
+        steps = int((seconds + 20) / STEP_S)
         decline = 0.5 ** (np.arange(steps) * STEP_S / row.halves_in_s)
         self._paths = []
         for setting in self._settings:
@@ -86,7 +90,7 @@ class Beam:
         self._trace = np.load(old.trace)["hit"] if old.trace else None
         self._trace_start = int(self._random.integers(1 << 30))
         self._upsets = Jet(np.random.default_rng([seed, number, 2]), row.rate_hz)
-        self._upset, self._moved_at = np.ones(steps), 0
+        self._upset, self._moved_at = np.ones(int((DEFAULT_SECONDS + 20) / STEP_S)), 0
         self._are_alike = not row.new and self.factor == 1
 
     def gave_more(self, until_s: float) -> str | None:
@@ -94,14 +98,14 @@ class Beam:
         old, new = ((chances * runs)[: int(until_s / STEP_S)].sum() for chances, runs in self._paths)
         return None if self._are_alike or old == new else "new" if new > old else "old"
 
-    def stay(self, is_new: bool, from_s: float, stay_s: float, moved: bool, wait_s: float = 0.0) -> Stay:
+    def stay(self, is_new: bool, from_s: float, stay_s: float, moved: bool) -> Stay:
         row, random, setting = self._row, self._random, self._settings[is_new]
         span = slice(int(from_s / STEP_S), int((from_s + stay_s) / STEP_S))
         chances, runs = (each[span] for each in self._paths[is_new])
         if (setting.upset or setting.upset_sigma) and is_new in row.upsets_at:
             if moved:
                 self._upset = self._upsets._upset(setting, len(self._upset))
-                self._moved_at = span.start - round(wait_s / STEP_S)
+                self._moved_at = span.start
             upset = self._upset[span.start - self._moved_at :][: len(chances)]
             chances = np.minimum(chances * upset, MAX_HIT_PROB)
         if setting.train_hz:  # Its frames see the jet only at the instants of their trains.
@@ -140,24 +144,42 @@ class Outcome(NamedTuple):
     untrue: bool  # It ever said that a setting gave more, which had not up to then.
 
 
+def caution_of(row: Row, seed: int, number: int) -> Caution:
+    """From the onsets of the earlier moves. This is the worst case, in which no single move has shown its upset."""
+    memory, stay_s = KnobMemory({"knob": KnobConfig(upset_s=row.declared_s)}), 2 * PRESUMED_UPSET_S + 1
+    if row.earlier_moves:
+        beam = Beam(row, number, seed + (1 << 40), row.earlier_moves * stay_s)
+    for move in range(row.earlier_moves):
+        upward, from_s = bool(move % 2), move * stay_s
+        early = beam.stay(upward, from_s, ONSET_S, moved=True)
+        late = beam.stay(upward, from_s + PRESUMED_UPSET_S, PRESUMED_UPSET_S, moved=False)
+        if late.indexed:
+            ratio = max(early.indexed / late.indexed * PRESUMED_UPSET_S / ONSET_S, LEAST_RATIO)
+            onset = math.log(ratio), math.log((early.resolution_a or late.resolution_a) / late.resolution_a)
+            memory.learn({"knob": {move: Move(stay_s, onset=onset, upward=upward)}})
+    return memory.caution(["knob"])
+
+
 def run_trial(design: Callable, row: Row, seed: int, number: int, *, quick: bool = False) -> Outcome:
     beam, move_s = Beam(row, number, seed), row.jet.move_s + COMMAND_S
-    trial = (partial(design, wait_s=row.wait_s) if row.wait_s else design)(
-        TrialRequest("benchmark", 0, quick=quick), VerdictConfig(), Random(seed * 1_000_003 + number)
+    request, caution = TrialRequest("benchmark", 0, quick=quick), caution_of(row, seed, number)
+    trial, wait_s = (
+        design(request, VerdictConfig(), Random(seed * 1_000_003 + number), caution),
+        caution.wait_s,
     )
     truth = "same" if beam.factor == 1 else "better" if beam.factor > 1 else "worse"
     untrue = {"better", "worse"} - {truth}
     unread = deque()
     now_s, read_s, moves, at_new, false, misnamed = 0.0, 0.0, 0, False, False, False
     while not trial.ending:
-        turn = trial.next_turn(now_s, moves, move_s)
+        turn = trial.next_turn(now_s, moves, move_s + wait_s)
         if turn:
             moved, at_new = turn.is_new != at_new, turn.is_new
             now_s += move_s if moved or getattr(trial, "waits_without_a_move", True) else 0
-            now_s += turn.wait_s
-            stay = beam.stay(at_new, now_s, turn.stay_s, moved, turn.wait_s)
-            now_s, moves = now_s + turn.stay_s, moves + moved
-            unread.append((now_s + row.read_s, turn, stay))
+            wait = beam.stay(at_new, now_s, wait_s, moved) if wait_s else None
+            stay = beam.stay(at_new, now_s + wait_s, turn.stay_s, moved and not wait_s)
+            now_s, moves = now_s + wait_s + turn.stay_s, moves + moved
+            unread.append((now_s + row.read_s, turn, stay, wait))
         while unread and not trial.ending and (turn is None or unread[0][0] <= now_s):
             read_s, *read = unread.popleft()
             trial.record(*read)
@@ -189,12 +211,24 @@ def rows(traces: list[Path]) -> list[Row]:
         "halved, back over 3 s": replace(usual, upset=-0.69, upset_s=(3, 3)),
         "halved for 3 s": replace(usual, upset=-0.69, upset_s=(3, 3), upset_shape="holds"),
         "down 20%, back over 2 s": replace(usual, upset=-0.22, upset_s=(2, 2)),
+        "down 10%, back over 2 s": replace(usual, upset=-0.105, upset_s=(2, 2)),
+        "down 5%, back over 2 s": replace(usual, upset=-0.05, upset_s=(2, 2)),
+        "down 20% for 3 s": replace(usual, upset=-0.22, upset_s=(3, 3), upset_shape="holds"),
+        "halved for 1 s": replace(usual, upset=-0.69, upset_shape="holds"),
+        "halved for 4 s": replace(usual, upset=-0.69, upset_s=(4, 4), upset_shape="holds"),
+        "halved, back over 0.1 s": replace(usual, upset=-0.69, upset_s=(0.1, 0.1)),
+        "halved, back over 6 s": replace(usual, upset=-0.69, upset_s=(6, 6)),
         "up 40%, back over 2 s": replace(usual, upset=0.34, upset_s=(2, 2)),
         "halved, back over 2 s, on 38% over 18 s": replace(
             jets["38% over 18 s"], upset=-0.69, upset_s=(2, 2)
         ),
     }
-    undeclared = [
+    knobs = {
+        "undeclared": {"declared_s": None},
+        "after 50 moves": {"declared_s": None, "earlier_moves": 50},
+        "declares 1.2 s": {"declared_s": 1.2},
+    }
+    for_each_knob = [
         *(
             Row(f"to {side} only, {name}", jet, upsets_at=(side == "new",))
             for name, jet in one_sided.items()
@@ -207,7 +241,11 @@ def rows(traces: list[Path]) -> list[Row]:
     ]
     return [
         *found,
-        *(replace(it, name=f"undeclared, {it.name}", wait_s=UNDECLARED_WAIT_S) for it in undeclared),
+        *(
+            replace(it, name=f"{name}, {it.name}", **knob)
+            for name, knob in knobs.items()
+            for it in for_each_knob
+        ),
         Row("10% over 0.5 s, overloaded centre", usual, read_s=3.0, sampled=200),
         Row("new is rough and slow: 30% over 3 s", usual, rough),
         Row("new is rough: 10% to 30%, both over 3 s", replace(usual, tau_s=3.0), rough),

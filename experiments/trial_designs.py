@@ -69,7 +69,7 @@ class Coins(Alternation):
         self._second = None
         return super().next_turn(*progress)
 
-    def record(self, turn: Turn, stay):
+    def record(self, turn: Turn, stay, wait=None):
         self._indexed += stay.hits * stay.indexed / max(stay.answered, 1)
         self._seconds += turn.stay_s
         if stay.usable > alternation.LEAST_USABLE_SHARE * stay.captured:

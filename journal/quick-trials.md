@@ -60,7 +60,7 @@ If only the move to the new setting halves the hits, back over 1 s, then 20 of 2
 trials called it worse. The coins cannot help, since the upset belongs to the setting. A declared `upset_s` of over 1.2 s is now waited out. Waiting 1.2 s after every move would make pairs of
 1.8 s over twice as long, and not outlast this upset.
 
-For a knob that declares nothing, late pairs must now bear the answer out. [The manual](../docs/trials.md#late-pairs) has the figures on a fresh seed. Without them, all of 120 quick trials
+For a knob that declares nothing, late pairs must now bear the answer out. They have since been [replaced](upsets-in-trials.md). Without them, all of 120 quick trials
 named a setting if the hits were halved, back over 3 s, and 97.5% of ordinary ones had a false verdict.
 
 One late pair that agrees in sign would pass half of the false answers, and the coins alone need at least five pairs, and far more for 20%. So the late pairs weigh the measured ratio against no change. That is a model,

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,10 +12,12 @@ from beamloop.api.trials.trial_store import EndRequest, TrialStore
 from beamloop.api.trials.trials import Trials
 from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Unreachable
+from beamloop.ledger.judging.kept_moves import MOVES_KEY
 from beamloop.ledger.queries.messages import StayAnswer
 from beamloop.model.entries import Grid
 from beamloop.model.results import Coverage, IndexingState
 from beamloop.model.trials import Stay, TrialRequest
+from beamloop.verdicts.shift.knob_memory import Move
 from tests.api.support import make_result
 from tests.control.bench import Bench
 
@@ -50,8 +53,9 @@ class Ledger:
 class TrialBench(Bench):
     """One API process, and a client that holds whichever trial runs."""
 
-    def __init__(self, **options):
-        super().__init__(**options)
+    def __init__(self, upset_s=0.0, **options):
+        knobs = {"jet_um": KnobConfig((-200.0, 200.0), upset_s=upset_s)} | options.pop("more_knobs", {})
+        super().__init__(more_knobs=knobs, **options)
         self.ledger = Ledger(self)
 
     def start(self):
@@ -524,39 +528,68 @@ def test_frames_within_a_knobs_long_upset_do_not_count():
     bench.run(story)
 
 
-@pytest.mark.parametrize("quick", [True, False])
-@pytest.mark.parametrize(
-    ("declared_s", "upset_s", "upset_at", "early", "late"),
-    [
-        (None, 3.0, 5.0, 50, 100),
-        (None, 3.0, 0.0, 50, 100),
-        (None, 3.0, 5.0, 60, 120),
-        (None, 3.0, 5.0, 100, 150),
-        (1.2, 1.2, 5.0, 50, 100),
-    ],
-)
-def test_an_upset_in_one_direction_decides_nothing(
-    request, quick, declared_s, upset_s, upset_at, early, late
-):
-    """The hits at one setting are `early` and then `late`. The other always has 100."""
-    if quick and declared_s:
-        reason = "A quick trial does not wait out a declared upset of up to 1.2 s."
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
-    knob = KnobConfig((-200.0, 200.0), upset_s=declared_s)
-    bench = TrialBench(agents=1, edges=2, more_knobs={"jet_um": knob})
+def trial_with_an_upset(declared_s, upset_s, upset_at, early, late, moves=(), **limits):
+    """The hits at one setting are `early` for `upset_s` after each move, and then `late`. The other always has 100."""
+    bench = TrialBench(declared_s, agents=1, edges=2)
     grid = Grid.at(bench.cluster.detector.rate_hz)
 
     async def ask(query, _):
-        hits = 100
+        hits, slices = 100, range(query.first_slice, query.end_slice)
         if bench.map.epochs[query.epoch].setting["jet_um"] == upset_at:
-            hits = early if query.first_slice * grid.slice_frames / grid.rate_hz < upset_s else late
+            hits = sum(early if it * grid.slice_s < upset_s else late for it in slices) // len(slices)
         return StayAnswer(Stay(3000, 3000, 0, 3000, hits, hits, hits, hits, None))
 
     async def story():
-        await bench.begin(quick=quick, max_seconds=90)
-        assert await bench.ended(100) == ("limit", "old")
-        assert (bench.trial.gave_more, bench.trial.verdict.yield_) == (None, "undecided")
-        assert "Longer stays have not borne out" in " ".join(bench.trial.report)
+        await bench.store.commit({}, {MOVES_KEY: msgspec.json.encode({"jet_um": dict(enumerate(moves))})})
+        await bench.begin(**limits)
+        await bench.ended(limits.get("max_seconds", 120) + 10)
 
     bench.ledger.ask = ask
     bench.run(story)
+    return bench.trial
+
+
+@pytest.mark.parametrize("quick", [True, False])
+@pytest.mark.parametrize(
+    ("declared_s", "upset_s", "upset_at", "moves"),
+    [
+        (None, 3.0, 5.0, []),
+        (None, 3.0, 0.0, []),
+        (1.2, 1.2, 5.0, []),
+        (0.4, 0.4, 0.0, []),
+        (None, 6.5, 5.0, [Move(15, jumped=True, held_s=6.5, sudden=True)]),
+        (0.0, 6.5, 0.0, [Move(15, jumped=True, held_s=6.5, sudden=True)]),
+    ],
+)
+def test_an_upset_in_one_direction_decides_nothing(quick, declared_s, upset_s, upset_at, moves):
+    trial = trial_with_an_upset(declared_s, upset_s, upset_at, 50, 100, moves, quick=quick, max_seconds=180)
+    assert (trial.kept, trial.gave_more, trial.measured_ratio) == ("old", None, 1)
+    assert trial.verdict.yield_ in ("undecided", "same")
+
+
+@pytest.mark.parametrize("quick", [True, False])
+@pytest.mark.parametrize(("declared_s", "upset_s"), [(None, 4.2), (1.2, 1.6)])
+def test_the_end_of_an_upset_that_outlasts_the_wait_decides_nothing(quick, declared_s, upset_s):
+    trial = trial_with_an_upset(declared_s, upset_s, 0.0, 50, 100, quick=quick, max_seconds=180)
+    assert (trial.ending, trial.kept) == ("limit", "old")
+    assert (trial.gave_more, trial.verdict.yield_) == (None, "undecided")
+    assert "may be only an upset" in " ".join(trial.report)
+
+
+@pytest.mark.parametrize(("early", "late"), [(60, 120), (100, 150)])
+def test_a_change_behind_an_undeclared_upset_is_found(early, late):
+    trial = trial_with_an_upset(None, 3.0, 5.0, early, late, quick=True)
+    assert (trial.kept, trial.measured_ratio) == ("new", pytest.approx(late / 100))
+
+
+def test_a_knob_whose_moves_have_shown_no_upset_is_not_waited_for():
+    calm = [Move(15, onset=(0.0, 0.0), upward=it) for it in (True, False) * 5]
+    known, unknown = (trial_with_an_upset(None, 0, 5.0, 0, 200, it, quick=True) for it in (calm, []))
+    assert (known.kept, unknown.kept) == ("new", "new")
+    assert known.seconds < unknown.seconds / 3
+
+
+def test_an_upset_too_long_for_the_time_limit_ends_the_trial_before_it_moves():
+    trial = trial_with_an_upset(20.0, 20.0, 5.0, 50, 100)
+    assert (trial.ending, trial.moves) == ("limit", 0)
+    assert trial.reason.startswith("A move may upset the jet for 20.0 s, so no answer can come in less than")

@@ -190,3 +190,26 @@ def test_a_step_during_the_wait_is_put_down_to_neither_the_move_nor_a_jet_that_o
     verdicts = shift.move("valve", np.r_[level(USUAL, 7), level(2 * USUAL, 70)], every_s=7)
     assert not {it.yield_ for it in verdicts} & {"better", "worse"}
     assert "may be the move's doing or the jet's" in verdicts[-1].detail
+
+
+@pytest.mark.parametrize(
+    ("up", "down", "upset_s", "wait_s"),
+    [(1, 1, 1, 0), (0.85, 0.85, 1, 0), (0.8, 1, 1, 3.2), (1, 0.5, 0.2, 3.2)],
+)
+def test_a_trial_waits_for_an_upset_that_no_one_move_shows_if_it_has_a_direction(up, down, upset_s, wait_s):
+    shift = Shift()
+    for factor, step in [(up, 0), (down, -2)] * 6:
+        shift.setting = shift.setting | {"jet_um": shift.setting["jet_um"] + step}
+        shift.move("jet_um", np.r_[level(factor * 0.4, upset_s), level(0.4, 6)])
+    assert shift.review.memory.caution(["jet_um"]).wait_s == wait_s
+    assert shift.review.memory.caution(["jet_um", "valve"]).wait_s == 3.2
+
+
+def test_a_trial_waits_for_a_knob_that_has_only_moved_one_way():
+    shift = Shift()
+    for _ in range(MOVES_TO_TRUST):
+        shift.move("jet_um", level(USUAL, 6))
+    assert (shift.review.memory.upset_s(["jet_um"], 99), shift.review.memory.caution(["jet_um"]).wait_s) == (
+        0,
+        3.2,
+    )

@@ -65,8 +65,9 @@ def test_equal_settings_are_seldom_told_apart(name):
     assert np.mean([run_trial(Alternation, ROWS[name], 7, n, quick=True).untrue for n in range(100)]) <= 0.05
 
 
-def test_a_change_of_a_fifth_takes_seconds():
-    row = ROWS["calm, moves of 0.1 s: 20%"]
+@pytest.mark.parametrize("knob", ["", "after 50 moves, "])
+def test_a_change_of_a_fifth_takes_seconds(knob):
+    row = ROWS[f"{knob}calm, moves of 0.1 s: 20%"]
     assert np.median([run_trial(Alternation, row, 7, n, quick=True).seconds for n in range(96)]) <= 14
 
 
@@ -116,3 +117,23 @@ def test_one_sampled_hit_that_fails_does_not_hold_up_the_answer():
 def test_an_undeclared_upset_in_one_direction_is_seldom_taken_for_a_change(name):
     row = ROWS[f"undeclared, {name}"]
     assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(60)]) <= 0.05
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "declares 1.2 s, to new only, halved, back over 1 s",
+        "after 50 moves, to old only, down 20%, back over 2 s",
+    ],
+)
+def test_an_upset_that_hides_from_verdicts_is_seldom_taken_for_a_change(name):
+    assert np.mean([run_trial(Alternation, ROWS[name], 7, n, quick=True).untrue for n in range(60)]) <= 0.05
+
+
+@pytest.mark.parametrize(("ratio", "direction"), [(1.08, 0), (1 / 1.08, 0), (1.2, 1)])
+def test_a_change_must_be_larger_than_any_upset_that_the_knobs_moves_have_not_ruled_out(ratio, direction):
+    test = RatioTest(0.035, 0.1, doubt=0.1)
+    for _ in range(40):
+        test.add(*exactly(1.0, ratio))
+    assert test.direction(GAVE_MORE_RISK) == direction
+    assert (test.interval().low < 1 < test.interval().high) == (direction == 0)

@@ -65,7 +65,7 @@ def respond(command: str, targets: Knobs, knobs: Knobs, sample: Sample) -> Plan:
 def demo_scenario(cores: int | None = None) -> Scenario:
     """Sized to leave about half of the cores idle."""
     cores = cores or len(os.sched_getaffinity(0))
-    instrument = Instrument(limits=Limits((80.0, 300.0), (0.5, 64.0), (-50.0, 50.0)))
+    instrument = Instrument(limits=Limits((80.0, 300.0), (0.5, 64.0), (-50.0, 50.0)), upset_s=0.0)
     return Scenario(
         name="demo",
         duration_s=DURATION_S,

@@ -12,20 +12,14 @@ from msgspec.structs import replace
 from beamloop.api.services import Services
 from beamloop.api.trials.trial_runner import POLL_S, UNVOUCHED, Ended, LastMove, TrialRunner
 from beamloop.control.instrument import Setting
-from beamloop.errors import BeamloopError
+from beamloop.errors import BeamloopError, Unreachable
+from beamloop.ledger.judging.kept_moves import stored_memory
 from beamloop.ledger.queries.messages import StayAnswer, StayQuery
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch
-from beamloop.model.trials import BACK, TO_THE_WINNER, TO_WHAT_GAVE_MORE
-from beamloop.verdicts.jet.upset import UNSETTLED_S
-from beamloop.verdicts.trial.alternation import (
-    UNDECLARED_WAIT_S,
-    Alternation,
-    Turn,
-    is_ready,
-    least_time_s,
-    winner_of,
-)
+from beamloop.model.trials import BACK, TO_THE_WINNER, TO_WHAT_GAVE_MORE, Stay
+from beamloop.verdicts.shift.knob_memory import Caution
+from beamloop.verdicts.trial.alternation import Alternation, Turn, is_ready, least_time_s, winner_of
 
 CLIENT_SILENCE_S = 3.0
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.
@@ -35,6 +29,7 @@ _RESTARTED = "The detector restarted, or its frames could not be placed."
 class _Unread(NamedTuple):
     turn: Turn
     query: StayQuery
+    wait_slices: int  # Just before the stay.
     ended_s: float
 
 
@@ -47,23 +42,21 @@ class Turns:
         self._grid = Grid.at(services.cluster.detector.rate_hz)
         self._gaps_s: list[float] = []  # From the end of a stay to the start of the next, across a move.
         self._unread: deque[_Unread] = deque()
-        # An upset may follow moves in one direction only, and would pass for a change. So a long one is waited out
-        # after every move, and any other before the late pairs.
-        knobs = services.cluster.instrument.knobs
-        declared_s = [it.upset_s for name, it in knobs.items() if name in runner.trial.new]
-        upset_s = max((it or 0.0 for it in declared_s), default=0.0)
-        self._upset_s = upset_s if upset_s > UNSETTLED_S else 0.0
-        short_upset_s = 0.0 if self._request.quick else upset_s - self._upset_s
-        wait_s = UNDECLARED_WAIT_S if None in declared_s else short_upset_s
-        self._alternation = Alternation(self._request, services.cluster.verdicts, self._host.random, wait_s)
+        self._wait_s = 0.0
+        self._alternation = Alternation(self._request, services.cluster.verdicts, self._host.random)
 
     async def steer(self) -> NoReturn:
         runner, grid, at_new = self._runner, self._grid, False
+        caution = await self._caution()
+        self._wait_s = caution.wait_s
+        self._alternation = Alternation(
+            self._request, self._services.cluster.verdicts, self._host.random, caution
+        )
         await runner.check()
         here = runner.course.epochs[0]
         end_slice = runner.counted_frames // grid.slice_frames + 1
         while turn := self._alternation.next_turn(
-            runner.elapsed_s + SLACK_S, runner.trial.moves, self._move_s
+            runner.elapsed_s + SLACK_S, runner.trial.moves, self._move_s + self._wait_s
         ):
             rate_hz = runner.course.epochs[-1].rate_hz or grid.rate_hz
             slice_s = grid.slice_frames / rate_hz
@@ -71,15 +64,16 @@ class Turns:
             if turn.is_new != at_new:
                 left_at = here.first_frame + end_slice * grid.slice_frames
                 here = await self._take_turn(runner.trial.new if turn.is_new else runner.trial.old)
-                self._gaps_s.append(max(here.first_frame - left_at, 0) / rate_hz + self._upset_s)
-                first_slice, at_new = math.ceil(self._upset_s / slice_s), turn.is_new
-            first_slice += math.ceil(turn.wait_s / slice_s)
+                self._gaps_s.append(max(here.first_frame - left_at, 0) / rate_hz)
+                first_slice, at_new = 0, turn.is_new
+            wait_slices = math.ceil(self._wait_s / slice_s)
+            first_slice += wait_slices
             end_slice = first_slice + max(round(turn.stay_s / slice_s), 1)
             while runner.counted_frames < end_slice * grid.slice_frames:
                 await self._services.feed.news(POLL_S)
                 await runner.check()
             query = StayQuery(here.number, first_slice, end_slice, runner.trial.verdict.indexer)
-            self._unread.append(_Unread(turn, query, self._host.now()))
+            self._unread.append(_Unread(turn, query, wait_slices, self._host.now()))
         while self._unread:
             await asyncio.sleep(POLL_S)
             await runner.check()
@@ -87,17 +81,23 @@ class Turns:
         raise self._at_its_limit()
 
     async def observe(self) -> NoReturn:
-        runner, alternation = self._runner, self._alternation
         while True:
             await asyncio.sleep(POLL_S)
+            runner, alternation = self._runner, self._alternation
             # The ledger may be being replaced. The stay can still be read afterwards.
             with suppress(BeamloopError):
                 while self._unread and not alternation.ending:
-                    turn, query, ended_s = self._unread[0]
-                    stay = (await self._services.ask_ledger(query, StayAnswer)).stay
-                    if runner.trial.ending or not is_ready(stay, self._host.now() - ended_s):
+                    turn, query, wait_slices, ended_s = self._unread[0]
+                    stay = await self._read(query)
+                    if not is_ready(stay, self._host.now() - ended_s):
                         break
-                    alternation.record(turn, stay)
+                    before = replace(
+                        query, first_slice=query.first_slice - wait_slices, end_slice=query.first_slice
+                    )
+                    wait = await self._read(before) if wait_slices else None
+                    if runner.trial.ending:
+                        break
+                    alternation.record(turn, stay, wait)
                     self._unread.popleft()
                     runner.trial = replace(
                         runner.trial,
@@ -126,6 +126,18 @@ class Turns:
             return LastMove(TO_THE_WINNER, winner)
         return LastMove(BACK, "old")
 
+    async def _caution(self) -> Caution:
+        services = self._services
+        while True:
+            with suppress(Unreachable):
+                memory = await stored_memory(services.store, services.cluster.instrument.knobs)
+                return memory.caution([*self._runner.trial.new])
+            await asyncio.sleep(POLL_S)
+            await self._runner.check()
+
+    async def _read(self, query: StayQuery) -> Stay:
+        return (await self._services.ask_ledger(query, StayAnswer)).stay
+
     async def _take_turn(self, targets: Setting) -> Epoch:
         """Returns the epoch in which the knobs rest at the targets."""
         command, here = await self._runner.move_to(targets)
@@ -138,8 +150,10 @@ class Turns:
 
     def _at_its_limit(self) -> Ended:
         moves, seconds = self._request.max_moves, self._request.max_seconds
-        if (least_s := least_time_s(self._move_s)) > seconds:
-            why = f"A move takes {self._move_s:.1f} s, so no answer can come in less than {least_s:.0f} s"
+        if (least_s := least_time_s(self._move_s + self._wait_s)) > seconds:
+            costs = [f"takes {self._move_s:.1f} s"] * bool(self._gaps_s)
+            costs += [f"may upset the jet for {self._wait_s:.1f} s"] * bool(self._wait_s)
+            why = f"A move {' and '.join(costs)}, so no answer can come in less than {least_s:.0f} s"
             return Ended("limit", f"{why}. Allow more than {seconds:g} s.")
         limit = f"{moves} moves" if self._runner.trial.moves + 3 > moves else f"{seconds:g} s"
         return Ended("limit", f"It reached its limit of {limit}.")

@@ -6,7 +6,7 @@ of a new experiment starts from the files of the last. If all copies are lost, k
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import KnobConfig
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
 from beamloop.net.host import Host
@@ -24,6 +25,14 @@ log = logging.getLogger(__name__)
 MOVES_KEY = "ledger/moves"
 FILE_NAME = "moves.json"
 SAVE_EVERY_S = 2.0
+
+
+async def stored_memory(store: Store, knobs: Mapping[str, KnobConfig]) -> KnobMemory:
+    """What the active ledger knew up to `SAVE_EVERY_S` ago, for other processes. Raises `Unreachable`."""
+    memory = KnobMemory(knobs)
+    if stored := await store.get(MOVES_KEY):
+        memory.learn(msgspec.json.decode(stored, type=Moves))
+    return memory
 
 
 class KeptMoves:

@@ -70,7 +70,7 @@ def find_jumps(
         elif not _is_a_jump(metric, replace(level, log_value=size)):
             continue
         if metric == "resolution":  # Its series has an origin of its own.
-            border = _mean(series, 0, horizon)[0] - GONE_BACK * size / RESOLUTION_WANDER
+            border = mean_of(series, 0, horizon)[0] - GONE_BACK * size / RESOLUTION_WANDER
         else:
             border = math.exp(before[metric] + (1 - GONE_BACK) * size)
         back = _first_return(series, border, size, steps, settled)
@@ -91,7 +91,7 @@ def _early_jump(hit_rate: Series, end: int, before: float, belief: Floats) -> fl
     Early calls rest on those slices. Once a smooth upset has worn off, the filters take it for wander, and their level
     at the move no longer shows what was called.
     """
-    mean, variance = _mean(hit_rate, 0, end)
+    mean, variance = mean_of(hit_rate, 0, end)
     size = math.log(mean) - before if mean else 0.0
     if abs(size) <= LEAST_JUMPS["hit_rate"] or abs(size) * mean <= JUMP_DEVIATIONS * math.sqrt(variance):
         return 0.0
@@ -132,13 +132,13 @@ def _first_return(series: Series, border: float, jump: float, steps: Sequence[in
         back = int(beyond[:seen].argmax()) + 1
         has_stepped = any(abs(step - back) <= settled / 10 and step < seen for step in steps)
         if has_stepped or seen - back >= max(settled, back / 5):
-            (held, one), (after, other) = _mean(series, 0, back), _mean(series, back, seen)
+            (held, one), (after, other) = mean_of(series, 0, back), mean_of(series, back, seen)
             if math.copysign(1, jump) * (held - after) > JUMP_DEVIATIONS * math.sqrt(one + other):
                 return back
     return 0
 
 
-def _mean(series: Series, first: int, end: int) -> tuple[float, float]:
+def mean_of(series: Series, first: int, end: int) -> tuple[float, float]:
     """The mean of these slices, and its variance of counting."""
     weights = 1 / series.noise[first:end]
     if not (total := float(weights.sum())):

@@ -3,9 +3,15 @@
 Until it ends, an upset looks just like a real change. So a verdict waits for the longest upset that its move may have
 made. A knob without a declaration is presumed to make upsets until enough of its moves have made none.
 
-journal/upsets-by-knob.md gives the reasons for the constants.
+A trial adds up many moves, so it is misled by upsets that are too small or too brief for a verdict to notice, if they
+differ between the two directions. It takes a knob for calm only if the onsets of its moves bound that difference too.
+
+journal/upsets-by-knob.md and journal/upsets-in-trials.md give the reasons for the constants.
 """
 
+import math
+import statistics
+import sys
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
@@ -23,6 +29,9 @@ ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 EXCESS_RETURNS = (
     0.75  # Returns are the knob's doing if they are this many more than the jet alone would make.
 )
+# The onsets of the two directions may differ by this many standard errors more than they did. A trial waits if that
+# comes to over `MOST_DOUBT` in log yield, or if a direction has fewer than `FEWEST_ONSETS`.
+ONSET_ERRORS, MOST_DOUBT, FEWEST_ONSETS = 2.5, 0.15, 5
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -37,6 +46,17 @@ class Move(NamedTuple):
     sudden: bool = False  # It went back in a step that has lasted. No later look takes that back.
     rose: bool = False  # The direction of the jump that went back.
     chance: float = 0.0  # That the jet alone undoes such a jump as soon.
+    onset: tuple[float, ...] = ()  # As `jet.onset.onset_of` gives it.
+    upward: bool = False  # The direction of the knob's move.
+
+
+class Caution(NamedTuple):
+    """How a trial allows for the upsets that its moves may make."""
+
+    wait_s: float = 0.0  # No frame counts that comes sooner after a move.
+    # The log ratios between two settings that an upset may make in the frames that count.
+    yield_doubt: float = 0.0
+    resolution_doubt: float = 0.0
 
 
 Moves = dict[str, dict[int, Move]]
@@ -75,10 +95,22 @@ class KnobMemory:
         known = self._moves.get(knob, {})
         epochs = sorted(known)
         moves = tuple(known[each] for each in epochs[: bisect_left(epochs, epoch)][-REMEMBERED_MOVES:])
-        declared_s = self._knobs[knob].upset_s if knob in self._knobs else 0.0 if self._knobs else None
-        shown_s = _longest_shown_s(moves)
+        declared_s, shown_s = self._declared_s(knob), _longest_shown_s(moves)
         is_calm = not shown_s and (declared_s is not None or len(moves) >= MOVES_TO_TRUST)
         return max(declared_s or 0.0, shown_s, 0.0 if is_calm else PRESUMED_UPSET_S)
+
+    def caution(self, knobs: Sequence[str]) -> Caution:
+        """For a trial that moves these knobs to and fro, by all the moves so far."""
+        wait_s = self.upset_s(knobs, sys.maxsize)
+        newest = self.newest()
+        doubts = [_doubts([*newest.get(it, {}).values()]) for it in knobs if self._declared_s(it) is None]
+        caution = Caution(wait_s, *map(sum, zip(*doubts, strict=True)))
+        if wait_s >= PRESUMED_UPSET_S or caution.yield_doubt > MOST_DOUBT:
+            return Caution(max(wait_s, PRESUMED_UPSET_S))
+        return caution
+
+    def _declared_s(self, knob: str) -> float | None:
+        return self._knobs[knob].upset_s if knob in self._knobs else 0.0 if self._knobs else None
 
     def learn(self, moves: Moves) -> None:
         for knob, of_knob in moves.items():
@@ -103,6 +135,18 @@ def for_next_experiment(moves: Moves) -> Moves:
         knob: dict(enumerate((known[epoch] for epoch in sorted(known)), -len(known)))
         for knob, known in moves.items()
     }
+
+
+def _doubts(moves: Sequence[Move]) -> list[float]:
+    """For yield and for resolution, the most by which the onsets of upward and downward moves may differ."""
+    ups, downs = ([it.onset for it in moves if it.onset and it.upward == up] for up in (True, False))
+    if min(len(ups), len(downs)) < FEWEST_ONSETS:
+        return [math.inf, math.inf]
+    return [
+        abs(statistics.fmean(up) - statistics.fmean(down))
+        + ONSET_ERRORS * math.sqrt(sum(statistics.variance(it) / len(it) for it in (up, down)))
+        for up, down in zip(zip(*ups, strict=True), zip(*downs, strict=True), strict=True)
+    ]
 
 
 def _rank(move: Move) -> tuple[bool, float, bool, Move]:

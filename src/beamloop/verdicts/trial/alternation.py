@@ -9,8 +9,8 @@ first does, with limits that reach to what the recurring drop-outs would make of
 
 Which setting gave more during the trial is a statement of its own, with a risk of its own. It rests on the second test.
 
-An upset that follows the moves in one direction only looks like a change in every short stay. So where one is feared,
-the answer of the short stays is withheld, and *late* pairs follow, which wait out the upset, until they bear it out.
+An upset that follows the moves in one direction only would look like a change. So a stay begins only after a *wait*
+that outlasts it. The frames of the waits show whether the difference is still fading.
 """
 
 from operator import add
@@ -26,17 +26,12 @@ from beamloop.model.results import Call, Interval, Verdict
 from beamloop.model.trials import Side, Stay, TrialRequest
 from beamloop.verdicts.counts import dropouts
 from beamloop.verdicts.headline import headline
-from beamloop.verdicts.jet.upset import wait_for
-from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S
+from beamloop.verdicts.shift.knob_memory import Caution
 from beamloop.verdicts.trial.randomisation import RatioTest, Reading
 
 YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005
 GAVE_MORE_RISK = 0.05
 SHORTEST_STAY_S, LONGEST_STAY_S = 0.3, 10.0
-SHORTEST_LATE_STAY_S = 1.5
-UNDECLARED_WAIT_S = wait_for(
-    PRESUMED_UPSET_S
-)  # As for the verdict on a single move of a knob that declares no `upset_s`.
 ENOUGH_INDEXED = 100  # A stay is lengthened until it is likely to have this many.
 FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
 FEWEST_PAIRS = 6  # Fewer coins could all fall one way by chance.
@@ -45,34 +40,38 @@ LEAST_USABLE_SHARE = 0.1  # A test leaves a pair out if it takes in less of a st
 NOTABLE_SHARE = 0.1
 COMPLETE_WITHIN_S = 2.0
 READ_WITHIN_S = 8.0  # After this, a stay is taken as it is, and what is unknown about it widens the interval.
-_WITHHELD = "Longer stays have not borne out the short ones, which may show only an upset from the moves."
+_WITHHELD = (
+    "The difference may be only an upset from the moves. If it is, declare a longer upset_s for the knob."
+)
+_NO_UPSETS = Caution()
 _SIDES: dict[int, Side | None] = {-1: "old", 0: None, 1: "new"}
 
 
 class Turn(NamedTuple):
     is_new: bool
     stay_s: float
-    is_late: bool = False
-    wait_s: float = 0.0  # Between the move and the stay.
+
+
+class _Readings(NamedTuple):
+    """What each test takes of a pair, old and new. None if it leaves the pair out."""
+
+    yields: tuple[Reading, Reading] | None = None
+    resolutions: tuple[Reading, Reading] | None = None
+    yields_with_dropouts: tuple[Reading, Reading] | None = None
 
 
 class Alternation:
-    """Plans the turns of one trial, in pairs, and judges the stays that they give.
-
-    `wait_s` outlasts the upset that is feared. With 0 there are no late pairs.
-    """
+    """Plans the turns of one trial, in pairs, and judges the stays that they give."""
 
     def __init__(
-        self, request: TrialRequest, config: VerdictConfig, random: Random, wait_s: float = 0.0
+        self, request: TrialRequest, config: VerdictConfig, random: Random, caution: Caution = _NO_UPSETS
     ) -> None:
-        self._wait_s = wait_s
-        self._has_answer = False  # From the short stays. Only late pairs count from then on.
         self._request, self._config, self._random = request, config, random
-        self._yields = RatioTest(YIELD_RISK, usual_error=0.1)
-        self._yields_with_dropouts = RatioTest(WITH_DROPOUTS_RISK, usual_error=0.1)
-        self._resolutions = RatioTest(RESOLUTION_RISK, usual_error=0.02)
+        self._yields = RatioTest(YIELD_RISK, 0.1, caution.yield_doubt)
+        self._yields_with_dropouts = RatioTest(WITH_DROPOUTS_RISK, 0.1, caution.yield_doubt)
+        self._resolutions = RatioTest(RESOLUTION_RISK, 0.02, caution.resolution_doubt)
         self._second: Turn | None = None
-        self._last = Turn(False, 0.0)  # Of the pair before.
+        self._waits: dict[bool, Stay] = {}  # Before each setting's newest stay.
         self._indexed, self._seconds, self._move_s = 1.0, 0.0, 0.0
         self._stays: tuple[list[Stay], list[Stay]] = [], []  # Old, new.
         self._in_order: list[tuple[Turn, Stay]] = []
@@ -83,29 +82,25 @@ class Alternation:
     def next_turn(self, elapsed_s: float, moves: int, move_s: float) -> Turn | None:
         """None once another pair and a last move, or any answer, may not fit in the limits.
 
-        `move_s` is how long a move takes.
+        `move_s` is how long a move takes, with the wait after it.
         """
         if second := self._second:
-            self._second, self._last = None, second
+            self._second = None
             return second
         limit_s, self._move_s = self._request.max_seconds, move_s
         wanted_s = max(ENOUGH_INDEXED * self._seconds / self._indexed, move_s / 2, elapsed_s / FEWEST_STAYS)
         stay_s = max(SHORTEST_STAY_S, min(wanted_s, limit_s / FEWEST_STAYS, LONGEST_STAY_S))
-        if wait_s := self._wait_s * self._has_answer:
-            stay_s = max(stay_s, SHORTEST_LATE_STAY_S)
-        first_wait_s = 0.0 if self._last.is_late else wait_s
-        needed_s = max(elapsed_s + first_wait_s + wait_s + 2 * stay_s + 3 * move_s, least_time_s(move_s))
+        needed_s = max(elapsed_s + 2 * stay_s + 3 * move_s, least_time_s(move_s))
         if moves + 3 > self._request.max_moves or needed_s > limit_s:
             return None
-        # A late pair begins where the knobs are, which saves a wait.
-        new_first = self._last.is_new if wait_s else self._random.random() < 0.5
-        self._second = Turn(not new_first, stay_s, wait_s > 0, wait_s)
-        return Turn(new_first, stay_s, wait_s > 0, first_wait_s)
+        new_first = self._random.random() < 0.5
+        self._second = Turn(not new_first, stay_s)
+        return Turn(new_first, stay_s)
 
-    def record(self, turn: Turn, stay: Stay) -> None:
-        """Give the stays in the order of their turns."""
-        if self._wait_s and self._has_answer and not turn.is_late:
-            return
+    def record(self, turn: Turn, stay: Stay, wait: Stay | None = None) -> None:
+        """Give the stays in the order of their turns, each with the counts of the wait before it, if it had one."""
+        if wait is not None:
+            self._waits[turn.is_new] = wait
         self._stays[turn.is_new].append(stay)
         self._in_order.append((turn, stay))
         self._indexed += stay.hits * stay.indexed / max(stay.answered, 1)
@@ -113,73 +108,44 @@ class Alternation:
         self._seconds += turn.stay_s
         if len(self._stays[False]) != len(self._stays[True]):
             return
-        old, new = self._stays[False][-1], self._stays[True][-1]
-        pair_s = 2 * (turn.stay_s + self._move_s) + turn.wait_s
-        shared = min(it.scattered / max(it.captured, 1) for it in (old, new))
-        add_to = RatioTest.add_late if turn.is_late else RatioTest.add
-        if _counts(old) and _counts(new):
-            add_to(self._yields, yield_of(old, shared), yield_of(new, shared), pair_s)
-            if (before := resolution_of(old)) and (after := resolution_of(new)):
-                add_to(self._resolutions, before, after, pair_s)
-        whole_old, whole_new = _with_dropouts(old), _with_dropouts(new)
-        if (old.usable or new.usable) and _counts(whole_old) and _counts(whole_new):
-            add_to(
-                self._yields_with_dropouts, yield_of(whole_old, shared), yield_of(whole_new, shared), pair_s
-            )
-            self.pairs += 1
+        tests = self._yields, self._resolutions, self._yields_with_dropouts
+        stays = _readings(self._stays[False][-1], self._stays[True][-1])
+        waits = _readings(self._waits[False], self._waits[True]) if self._waits else _Readings()
+        for test, of_stays, of_waits in zip(tests, stays, waits, strict=True):
+            if of_stays:
+                test.add(*of_stays, 2 * (turn.stay_s + self._move_s))
+                if of_waits:
+                    test.add_waits(*of_waits)
+        self.pairs += stays.yields_with_dropouts is not None
         self._judge()
 
     def _judge(self) -> None:
-        (test, yields, on_dropouts), resolutions = self._yield_ratio(), self._resolutions.interval()
+        (yields, on_dropouts), resolutions = self._yield_ratio(), self._resolutions.interval()
         yield_ = _call(yields, self._config.rate_margin, ("worse", "better"))
         resolution = _call(resolutions, self._config.resolution_margin, ("better", "worse"))
         self.gave_more = _SIDES[self._yields_with_dropouts.direction(GAVE_MORE_RISK)]
         if self.ending == "gave_more":
             yield_ = resolution = "undecided"
-        self._state(yield_, resolution, yields, resolutions, on_dropouts)
-        self._has_answer |= self.ending is not None
-        if not self._wait_s:
-            return
-        found = self.gave_more, yield_
-        if not self._yields_with_dropouts.is_borne_out(1):
-            self.gave_more = None
-        yield_, yields = _if_borne_out(yield_, yields, test, self._config.rate_margin)
-        resolution, resolutions = _if_borne_out(
-            resolution, resolutions, self._resolutions, self._config.resolution_margin
-        )
-        is_withheld = self._has_answer and found != (self.gave_more, yield_)
-        self._state(
-            yield_, resolution, yields, resolutions, f"{on_dropouts} {_WITHHELD * is_withheld}".strip()
-        )
-
-    def _state(
-        self,
-        yield_: Call,
-        resolution: Call,
-        yields: Interval | None,
-        resolutions: Interval | None,
-        detail: str,
-    ) -> None:
+        on_upsets = _WITHHELD * self._yields_with_dropouts.may_be_an_upset(GAVE_MORE_RISK)
         self.verdict = Verdict(
             self._request.epoch,
             yield_=yield_,
             resolution=resolution,
             headline=headline("undecided", yield_, resolution),
             change={name: it for name, it in (("yield", yields), ("resolution", resolutions)) if it},
-            detail=f"{detail} {self._doubts()}".strip(),
+            detail=" ".join(filter(None, (on_dropouts, on_upsets, self._doubts()))),
             frames=sum(each.usable for each in self._stays[True]),
         )
 
-    def _yield_ratio(self) -> tuple[RatioTest, Interval | None, str]:
-        """The test that decides, new over old, and what is to be said about the drop-outs."""
+    def _yield_ratio(self) -> tuple[Interval | None, str]:
+        """New over old, and what is to be said about the drop-outs."""
         old, new = self._dropouts(is_new=False), self._dropouts(is_new=True)
         ratio = self._yields_with_dropouts.interval() if old.off_s or new.off_s else None
         counted = ratio is not None and (dropouts.surely_differ(new, old) or not ratio.low <= 1 <= ratio.high)
         if not counted and (ratio := self._yields.interval()):
             factor = (1 - new.share) / (1 - old.share)
             ratio = Interval(ratio.value * factor, ratio.low * min(factor, 1), ratio.high * max(factor, 1))
-        test = self._yields_with_dropouts if counted else self._yields
-        return test, ratio, dropouts.sentence({"new": new.share, "old": old.share}, counted=counted)
+        return ratio, dropouts.sentence({"new": new.share, "old": old.share}, counted=counted)
 
     def _dropouts(self, *, is_new: bool) -> dropouts.Dropouts:
         """The recurring drop-outs at one setting. Each stay takes the place of a slice."""
@@ -296,14 +262,17 @@ def _counts(stay: Stay) -> bool:
     return stay.usable > LEAST_USABLE_SHARE * stay.captured and stay.sampled >= min(stay.hits, 1)
 
 
-def _if_borne_out(
-    call: Call, ratio: Interval | None, test: RatioTest, margin: float
-) -> tuple[Call, Interval | None]:
-    """Otherwise it is undecided, and the interval reaches to the ratios that the late pairs have to rule out."""
-    rivals = (1 / (1 + 2 * margin), 1 + 2 * margin) if call == "same" else (1.0,)
-    if ratio is None or test.is_borne_out(*rivals):
-        return call, ratio
-    return "undecided", Interval(ratio.value, min(ratio.low, *rivals), max(ratio.high, *rivals))
+def _readings(old: Stay, new: Stay) -> _Readings:
+    shared = min(it.scattered / max(it.captured, 1) for it in (old, new))
+    yields = resolutions = with_dropouts = None
+    if _counts(old) and _counts(new):
+        yields = yield_of(old, shared), yield_of(new, shared)
+        if (before := resolution_of(old)) and (after := resolution_of(new)):
+            resolutions = before, after
+    whole_old, whole_new = _with_dropouts(old), _with_dropouts(new)
+    if (old.usable or new.usable) and _counts(whole_old) and _counts(whole_new):
+        with_dropouts = yield_of(whole_old, shared), yield_of(whole_new, shared)
+    return _Readings(yields, resolutions, with_dropouts)
 
 
 def _call(ratio: Interval | None, margin: float, directions: tuple[Call, Call]) -> Call:
