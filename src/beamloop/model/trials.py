@@ -1,15 +1,21 @@
-"""A trial: an old and a new setting take turns in a random order, until it is sure which is better."""
+"""A trial: an old and a new setting take turns in a random order, until it is sure which is better.
+
+A tune is a trial that chooses its own settings, within ranges. It has the same record, permit and command ids.
+"""
 
 import re
 from collections.abc import Mapping
+from itertools import pairwise
 from typing import Annotated, Literal
 
 import msgspec
 
-from beamloop.model.results import Snapshot, Verdict
+from beamloop.model.results import Interval, Snapshot, Verdict
 
 DEFAULT_SECONDS, DEFAULT_MOVES = 120.0, 60
+DEFAULT_MOVES_A_MINUTE, MAX_MOVES_A_MINUTE = 40, 60
 COMMAND_PREFIX = "try-"
+TUNE_PREFIX = "tune-"  # A tune's id begins so. Then an epoch's cause alone shows that a tune opened it.
 # The id of a trial's command ends in the number of its move. The last ends in one of these, and then in the number of
 # the attempt if it had to be sent again.
 TO_THE_WINNER, BACK = "won", "back"
@@ -21,11 +27,14 @@ ID_PATTERN = "^[A-Za-z0-9_-]{1,64}$"
 
 Side = Literal["old", "new"]
 Kept = Literal["old", "new", "other", "unknown"]
-Ending = Literal["sure", "gave_more", "limit", "cancelled", "client_lost", "interrupted", "failed"]
+Ending = Literal[
+    "sure", "gave_more", "limit", "cancelled", "client_lost", "interrupted", "failed", "found", "no_peak"
+]
+TunePhase = Literal["searching", "refining", "holding", "waiting"]
 
 
 class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Exactly one of `set` and `step` gives the new setting. The old one is that of `epoch`."""
+    """Exactly one of `set`, `step` and `tune` is given. The old setting is that of `epoch`."""
 
     id: Annotated[str, msgspec.Meta(pattern=ID_PATTERN)]
     epoch: Annotated[int, msgspec.Meta(ge=0, le=2**62)]
@@ -38,6 +47,36 @@ class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     experiment: str = ""
     decisions: int | None = None  # As in a command.
     quick: bool = False  # End as soon as one setting has surely given more, and keep it. That is no verdict.
+    tune: dict[str, tuple[float, float]] = {}  # For one or two knobs: the lowest and highest value to try.
+    hold: bool = False  # With `tune`: follow the best setting until somebody ends it, with no limit of time.
+    # A tune has this limit in place of `max_moves`. It holds for any 60 s.
+    moves_a_minute: Annotated[int, msgspec.Meta(ge=4, le=MAX_MOVES_A_MINUTE)] = DEFAULT_MOVES_A_MINUTE
+
+
+class TuneCurve(Snapshot, frozen=True):
+    """The fitted yield along one knob. All limits hold 90% of the fit's belief, and are no verdict."""
+
+    best: Interval
+    width: float  # How far from its best value the knob gives about 60% of the most.
+    # Evenly spaced over the knob's range, from end to end: the lower limit, median and upper limit of the yield.
+    points: tuple[tuple[float, float, float], ...]
+
+
+class TuneMove(Snapshot, frozen=True):
+    seconds: float  # Since the tune began.
+    to: dict[str, float]
+    measured: float | None = None  # The yield there, once it is known.
+
+
+class Tuning(Snapshot, frozen=True):
+    """What a tune knows. Without a cell, the hit rate stands for the yield."""
+
+    phase: TunePhase = "searching"  # "waiting": a hold has lost the jet, and has gone back to `best`.
+    resting: str = ""  # Why it makes no move for now, as a sentence.
+    best: dict[str, float] = {}  # Empty until it has found a peak.
+    curves: dict[str, TuneCurve] = {}
+    moves: tuple[TuneMove, ...] = ()  # The newest, at most `MAX_MOVES_A_MINUTE`.
+    uses_ring: bool = False  # The solvent ring has shown a peak too.
 
 
 class Trial(Snapshot, frozen=True):
@@ -62,6 +101,10 @@ class Trial(Snapshot, frozen=True):
     # The setting that has surely given the higher yield during this trial. It may only have swung: this is no verdict.
     gave_more: Side | None = None
     measured_ratio: float | None = None  # The yield of the new setting's stays over that of the old one's.
+    tuning: Tuning | None = None  # Of a tune. Its `new` is empty, unless it ends at the best setting.
+    sent: int = 0  # The number in the id of its newest move, which is stored before that move is sent.
+    # A steady epoch up to which nobody had interfered, and its moves by then. None: the epoch of the request.
+    checked: tuple[int, int] | None = None
 
 
 class ScreenedCounts(Snapshot, frozen=True):
@@ -71,6 +114,14 @@ class ScreenedCounts(Snapshot, frozen=True):
     sampled: int = 0
     answered: int = 0
     indexed: int = 0
+
+
+class Ring(Snapshot, frozen=True):
+    """The solvent ring of some frames with beam."""
+
+    height: float  # The mean, in photons a pixel.
+    error: float  # The standard error of that mean.
+    monitor: float  # The beam monitor's mean, or 1 if the frames have none.
 
 
 class Stay(Snapshot, frozen=True):
@@ -88,6 +139,7 @@ class Stay(Snapshot, frozen=True):
     no_jet: int = 0  # Frames with beam, and without jet.
     no_jet_hits: int = 0  # Those of them that were hits all the same.
     screened: ScreenedCounts = ScreenedCounts()
+    ring: Ring | None = None  # None unless the frames are of the last few seconds.
 
 
 def command_id(trial_id: str, move: int | str) -> str:
@@ -99,11 +151,18 @@ def trial_behind(cause: str) -> str | None:
     return match[1] if (match := _COMMAND_ID.fullmatch(cause)) else None
 
 
+def tune_behind(cause: str) -> str | None:
+    """Like `trial_behind`, but only for a tune."""
+    return trial_id if (trial_id := trial_behind(cause)) and trial_id.startswith(TUNE_PREFIX) else None
+
+
 def has_won(cause: str) -> bool:
     return (match := _COMMAND_ID.fullmatch(cause)) is not None and match[2].startswith(TO_THE_WINNER)
 
 
 def passing_epochs(causes: Mapping[int, str]) -> set[int]:
-    """Those that one trial both opened and ended. The epoch at which a trial ends is an ordinary one."""
+    """Those between the first and the last that one trial opened. That last epoch is an ordinary one."""
     trials = {number: trial_behind(it) for number, it in causes.items() if it.startswith(COMMAND_PREFIX)}
-    return {number for number, trial_id in trials.items() if trial_id and trials.get(number + 1) == trial_id}
+    opened = sorted(number for number, trial_id in trials.items() if trial_id)
+    spans = (range(one, other) for one, other in pairwise(opened) if trials[one] == trials[other])
+    return {number for span in spans for number in span if number in causes}
