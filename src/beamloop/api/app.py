@@ -11,6 +11,7 @@ from beamloop.api.completeness import add_completeness_routes
 from beamloop.api.dashboard import add_dashboard
 from beamloop.api.display import add_display_routes, add_insight_routes
 from beamloop.api.documents import Problem
+from beamloop.api.live.viewer import LiveViewer, add_live_routes
 from beamloop.api.metrics import add_metrics
 from beamloop.api.routes import add_command_routes, add_result_routes
 from beamloop.api.schema import Routes, as_json, problem
@@ -21,7 +22,7 @@ from beamloop.control.reasons import Rejected
 from beamloop.errors import BeamloopError, InputError, WrongRequest
 
 
-def make_app(services: Services, trials: Trials) -> FastAPI:
+def make_app(services: Services, trials: Trials, live: LiveViewer) -> FastAPI:
     # FastAPI's own documentation pages are off, because they load their scripts from the internet.
     app = FastAPI(title="beamloop", version=version("beamloop"), docs_url=None, redoc_url=None)
     routes = Routes(app)
@@ -29,7 +30,8 @@ def make_app(services: Services, trials: Trials) -> FastAPI:
     add_command_routes(routes, services)
     add_trial_routes(routes, services, trials)
     add_display_routes(routes, services)
-    add_insight_routes(routes, services)
+    add_insight_routes(routes, services, live)
+    add_live_routes(routes, live)
     add_completeness_routes(routes, services)
     add_user_metric_routes(routes, services)
     add_metrics(app, services)

@@ -10,6 +10,7 @@ from fastapi import Query, Response
 from beamloop.api.documents import Card, HitPicture, Instrument, News, Point, Stretch
 from beamloop.api.history import history
 from beamloop.api.hits import Hits
+from beamloop.api.live.viewer import LiveViewer
 from beamloop.api.recent import Recent
 from beamloop.api.routes import Count, Number, compared, known_epoch
 from beamloop.api.schema import Routes, as_json
@@ -79,8 +80,8 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         return as_json(history(results, feed.window_page, rate_hz, from_unix_s, to_unix_s))
 
 
-def add_insight_routes(routes: Routes, services: Services) -> None:
-    recent, hits = Recent(), Hits(services)
+def add_insight_routes(routes: Routes, services: Services, live: LiveViewer) -> None:
+    recent, hits = Recent(), Hits(services, live)
 
     async def shared(key: tuple[object, ...], epoch: int, make: Callable[[], Awaitable[object]]) -> Response:
         async def encoded() -> bytes:

@@ -5,6 +5,7 @@ import logging
 
 from beamloop.api.app import make_app
 from beamloop.api.guard import Guard, Tokens
+from beamloop.api.live.viewer import LiveViewer
 from beamloop.api.server import serve
 from beamloop.api.services import Services
 from beamloop.api.trials.trials import Trials
@@ -25,12 +26,13 @@ log = logging.getLogger(__name__)
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
     services = Services(host, cluster)
     trials = Trials(services)
+    live = LiveViewer(services)
     router = Router()
     answer_health(router, services.health)
     with listening_socket(node.address) as listener:
         loopback = is_loopback(listener)
         tls = None if loopback else _required_credentials(cluster, node)
-        guard = Guard(make_app(services, trials), _tokens(cluster, loopback), loopback)
+        guard = Guard(make_app(services, trials, live), _tokens(cluster, loopback), loopback)
         if loopback and not kernel_tells_users():
             log.warning(
                 "This kernel does not say who holds a connection, so every user of the machine can steer."
@@ -38,6 +40,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
         async with host.listen(node.second_address, router), asyncio.TaskGroup() as tasks:
             tasks.create_task(serve(guard, listener, tls))
             tasks.create_task(trials.run())
+            tasks.create_task(live.run())
             await services.run()
 
 

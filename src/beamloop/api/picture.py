@@ -2,6 +2,7 @@
 
 import io
 import math
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -25,7 +26,7 @@ _GAP_GREY = 190
 class Assembler:
     """Works out once which block of the frame each pixel of the image shows. Panels may lie at any angle."""
 
-    def __init__(self, geometry: Geometry) -> None:
+    def __init__(self, geometry: Geometry, side_pixels: int = SIDE_PIXELS) -> None:
         self._geometry = geometry
         corners = [
             geometry.xy_mm(
@@ -37,7 +38,7 @@ class Assembler:
         ]
         low, high = np.min(corners, axis=(0, 1)), np.max(corners, axis=(0, 1))
         pixel_mm = float(np.linalg.norm(corners[0][1] - corners[0][0])) / len(geometry.panels[0].columns)
-        self._block = math.ceil(max(high - low) / pixel_mm / SIDE_PIXELS - 1e-6)
+        self._block = math.ceil(max(high - low) / pixel_mm / side_pixels - 1e-6)
         step_mm = self._block * pixel_mm
         width, height = np.ceil((high - low) / step_mm - 1e-6).astype(int)
         self.extent_mm = (
@@ -65,10 +66,22 @@ class Assembler:
 
     def image(self, photons: npt.NDArray[np.int32]) -> npt.NDArray[np.int32]:
         """Rows run from the top down. Gaps and masked pixels are `MASKED`."""
-        for axis in (0, 1):
-            photons = np.maximum.reduceat(photons, np.arange(0, photons.shape[axis], self._block), axis)
+        return self.placed(self.blocks(np.maximum, photons))
+
+    def blocks(self, join: np.ufunc, frame: npt.NDArray[Any]) -> npt.NDArray[Any]:
+        """The frame with the pixels of each block joined, as by `np.add`."""
+        for _ in ("rows", "columns"):
+            joined = frame[:: self._block].copy("K")
+            for first in range(1, self._block):
+                part = frame[first :: self._block]
+                join(joined[: len(part)], part, out=joined[: len(part)])
+            frame = joined.T
+        return frame
+
+    def placed(self, blocks: npt.NDArray[Any]) -> npt.NDArray[Any]:
+        """The image of these `blocks`, with `MASKED` in the gaps."""
         rows, columns = self._sources
-        return np.where(rows >= 0, photons[rows, columns], MASKED)[::-1]
+        return np.where(rows >= 0, blocks[rows, columns], MASKED)[::-1]
 
     def picture(self, hit: LatestHit, records: Records) -> HitPicture:
         """`records` holds that one frame, with its pixels."""

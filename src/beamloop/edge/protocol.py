@@ -147,6 +147,7 @@ class SetupDescribed(Message, frozen=True):
     setup: Setup
     geometry: str  # Its text.
     file_bytes: dict[str, Count]  # By name.
+    rate_hz: float | None = None
 
 
 class AskSetupFile(Message, frozen=True):

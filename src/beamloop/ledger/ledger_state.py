@@ -51,7 +51,7 @@ class LedgerState:
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
         self.on_change: Callable[[Changes], None] | None = None
         self.on_take: Callable[[Lot], None] | None = None
-        self.for_glimpses: Callable[[Lot], None] = lambda lot: None
+        self.for_viewers: list[Callable[[Lot], None]] = []  # Each is told of every counted lot.
         self.on_fold: Callable[[], None] | None = None
         self.folded_at = host.now()
         self.batches_taken = 0
@@ -127,7 +127,8 @@ class LedgerState:
     def _take(self, lot: Lot) -> None:
         self.batches_taken += len(lot.batches)
         self.tally.take_lot(lot)
-        self.for_glimpses(lot)
+        for note in self.for_viewers:
+            note(lot)
         self.lanes.note(lot.records)
         if self.on_take:
             self.on_take(lot)

@@ -45,6 +45,7 @@ from beamloop.ledger.publishing.ledger_leader import LedgerLeader
 from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
 from beamloop.ledger.queries.glimpses import Glimpses
+from beamloop.ledger.queries.live_frames import LiveFrames
 from beamloop.ledger.queries.query_server import QueryServer
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.checkpoint_files import CheckpointFiles
@@ -189,7 +190,8 @@ class Ledger:
         )
         self._desk = QueryServer(accounts, edge_log, lambda: tenure.active)
         self._glimpses = Glimpses(host, cluster, accounts, self._hutch.try_hits if self._hutch else None)
-        accounts.for_glimpses = self._glimpses.note
+        self._live = LiveFrames(host, cluster, accounts, self._glimpses.last_second)
+        accounts.for_viewers += [self._glimpses.note, self._live.note]
         self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
         self._indexing = IndexingWatch()
         self._paths = LargePacketWatch(host, node, [it for it in cluster.node if it.role not in REMOTE_ROLES])
@@ -202,6 +204,7 @@ class Ledger:
         CentreReports(host).register(router)
         self._desk.register(router)
         self._glimpses.register(router)
+        self._live.register(router)
         self._completeness.register(router)
         self._keeper.register(router)
         self._rivals.register(router)

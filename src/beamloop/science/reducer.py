@@ -25,6 +25,7 @@ from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.geometry.panel import MaskSource
 from beamloop.science.pixels import Compressor
+from beamloop.science.reduction.frame_sample import GOLDEN, is_sampled, sample_limit
 from beamloop.science.reduction.history import Artefacts
 from beamloop.science.reduction.hot_pixels import HotPixels
 from beamloop.science.reduction.masks import geometry_mask, read_mask
@@ -34,10 +35,6 @@ from beamloop.science.reduction.peaks.seams import wide_pixels
 from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, as_raw
 from beamloop.science.reduction.solvent import SolventRing
 
-KEEP_ONE_BLANK_IN = 1000
-
-_GOLDEN = np.uint64(0x9E3779B97F4A7C15)
-_AUDITED_BELOW = np.uint64(2**64 // KEEP_ONE_BLANK_IN)
 _ROW_HEAD = np.dtype({"names": ["info"], "formats": [FRAME_INFO], "itemsize": ROW.itemsize})
 _HOT_PIXELS_NAMED = 24
 
@@ -50,11 +47,14 @@ class Reducer:
         mask: npt.ArrayLike | None = None,
         thresholds: Thresholds | None = None,
         saturation: Array | None = None,
+        rate_hz: float | None = None,
     ) -> None:
         """`calibration` None: pixels are photon counts. `mask` is true for bad pixels, besides the geometry's.
 
-        `saturation` is each pixel's highest value, for a geometry that names no saturation map.
+        `saturation` is each pixel's highest value, for a geometry that names no saturation map. With `rate_hz`, a blank
+        keeps its pixels about once a second, however slow the detector is.
         """
+        self.rate_hz, self._sample_limit = rate_hz, sample_limit(rate_hz)
         self.geometry, self.thresholds = geometry, thresholds or Thresholds()
         bad = geometry_mask(geometry)
         if mask is not None:
@@ -168,7 +168,9 @@ class Reducer:
         listed = within_limit(found, found["shape"] == Shape.LONE.value, hot)
         found, hot = found[listed], hot[listed]
         details, kept = np.empty(len(found), PEAK), np.empty(len(rows), np.int64)
-        n_details, n_kept = _veto(run, found, hot, thresholds.min_peaks, rows, details, kept)
+        n_details, n_kept = _veto(
+            run, found, hot, thresholds.min_peaks, self._sample_limit, rows, details, kept
+        )
         self._solvent_ring.flag_absent(rows, thresholds.min_peaks)
         if n_details:
             self._artefacts.flag_recurring(rows, details[:n_details], thresholds.min_peaks)
@@ -204,6 +206,7 @@ def _veto(
     found: Table,
     hot: Array,
     min_peaks: int,
+    limit: np.uint64,
     rows: Table,
     details: Table,
     kept: Array,
@@ -233,10 +236,8 @@ def _veto(
                         peak["intensity"],
                     )
                     row["n_peaks"] += 1
-        # Steps of the golden ratio spread the kept blanks evenly over lanes and pulse slots.
-        audited = np.uint64(row["frame"] + 7919 * run) * _GOLDEN < _AUDITED_BELOW
         kept[n_kept] = number
-        n_kept += bool(row["n_peaks"] > 0 or audited)
+        n_kept += bool(row["n_peaks"] > 0 or is_sampled(run, row["frame"], limit))
     return n_details, n_kept
 
 
@@ -252,7 +253,7 @@ def _checksums(rows: Table, row_words: Array, peak_words: Array) -> None:
         mixed, last = np.uint64(1), first + 3 * int(row["n_peaks"])
         for words in (row_words[number], peak_words[first:last]):
             for word in words:
-                mixed = ((mixed ^ mixed >> np.uint64(32)) + word) * _GOLDEN
+                mixed = ((mixed ^ mixed >> np.uint64(32)) + word) * GOLDEN
         row["checksum"], first = mixed >> np.uint64(32), last
 
 
@@ -303,6 +304,7 @@ def reducer_for(cluster: Cluster) -> Reducer:
         read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
         read_mask(cluster.path(detector.mask), geometry.shape) if detector.mask else None,
         detector.thresholds,
+        rate_hz=detector.rate_hz,
     )
     reducer.warm_up()
     return reducer

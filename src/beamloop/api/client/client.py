@@ -30,6 +30,7 @@ from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
 from beamloop.model.glimpse import Glimpse
 from beamloop.model.indexing import EnergySource, Reindex
+from beamloop.model.live import LiveView
 from beamloop.model.results import Advice, Result
 from beamloop.model.trials import BEGIN, DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest, command_id
 from beamloop.model.user_metrics import UserMetric, UserMetrics
@@ -98,6 +99,10 @@ class Client:
         They are of no epoch and have no interval. Raises `Unreachable` if no API process can reach a ledger.
         """
         return self.get("glimpse", Glimpse, everywhere=True)
+
+    def live(self, *, pictures: bool = True) -> LiveView:
+        """What the detector sees now, hit or not. Asking has pictures drawn, so the first answers have none."""
+        return self.get(f"live?pictures={pictures:d}", LiveView)
 
     def epoch(self, number: int) -> Result:
         return self.get(f"epochs/{number}", Result)

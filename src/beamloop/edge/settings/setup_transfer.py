@@ -26,6 +26,7 @@ class Described(NamedTuple):
     setup: Setup
     geometry: str  # Its text.
     contents: dict[str, bytes]  # Of each file, by its name.
+    rate_hz: float | None = None  # It sets how many blanks keep their pixels.
 
 
 def describe(reducer: "Reducer") -> Described:
@@ -42,7 +43,8 @@ def describe(reducer: "Reducer") -> Described:
         thresholds.lone_pixels,
         names,
     )
-    return Described(setup, geometry, {names[purpose]: content for purpose, content in files.items()})
+    contents = {names[purpose]: content for purpose, content in files.items()}
+    return Described(setup, geometry, contents, reducer.rate_hz)
 
 
 def build(described: Described) -> "Reducer":
@@ -60,8 +62,9 @@ class SetupServer:
         self._described: dict[int, asyncio.Future[Described]] = {}
 
     async def answer_setup(self, request: AskSetup, _: memoryview) -> SetupDescribed:
-        setup, geometry, contents = await self._describe(request.digest)
-        return SetupDescribed(setup, geometry, {name: len(content) for name, content in contents.items()})
+        setup, geometry, contents, rate_hz = await self._describe(request.digest)
+        sizes = {name: len(content) for name, content in contents.items()}
+        return SetupDescribed(setup, geometry, sizes, rate_hz)
 
     async def answer_file(self, request: AskSetupFile, _: memoryview) -> Answer:
         content = (await self._describe(request.digest)).contents.get(request.name, b"")
@@ -91,7 +94,7 @@ async def fetch_setup(host: Host, node: Node, digest: int, at_hand: Mapping[str,
                 expect(packet, Done)
                 pieces.append(packet.payload)
             contents[name] = await host.offload(_joined, name, pieces)
-    return Described(answer.setup, answer.geometry, contents)
+    return Described(answer.setup, answer.geometry, contents, answer.rate_hz)
 
 
 def _joined(name: str, pieces: list[memoryview]) -> bytes:

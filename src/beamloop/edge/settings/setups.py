@@ -51,7 +51,7 @@ class SetupSaver:
         return SetupAnswer(stored)
 
     async def _save(self, reducer: "Reducer", stored_files: list[str]) -> StoredSetup | BeamloopError:
-        setup, geometry, contents = await self._host.offload(describe, reducer)
+        setup, geometry, contents, _ = await self._host.offload(describe, reducer)
         batches = {}
         try:
             for name, content in contents.items():

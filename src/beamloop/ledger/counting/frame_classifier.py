@@ -89,6 +89,12 @@ class FrameClassifier:
     def min_peaks_of(self, epoch: Epoch) -> int:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
+    def sees_solvent_ring(self, epoch: Epoch) -> bool:
+        """Whether the ring falls on the detector at this epoch's distance."""
+        return self._screener_for(self.geometry_text(epoch)).view(distance_of(epoch), epoch.screening_rules)[
+            1
+        ]
+
     def overruled_ev(self, epoch: Epoch) -> Overruled:
         indexing = epoch.indexing
         if not (indexing.geometry or indexing.replaced_ev or indexing.energy_from == "geometry"):

@@ -52,7 +52,7 @@ class Glimpses:
     def __init__(self, host: Host, cluster: Cluster, accounts: LedgerState, index: Index | None) -> None:
         self._host, self._accounts, self._index = host, accounts, index
         self._agents = [node.address for node in cluster.nodes("agent")]
-        self._arrived: deque[tuple[float, Records]] = deque()
+        self._arrived: deque[tuple[float, Lot]] = deque()
         self._rows = 0  # In those.
         self._turn = asyncio.Lock()
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
@@ -63,11 +63,15 @@ class Glimpses:
     def note(self, lot: Lot) -> None:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
             return
-        self._arrived.append((now := self._host.now(), lot.records))
+        self._arrived.append((now := self._host.now(), lot))
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - SPAN_S or self._rows > most_rows):
-            self._rows -= len(self._arrived.popleft()[1].rows)
+            self._rows -= len(self._arrived.popleft()[1].records.rows)
+
+    def last_second(self) -> list[Lot]:
+        """The lots of frames that arrived in the last second in which any did."""
+        return [lot for _, lot in self._arrived]
 
     async def _answer(self, _: GlimpseQuery, __: memoryview) -> GlimpseAnswer:
         async with self._turn:
@@ -82,7 +86,7 @@ class Glimpses:
             raise Refused("It has not read all that the edge nodes hold.")
         if not self._arrived:
             return _NO_FRAMES
-        times, lots = zip(*self._arrived, strict=True)
+        times, lots = zip(*((at, lot.records) for at, lot in self._arrived), strict=True)
         rate_hz = (epoch and epoch.rate_hz) or self._accounts.tally.grid.rate_hz
         frames = self._without_strays(_distinct_frames(lots), rate_hz)[-math.ceil(SPAN_S * rate_hz) :]
         if not len(frames):

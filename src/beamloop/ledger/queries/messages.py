@@ -4,7 +4,8 @@ from typing import Literal
 
 from beamloop.model.glimpse import Glimpse
 from beamloop.model.insights import LatestHit, Plots, Summary
-from beamloop.model.results import FrameList, FrameStory, Site, Verdict
+from beamloop.model.live import LiveView
+from beamloop.model.results import FrameList, FrameStory, Site, Snapshot, Verdict
 from beamloop.model.trials import Stay
 from beamloop.net.wire import Message
 
@@ -81,6 +82,43 @@ class GlimpseQuery(Message, frozen=True):
 
 class GlimpseAnswer(Message, frozen=True):
     glimpse: Glimpse
+
+
+class StoredFrame(Snapshot, frozen=True):
+    """A frame whose pixels are on the edge nodes."""
+
+    frame: int
+    batch: tuple[int, int]  # With `row`, for `LogClient.fetch`.
+    row: int
+    is_hit: bool
+    age_s: float
+
+
+class Scene(Snapshot, frozen=True):
+    """The frames of one epoch that the live view is to draw, and what gives them meaning."""
+
+    epoch: int
+    run: int
+    steady: bool
+    geometry: str  # Its text.
+    distance_mm: float | None  # None: as in the geometry.
+    false_peaks: float
+    lone_pixels: bool
+    newest: StoredFrame
+    sampled: list[StoredFrame]  # For the mean: the newest of those that are kept whatever they hold.
+
+    def frames(self) -> list[StoredFrame]:
+        """Each once, in order."""
+        return [*(it for it in self.sampled if it.frame != self.newest.frame), self.newest]
+
+
+class LiveQuery(Message, frozen=True):
+    """A standby answers this one too."""
+
+
+class LiveAnswer(Message, frozen=True):
+    view: LiveView  # Without what needs pixels.
+    scene: Scene | None = None
 
 
 class LatestHitQuery(Message, frozen=True):

@@ -28,7 +28,9 @@ def files_of(reducer: Reducer) -> dict[str, bytes]:
     return files
 
 
-def reducer_from(setup: Setup, geometry: str, contents: dict[str, bytes]) -> Reducer:
+def reducer_from(
+    setup: Setup, geometry: str, contents: dict[str, bytes], rate_hz: float | None = None
+) -> Reducer:
     """Ready to run. `contents` has each of the setup's files by its name."""
     files = {purpose: contents[name] for purpose, name in setup.files.items()}
     arrays = {name: np.load(io.BytesIO(content)) for name, content in files.items() if name.endswith(".npy")}
@@ -39,6 +41,7 @@ def reducer_from(setup: Setup, geometry: str, contents: dict[str, bytes]) -> Red
         arrays.get("mask.npy"),
         Thresholds(setup.min_peaks, setup.false_peaks, setup.lone_pixels),
         saturation=arrays.get("saturation.npy"),
+        rate_hz=rate_hz,
     )
     reducer.warm_up()
     return reducer

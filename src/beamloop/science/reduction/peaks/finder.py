@@ -1,6 +1,7 @@
 """Finds the peaks of a batch of frames in one call that holds no lock. A frame's result depends on it alone."""
 
 import threading
+from copy import copy
 from statistics import NormalDist
 from typing import Any, NamedTuple
 
@@ -88,9 +89,19 @@ class PeakFinder:
         """`false_peaks`: how many peaks photon noise may give in a frame, on average."""
         self._geometry, self._converter = geometry, converter
         self._plan = make_plan(geometry, converter)
-        self._sigmas = -NormalDist().inv_cdf(min(false_peaks / max(converter.usable.sum(), 1), 1e-3))
+        self._sigmas = self._sigmas_for(false_peaks)
         self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
         self._thread = threading.local()
+
+    def allowing(self, false_peaks: float) -> "PeakFinder":
+        """A finder with another `false_peaks`, which shares this one's tables and buffers."""
+        finder = copy(self)
+        finder._sigmas = self._sigmas_for(false_peaks)
+        return finder
+
+    def _sigmas_for(self, false_peaks: float) -> float:
+        pixels = max(int(np.count_nonzero(self._converter.usable)), 1)
+        return -NormalDist().inv_cdf(min(false_peaks / pixels, 1e-3))
 
     def conversion(self, dtype: np.dtype[Any]) -> Conversion:
         if dtype not in self._conversions:

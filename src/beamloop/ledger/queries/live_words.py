@@ -1,0 +1,68 @@
+"""Says why the newest frames are hits or not: the beam, the jet, the threshold or the sample."""
+
+import numpy as np
+
+from beamloop.model.live import State
+from beamloop.model.records import RowFlag, Table
+
+DARK_PHOTONS = 0.002  # A pixel. That is 8,000 photons on 4 megapixels.
+MOST = 0.9  # Of the frames. A pulse pattern may leave many without beam, and droplets many without a ring.
+LEAST_SPOTS = 4  # Above five times `false_peaks`. Noise gives that many in under one frame in a million.
+LEAST_NEAR_MISSES = 3
+NEAR_MISSES_A_HIT = 10  # Every sample has some weak patterns.
+
+
+def diagnose(
+    recent: Table, newest: Table, min_peaks: int, false_peaks: float, *, sees_ring: bool
+) -> tuple[State, str]:
+    """The state and its sentences. `recent` has the last seconds' rows with beam, and `newest` all of the last one.
+
+    `sees_ring` is whether the solvent ring falls on the detector.
+    """
+    lit = newest[~(newest["monitor"] <= 0)]
+    if len(lit) <= (1 - MOST) * len(newest):
+        return "no_beam", "No beam: the monitor reads zero. The shutter is closed, or the source is down."
+    if not (lit["n_found"] >= min_peaks).any() and (fault := _fault(lit, sees_ring)):
+        return fault
+    found = recent["n_found"]
+    hits, of = int((found >= min_peaks).sum()), f"of the last {len(recent):,} frames with beam"
+    near = found[(found < min_peaks) & (found >= LEAST_SPOTS + 5 * false_peaks)]
+    if len(near) >= max(LEAST_NEAR_MISSES, NEAR_MISSES_A_HIT * hits):
+        return "threshold", (
+            f"The threshold may be too high: {len(near):,} {of} have spots, about {np.median(near):.0f} each, but "
+            f"min_peaks is {min_peaks}, which {hits:,} reach. The pixels of the others are not kept."
+        )
+    if hits:
+        return (
+            "hits",
+            f"Hits are coming: {hits:,} {of} have {min_peaks} peaks or more, ice and salt included.",
+        )
+    ring = (
+        f"the solvent ring is {lit['solvent'].mean():.2g} photons a pixel high"
+        if sees_ring
+        else "the solvent ring lies beyond the detector, so the jet cannot be seen"
+    )
+    return "no_crystals", f"No crystals seen: there is beam, and {ring}, but none {of} is a hit."
+
+
+def _fault(lit: Table, sees_ring: bool) -> tuple[State, str] | None:
+    if np.mean(lit["background"] < DARK_PHOTONS) > MOST and lit["n_found"].max() <= LEAST_SPOTS:
+        behind = " behind the beam monitor" * bool((lit["monitor"] > 0).any())
+        return "dark", (
+            f"The detector is dark: a shutter{behind} is closed, or the detector is covered. In vacuum, a beam that "
+            "misses the jet can look the same."
+        )
+    absent = lit["flags"][lit["flags"] & RowFlag.NO_SOLVENT.value != 0]
+    if not sees_ring or 2 * len(absent) <= len(lit):
+        return None
+    if 2 * np.count_nonzero(absent & RowFlag.JET_UNKNOWN.value) <= len(absent):
+        return (
+            "no_jet",
+            "No jet: there is beam, but the solvent ring has gone. The jet misses the beam, or has stopped.",
+        )
+    if lit["n_found"].max() > LEAST_SPOTS:  # A dry sample, whose patterns lie under the threshold.
+        return None
+    return "jet_unknown", (
+        "Perhaps no jet: there is beam, but neither hits nor a clear solvent ring. The jet misses the beam, or the "
+        "sample is dry and has no crystals."
+    )
