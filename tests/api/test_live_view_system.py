@@ -42,7 +42,7 @@ def test_a_missed_jet_a_closed_shutter_and_a_wrong_threshold_are_told_apart(tmp_
         expect(words).to_contain_text("min_peaks is 1000, which 0 reach")
         expect(page.locator("#hit-caption")).to_contain_text("The threshold may be too high")
         expect(page.locator("#live-mean-caption")).to_contain_text(f"· epoch {result.epoch} ·")
-        view = wait_until(lambda: len((it := client.live()).mean.frames if it.mean else []) > 5 and it, 60)
+        view = wait_until(lambda: (it := client.live()).mean and len(it.mean.frames) > 5 and it, 60)
         page.fill("#live-min-peaks", "12")
         expect(page.locator("#live-previews tr")).to_have_count(7)
         assert page.evaluate("document.getElementById('live-newest').naturalWidth") == 512
