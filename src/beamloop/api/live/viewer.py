@@ -29,7 +29,9 @@ SHARED_FOR_S = 0.9  # Under a second, so that a page which asks each second alwa
 PICTURES_AWAITED_S = 0.4
 CHILD_KEPT_S = 120.0
 RETRY_AFTER_S = 5.0
-MOST_PICTURED = 50  # Of the answers that share one look. The others have words and figures only.
+MOST_PICTURED = (
+    50  # Of the answers that share one look, drawn by lot. The others have words and figures only.
+)
 LEAST_NEW_HITS = 2
 
 
@@ -38,25 +40,40 @@ class LiveViewer:
 
     def __init__(self, services: Services) -> None:
         self._services, self._host = services, services.host
-        self._look: asyncio.Task[LiveView] | None = None
-        self._looked_at, self._pictured = -math.inf, 0
+        self._look: asyncio.Task[tuple[LiveView, float]] | None = None
+        self._looked_at = -math.inf
+        self._seen: tuple[LiveView, float] | None = (
+            None  # By the last look that succeeded, and when that began.
+        )
+        self._wanted = self._wanted_before = self._pictured = (
+            0  # Answers with pictures, for this look and the last.
+        )
         self._scenes = asyncio.Queue[tuple[Scene, float, asyncio.Event]](1)  # A newer one replaces it.
         self._pictures: dict[str, tuple[Picture, float]] = {}  # With the time of capture.
         self._previews: dict[int, list[ThresholdPreview]] = {}  # Of one epoch.
 
     async def view(self, *, pictures: bool) -> LiveView:
         """Raises `Unreachable` if the ledger does not answer."""
+        seen = self._seen
         if self._look is None or (self._look.done() and self._host.now() > self._looked_at + SHARED_FOR_S):
             self._looked_at, self._pictured = self._host.now(), 0
+            self._wanted_before, self._wanted = self._wanted, 0
             self._look = asyncio.create_task(self._ask())
-        looked_at, view = self._looked_at, await asyncio.shield(self._look)
-        now = self._host.now()
+            seen = None
+        # Viewers that waited together would be answered together, and a command would wait for them all.
+        if seen is None or self._host.now() > seen[1] + 2 * SHARED_FOR_S:
+            seen = await asyncio.shield(self._look)
+        (view, looked_at), now = seen, self._host.now()
         if recent := view.recent:
             recent = replace(recent, age_s=round(recent.age_s + now - looked_at, 3))
             view = with_previews(replace(view, recent=recent), self._previews.get(recent.epoch, []))
-        self._pictured += pictures
-        if not pictures or self._pictured > MOST_PICTURED:
+        self._wanted += pictures
+        if (
+            not pictures
+            or max(self._pictured, self._host.random.random() * self._wanted_before) >= MOST_PICTURED
+        ):
             return view
+        self._pictured += 1
         aged = {name: replace(it, age_s=round(now - at, 3)) for name, (it, at) in self._pictures.items()}
         return replace(view, **aged)
 
@@ -72,7 +89,7 @@ class LiveViewer:
                 log.warning("the live view has no pictures for now: %s", error)
                 await asyncio.sleep(RETRY_AFTER_S)
 
-    async def _ask(self) -> LiveView:
+    async def _ask(self) -> tuple[LiveView, float]:
         answer = await self._services.ask_ledger(LiveQuery(), LiveAnswer)
         if answer.scene:
             if self._scenes.full():
@@ -80,7 +97,8 @@ class LiveViewer:
             self._scenes.put_nowait((answer.scene, self._looked_at, drawn := asyncio.Event()))
             with suppress(TimeoutError):
                 await asyncio.wait_for(drawn.wait(), PICTURES_AWAITED_S)
-        return answer.view
+        self._seen = answer.view, self._looked_at
+        return self._seen
 
     async def _draw_while_watched(self, edges: LogClient, child: Background) -> None:
         taken: set[tuple[int, int]] = set()  # The runs and frames of the last scene that the child has had.
@@ -113,7 +131,8 @@ def with_previews(view: LiveView, previews: list[ThresholdPreview]) -> LiveView:
     if not (previews and view.recent and view.state in ("no_crystals", "jet_unknown")):
         return view
     gains = [sum(peaks >= view.recent.min_peaks for peaks in it.peaks_in_blanks) for it in previews]
-    if max(gains) < LEAST_NEW_HITS:
+    # What the thresholds in force find in a blank was set aside as hot pixels.
+    if max(gains) - gains[[it.in_force for it in previews].index(True)] < LEAST_NEW_HITS:
         return view
     best = previews[gains.index(max(gains))]
     words = (
