@@ -1,7 +1,5 @@
 """The live view on real processes, at a frame rate at which one frame in a thousand would take 20 s."""
 
-import time
-
 import numpy as np
 import pytest
 from playwright.sync_api import expect
