@@ -27,12 +27,13 @@ once a second. Nothing moved, so each Stop was decided and rejected.
 
 | Viewers | API process, % of a core | Child | Current result, 99th percentile | Stop, median and worst of about 10 |
 |---|---|---|---|---|
-| 0 (three runs) | 7 | 0 | 4.5 to 5.8 ms | 16 to 20, 25 ms |
+| 0 (eight runs) | 7 | 0 | 4.5 to 5.8 ms | 16 to 25, 40 ms |
 | 1 | 8 | 10 | 5.3 ms | 24, 28 ms |
 | 50 | 14 | 7 | 6.5 ms | 18, 47 ms |
 | 300 (two runs) | 23, 29 | 6, 8 | 7.4, 8.1 ms | 16 to 27, 42 ms |
 | 300, first version | 22 | 10 | 32.5 ms | 22, 42 ms |
 
+The ledger rose from 33% to 57% of a core within a minute, also when nobody ever looked, which hid its share of the view.
 The edge nodes took 18 to 23% each in every run. With one viewer, the newest picture was 0.3 to 1.4 s old.
 
 The first version made all viewers wait for the look under way, and gave pictures to the first 50. They were then answered in one

@@ -1,7 +1,11 @@
 """The live view on real processes, at a frame rate at which one frame in a thousand would take 20 s."""
 
+import base64
+import io
+
 import numpy as np
 import pytest
+from PIL import Image
 from playwright.sync_api import expect
 
 import beamloop
@@ -43,7 +47,8 @@ def test_a_missed_jet_a_closed_shutter_and_a_wrong_threshold_are_told_apart(tmp_
         view = wait_until(lambda: (it := client.live()).mean and len(it.mean.frames) > 5 and it, 60)
         page.fill("#live-min-peaks", "12")
         expect(page.locator("#live-previews tr")).to_have_count(7)
-        assert page.evaluate("document.getElementById('live-newest').naturalWidth") == 512
+        png = base64.b64decode(page.get_attribute("#live-newest image", "href").split(",")[1])
+        assert Image.open(io.BytesIO(png)).size == (512, 512)
         page.locator("#live-view").screenshot(path=tmp_path / "live-view.png")
 
         page.route("**/v1/live", lambda route: route.abort())

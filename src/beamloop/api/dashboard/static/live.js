@@ -29,7 +29,7 @@ async function refresh() {
   for (const name of ["newest", "mean"]) {
     if (!view[name]) continue;
     pictures[name] = { ...view[name], at: askedAt - view[name].age_s };
-    byId(`live-${name}`).src = `data:image/png;base64,${view[name].png}`;
+    byId(`live-${name}`).firstChild.setAttribute("href", `data:image/png;base64,${view[name].png}`);
   }
   showCaptions();
   showProfiles();
