@@ -1,5 +1,7 @@
 """A surge on links that are full, with frames dealt to the lanes in runs and an archive that shares the links."""
 
+import asyncio
+
 import numpy as np
 
 from beamloop.edge.sending.block import Block
@@ -24,6 +26,26 @@ def test_a_node_leaves_a_partner_whose_link_alone_is_narrow():
     hutch = Hutch(times=0.6, surge_s=1, calm_s=6, end_s=6, hit_bytes=10_000, prepare=narrow_the_second)
     of_the_first = (hutch.lane_of.repeat(RUN_FRAMES)[: len(hutch.hit)] == 0) & (hutch.taken_s > 3)
     assert ((hutch.saved_s - hutch.taken_s)[of_the_first] < 1).mean() > 0.8
+
+
+def test_a_link_is_used_though_one_batch_fills_its_window():
+    hutch = Hutch(times=14, surge_s=1, calm_s=6, end_s=6, hit_bytes=100_000)
+    assert hutch.hits_saved_per_s(2, 6) > 0.9 * 1500 / 14
+
+
+def test_nodes_keep_their_partners_while_other_traffic_takes_half_of_a_link():
+    class Shared(Hutch):
+        async def _story(self):
+            self.world.host("operator").spawn(self._share())
+            await super()._story()
+
+        async def _share(self):
+            await asyncio.sleep(4)
+            self.links.bytes_per_s[0] *= 0.45
+            await asyncio.sleep(2)
+            self.links.bytes_per_s[0] /= 0.45
+
+    assert Shared(times=5, surge_s=1, calm_s=8, end_s=8).hits_saved_per_s(5, 8) > 0.9 * 1500 / 5
 
 
 def waits_after_a_surge(surge_s):

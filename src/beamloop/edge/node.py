@@ -195,9 +195,9 @@ class Edge:
             await asyncio.sleep(BEAT_S)
             before_s, self._sync_s = self._sync_s, self._storage.writer.sync_s
             slower = self._sync_s > before_s + QUICK_S
-            if not self._storage.writer.narrow:
+            if not self.copies.deferring:
                 self._wide_at, self._crossing_beats = self._host.now(), 0
-            elif self._crossing:
+            elif self._crossing or self.copies.waiting:
                 self._crossing_beats += 1
                 if self._crossing_beats >= SHORT_AFTER_BEATS:  # The archive's fetches share that network.
                     self._storage.log.precedence.note_shortage()

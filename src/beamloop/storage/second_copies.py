@@ -44,7 +44,12 @@ class SecondCopies:
 
     @property
     def deferring(self) -> bool:
-        return (self._writer.narrow or bool(self._soon or self._later)) and len(self._later) < MAX_DEFERRED
+        return (self._writer.narrow or self.waiting) and len(self._later) < MAX_DEFERRED
+
+    @property
+    def waiting(self) -> bool:
+        """Whether any batch waits for room on the network."""
+        return bool(self._soon or self._later)
 
     @property
     def batch_bytes(self) -> float:
@@ -79,7 +84,9 @@ class SecondCopies:
         async with asyncio.TaskGroup() as copies:
             while True:
                 self._window.delay_s = 3 * self._writer.sync_s
-                while (queue := self._soon or self._later) and self._window.has_room(1):
+                while (queue := self._soon or self._later) and self._window.has_room(
+                    self._window.fewest_blocks
+                ):
                     deferred = queue.popleft()
                     self._soon_bytes -= deferred.size_bytes * (queue is self._soon)
                     self._window.sent(deferred.batch, deferred.size_bytes, self._host.now(), shared=True)

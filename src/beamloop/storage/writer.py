@@ -44,6 +44,9 @@ ASK_EVERY_S = 0.04  # While a copy is late.
 PULSE_WITHIN_S, NARROW_PULSE_WITHIN_S = 0.08, 0.7
 LATE_LASTS_S, NARROW_LASTS_S = 0.2, 1.0
 NARROW_SHUN_S = 10.0
+WIDER_FACTOR = (
+    3  # A node that shares its partner, or its link with the archive, already copies at half the rate.
+)
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
@@ -71,7 +74,7 @@ class Writer:
         )  # Synced here alone by `keep`. Whoever asked for that makes the second copy.
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._late_at = -math.inf  # The same, on the first sign of it.
-        self._narrow_since = -math.inf
+        self._as_wide_at = -math.inf  # When the way to its partner was last no worse than another.
         self._queued_at = -math.inf  # When a partner's disk was last found to have a long queue.
         self.copied = RateMeter()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
@@ -250,14 +253,15 @@ class Writer:
         return delay
 
     def _note_crossing(self, partner: Peer) -> None:
-        """Later batches go another way only if it is much wider. Two nodes that share a partner halve its link."""
-        now = self._host.now()
-        self._narrow_since, self.crossing_at = self._narrow_since if self.narrow else now, now
-        if now > self._narrow_since + PACE_OVER_S / 2:
-            other = self._next_partner([partner])
-            if other and other.holdings and other.holdings.copied_per_s > 2 * self.copied.per_s(now):
-                self._peers.shun(partner.node.name, NARROW_SHUN_S)
-                self._narrow_since = now
+        """Later batches go another way only if it stays much wider. Two nodes that share a partner halve its link."""
+        now, other = self._host.now(), self._next_partner([partner])
+        others_per_s = other.holdings.copied_per_s if other and other.holdings else 0.0
+        if not self.narrow or others_per_s <= WIDER_FACTOR * self.copied.per_s(now):
+            self._as_wide_at = now
+        elif now > self._as_wide_at + PACE_OVER_S / 2:
+            self._peers.shun(partner.node.name, NARROW_SHUN_S)
+            self._as_wide_at = now
+        self.crossing_at = now
 
     @property
     def _pulse_within_s(self) -> float:
