@@ -3,6 +3,8 @@
     python -m benchmarks.dials_comparison real --dials ENV --data CHECKOUT --work FOLDER
     python -m benchmarks.dials_comparison simulated --dials ENV --work FOLDER [--stills 200]
     python -m benchmarks.dials_comparison speed
+    python -m benchmarks.dials_comparison commands --dials ENV --work FOLDER [--stills 200]
+    python -m benchmarks.dials_comparison export --dials ENV --data CHECKOUT --work FOLDER
 
 ENV holds DIALS: `micromamba create -p ENV -c conda-forge dials 'numpy<2.4'`. CHECKOUT is of dials/data-files, whose
 `thaumatin_grid` and `ssx_CuNiR_test_data` are other people's measurements (Diamond Light Source, CC-BY-4.0). What DIALS
@@ -10,19 +12,25 @@ works out is kept in FOLDER, and used again. Each program finds its own peaks an
 
 `real` compares the intensities. `simulated` merges each program's intensities in the same way, and compares both with
 the truth. `speed` needs no DIALS. DIALS's time is that of `dials.ssx_integrate`, less that of starting it.
+`export` replays the real frames, and compares DIALS's intensities from their NXmx export with those from the originals.
+`commands` exports a simulated run with two tags, runs its dials.sh, and lists the merged files.
 """
 
 import argparse
+import asyncio
 import json
 import os
 import resource
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import fabio
+import gemmi
 import numpy as np
 
+from beamloop.deploy.layout import free_addresses
 from beamloop.model.records import FRAME_INFO
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import EV_ANGSTROM, Geometry, Panel
@@ -35,6 +43,8 @@ from beamloop.science.reducer import Reducer
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth
 from beamloop.sim.scenario import parse_scenario
+from beamloop.sim.site import Secrets, scenario_nodes, write_site
+from beamloop.sim.stage import staged
 
 NPROC = f"nproc={len(os.sched_getaffinity(0))}"
 D_MIN_A = 1.8  # Of the simulated crystals.
@@ -175,6 +185,76 @@ def real(options):
         pipeline.report(cpu_s, n_frames)
 
 
+def export(options):
+    for name, (folder, pattern, parameters, group) in REAL.items():
+        images, cell = (
+            sorted((options.data.resolve() / folder).glob(pattern)),
+            Cell.from_space_group(parameters, group),
+        )
+        original, exported = (
+            Dials(options.dials, options.work.resolve() / f"{name}-{it}") for it in ("cbf", "nxmx")
+        )
+        header = fabio.open(images[0]).header["_array_data.header_contents"]
+        thickness_mm = 1000 * float(header.partition("thickness")[2].split()[0])
+        (exported.folder / "sample.cell").write_text(cell.text())
+        if not (exported.folder / "export").exists():
+            beamloop = sys.executable, "-m", "beamloop"
+            exported.run(*beamloop, "replay", *images, "--cell", "sample.cell", "--out", "replayed")
+            exported.run(
+                *beamloop, "export", "replayed/cluster.toml", "--format=nxmx", f"--sensor=Si:{thickness_mm:g}"
+            )
+        ours, _ = exported.process(sorted(exported.folder.glob("export/*.nxs")), cell)
+        theirs, pairs = original.process(images, cell)[0], []
+        print(f"{name}: {len(ours)} crystals from the export, and {len(theirs)} from the originals")
+        for crystal in theirs:
+            # A header does not say which way is up, so compare the lattices in the axes of each one's panel.
+            turned = [
+                it | {"basis": it["basis"] @ panel_axes(it).T @ panel_axes(crystal), "image": "still_000001"}
+                for it in ours
+            ]
+            pairs.append(common(as_intensities(turned, 2.0), crystal))
+            print(f"  {crystal['image']}: {agreement(pairs[-1]) if len(pairs[-1]) else 'not indexed alike'}")
+        print(f"  All: {agreement(np.concatenate(pairs))}", flush=True)
+
+
+async def pump_probe_run(folder, n_hits):
+    """Leaves a stopped cluster in the folder, with about so many hits on a detector of four panels."""
+    scenario = parse_scenario("""
+        detector = { shape = [1024, 1024], pixel_mm = 0.172, modules = [2, 2], rate_hz = 10, resend_window_s = 60 }
+        instrument.distance_mm = 140
+        nodes = { edge = 2, remote = 1, hutch_indexing = false }
+        sample = { hit_prob = 0.8, index_ok = [1, 1], all_reflections = true, d_min_a = 2.5, tag_difference.on = 0.5 }
+        tags = { names = ["off", "on"], by = "frame" }
+        duration_s = 1000
+    """)
+    addresses = free_addresses()
+    nodes = scenario_nodes(scenario, addresses)
+    cluster_file = write_site(folder, Secrets(scenario, 1 << 24), nodes, next(addresses))
+    async with staged(cluster_file, addresses, print) as stage:
+        stage.instrument.begin()
+        await asyncio.sleep(n_hits / 8)
+        await stage.stop_lanes()
+        await asyncio.sleep(8)
+
+
+def commands(options):
+    dials = Dials(options.dials, options.work.resolve() / f"commands-{options.stills}")
+    if not (dials.folder / "cluster.toml").exists():
+        asyncio.run(pump_probe_run(dials.folder, options.stills))
+    dials.run(sys.executable, "-m", "beamloop", "export", "--format", "nxmx")
+    (folder,) = (dials.folder / "export/data_sets").iterdir()
+    print(json.loads((folder / "data_set.json").read_text()), flush=True)
+    dials.run("sh", folder / "dials.sh")
+    for path in sorted(folder.glob("dials/merged_*.mtz")):
+        merged = gemmi.read_mtz_file(str(path))
+        print(f"{path.name}: {merged.nreflections} reflections in {merged.spacegroup.hm}")
+
+
+def panel_axes(crystal):
+    fs, ss, _ = crystal["axes"]
+    return np.array([fs, ss, np.cross(fs, ss)])
+
+
 def stills(count, shape, distance_mm):
     """Simulated lysozyme: the camera, the cell, and the frames as photon counts."""
     scenario = parse_scenario(f"""
@@ -288,14 +368,20 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("what", choices=["real", "simulated", "speed"])
+    parser.add_argument("what", choices=["real", "simulated", "speed", "export", "commands"])
     for name in "dials", "data", "work":
         parser.add_argument(f"--{name}", type=Path)
     parser.add_argument("--stills", type=int, default=200)
     options = parser.parse_args()
-    for name in {"real": ("dials", "data", "work"), "simulated": ("dials", "work"), "speed": ()}[
-        options.what
-    ]:
+    for name in {
+        "real": ("dials", "data", "work"),
+        "simulated": ("dials", "work"),
+        "speed": (),
+        "commands": ("dials", "work"),
+        "export": ("dials", "data", "work"),
+    }[options.what]:
         if getattr(options, name) is None:
             parser.error(f"{options.what} needs --{name}")
-    {"real": real, "simulated": simulated, "speed": speed}[options.what](options)
+    {"real": real, "simulated": simulated, "speed": speed, "export": export, "commands": commands}[
+        options.what
+    ](options)

@@ -24,6 +24,7 @@ for name in sys.argv[2:]:
         crystals.append(
             {
                 "image": Path(experiment.imageset.paths()[0]).name,
+                "index": experiment.imageset.indices()[0],
                 "basis": (np.array(experiment.crystal.get_real_space_vectors()) * TURN).tolist(),
                 "wavelength_a": experiment.beam.get_wavelength(),
                 "axes": (

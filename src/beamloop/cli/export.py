@@ -20,8 +20,15 @@ def export(
         list[str] | None,
         typer.Option(metavar="NODE", help="Succeed though this edge node is silent. May be repeated."),
     ] = None,
+    file_format: Annotated[
+        str, typer.Option("--format", metavar="cxi|nxmx", help="With nxmx, add masters that DIALS reads.")
+    ] = "cxi",
+    sensor: Annotated[
+        str | None,
+        typer.Option(metavar="Si:0.45", help="For NXmx: the sensor's material and thickness in mm."),
+    ] = None,
 ) -> None:
-    """Write CXI, geometry and stream files for CrystFEL, a table of the epochs, and a shift report.
+    """Write each data set's files for CrystFEL or DIALS, a table of the epochs, and a shift report.
 
     Run it again to resume. Run it on several machines at once, into one shared folder, to divide the work.
     """
@@ -29,12 +36,21 @@ def export(
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from rich.console import Console
 
+    from beamloop.adapters.export.nxmx import parse_sensor
     from beamloop.adapters.export.part_export import WITHOUT_PIXELS
     from beamloop.adapters.export.render import DISPUTED, TRANSITIONS, UNPLACED
     from beamloop.adapters.export.run import export as export_all
     from beamloop.adapters.parts import NO_EPOCH
     from beamloop.deploy.process import keep_freed_memory, run_to_end
+    from beamloop.errors import InputError
 
+    if file_format not in ("cxi", "nxmx"):
+        raise InputError(f"There is no format {file_format!r}. Give --format cxi or --format nxmx.")
+    nxmx, its_sensor = file_format == "nxmx", None if sensor is None else parse_sensor(sensor)
+    if nxmx and not pixels:
+        raise InputError("NXmx masters need the pixels. Leave out --no-pixels.")
+    if its_sensor and not nxmx:
+        raise InputError("Only NXmx masters name the sensor. Add --format nxmx.")
     keep_freed_memory()
     with Console(stderr=True).status("") as status:
         (
@@ -48,15 +64,28 @@ def export(
             not_read,
             disputed,
             without_pixels,
+            data_sets,
         ) = run_to_end(
             "export",
             lambda: export_all(
-                cluster_file, out, epoch or (), run, pixels, status.update, experiment, without or ()
+                cluster_file,
+                out,
+                epoch or (),
+                run,
+                pixels,
+                status.update,
+                experiment,
+                without or (),
+                nxmx,
+                its_sensor,
             ),
         )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
     tables = "" if tables_kept else ", epochs.csv and report.html"
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}{tables} into {out}")
+    if data_sets:
+        place = data_sets[0] if len(data_sets) == 1 else data_sets[0].parent
+        print(f"The lists and commands of each data set are in {place}")
     for name in not_read:
         print(f"{name} did not answer, so the files lack any hits that only it holds.")
     if tables_kept:

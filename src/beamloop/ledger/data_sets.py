@@ -4,12 +4,14 @@ A data set is the steady frames of one sample and cell, at one value of each kno
 divides it further, frame by frame. A setting of the reduction, such as the mask, divides nothing.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_position
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.judging.best_setting import of_same_sample, sample_of
+from beamloop.ledger.judging.best_setting import sample_of
+from beamloop.model.epochs import Epoch
+from beamloop.verdicts.shift.comparability import cell_name
 
 
 class DataSet(NamedTuple):
@@ -25,19 +27,44 @@ class DataSet(NamedTuple):
 
 def data_set_of(book: EpochEntries, books: Sequence[EpochEntries], instrument: InstrumentConfig) -> DataSet:
     """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
-    ignored = instrument.alignment_knobs | {"sample", *REDUCTION_KNOBS}
+    belongs = _belongs_with(book.epoch, instrument)
+    members = [it for it in books if belongs(it.epoch)]
+    return DataSet(sample_of(book), separating_knobs((members or [book])[0].epoch, instrument), members)
+
+
+def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig) -> Iterator[list[Epoch]]:
+    """The steady epochs of each data set, oldest first."""
+    rest = {epoch.number: epoch for epoch in epochs if epoch.kind == "steady"}
+    while rest:
+        belongs = _belongs_with(next(iter(rest.values())), instrument)
+        yield [rest.pop(epoch.number) for epoch in list(rest.values()) if belongs(epoch)]
+
+
+def separating_knobs(epoch: Epoch, instrument: InstrumentConfig) -> dict[str, float | str]:
+    """The epoch's values of the knobs, other than the sample, that separate data sets."""
+    return _without(epoch, _ignored(instrument))
+
+
+def _ignored(instrument: InstrumentConfig) -> set[str]:
+    return {*instrument.alignment_knobs, "sample", *REDUCTION_KNOBS}
+
+
+def _without(epoch: Epoch, ignored: set[str]) -> dict[str, float | str]:
+    return {knob: value for knob, value in epoch.setting.items() if knob not in ignored}
+
+
+def _belongs_with(epoch: Epoch, instrument: InstrumentConfig) -> Callable[[Epoch], bool]:
+    """A test of whether another epoch is in this one's data set."""
+    own = _without(epoch, ignored := _ignored(instrument))
+    sample = epoch.setting.get("sample"), cell_name(epoch.cell)
     tolerances = {name: knob.tolerance for name, knob in instrument.knobs.items()}
 
-    def knobs_of(each: EpochEntries) -> dict[str, float | str]:
-        return {knob: value for knob, value in each.epoch.setting.items() if knob not in ignored}
-
-    def is_alike(knobs: dict[str, float | str]) -> bool:
-        return knobs.keys() == own.keys() and all(
-            same_position(own[knob], knobs[knob], tolerances.get(knob, 0.0)) for knob in own
+    def belongs(other: Epoch) -> bool:
+        return (
+            other.kind == "steady"
+            and (other.setting.get("sample"), cell_name(other.cell)) == sample
+            and (knobs := _without(other, ignored)).keys() == own.keys()
+            and all(same_position(own[knob], knobs[knob], tolerances.get(knob, 0.0)) for knob in own)
         )
 
-    own = knobs_of(book)
-    members = [
-        it for it in of_same_sample(books, book) if it.epoch.kind == "steady" and is_alike(knobs_of(it))
-    ]
-    return DataSet(sample_of(book), knobs_of(members[0]) if members else own, members)
+    return belongs

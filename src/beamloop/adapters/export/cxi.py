@@ -1,7 +1,7 @@
 """CXI files as CrystFEL reads them. Row `i` of every dataset is event `//i`.
 
-Pixels are photon counts, with zero and a set mask where there is none. Peak positions are array indices. The chunks use
-only HDF5's own filters, so that no reader needs a plug-in.
+Pixels are photon counts, with a set mask where there is none. There they are zero, or one of `pixel_flags` in an export
+for DIALS. Peak positions are array indices. The chunks use only HDF5's own filters, so that no reader needs a plug-in.
 """
 
 import io
@@ -21,6 +21,7 @@ from beamloop.science.reduction.photons import Array
 DATA, MASK, PEAKS = "/entry_1/data_1/data", "/entry_1/data_1/mask", "/entry_1/result_1"
 PHOTON_ENERGY = "/entry_1/instrument_1/source_1/photon_energy_eV"
 _OURS = "/entry_1/beamloop"
+ALWAYS_DEAD = f"{_OURS}/always_dead"  # Only with flags: 1 for a pixel that is dead throughout the file.
 _NO_ROWS = np.zeros(0, ROW)
 _PEAK_FIELDS = {"peakXPosRaw": "fs", "peakYPosRaw": "ss", "peakTotalIntensity": "intensity"}
 
@@ -47,6 +48,19 @@ class Events(NamedTuple):
     n_crystals: Array
     findings: Array
     frames: list[tuple[bytes, bytes]]
+    # Only with flags: the flat indices of the pixels that have no count, and that are saturated, in all these frames.
+    always: tuple[Array, Array] | None = None
+
+
+def in_both(one: tuple[Array, Array] | None, other: tuple[Array, Array]) -> tuple[Array, Array]:
+    """The `Events.always` of two groups of frames together."""
+    masked, saturated = (a[np.isin(a, b, kind="table")] for a, b in zip(one or other, other, strict=True))
+    return masked, saturated
+
+
+def has_flags(path: Path) -> bool:
+    with require("h5py", "files").File(path) as file:
+        return ALWAYS_DEAD in file
 
 
 def frames_in(path: Path) -> Array:
@@ -104,6 +118,7 @@ class CxiWriter:
         if geometry_known:
             offset_m = np.mean([panel.offset_m for panel in geometry.panels])
             file["/entry_1/instrument_1/detector_1/distance"] = (geometry.distance_mm or 0) / 1000 + offset_m
+        self._always: tuple[Array, Array] | None = None
         self._stacks = {}
         for name, dtype, shape, rows_a_chunk in (
             (DATA, "<i4", geometry.shape, 1),
@@ -129,6 +144,8 @@ class CxiWriter:
         for event, (counts, mask) in enumerate(events.frames, first):
             stacks[DATA].id.write_direct_chunk((event, 0, 0), counts)
             stacks[MASK].id.write_direct_chunk((event, 0, 0), mask)
+        if events.always:
+            self._always = in_both(self._always, events.always)
         filled = np.arange(self._most_peaks) < rows["n_peaks"][:, None]
         padded = np.zeros(filled.shape, np.float32)
         for name, field in _PEAK_FIELDS.items():
@@ -146,5 +163,9 @@ class CxiWriter:
 
     def close(self) -> None:
         with self._sink:
+            if self._always:
+                dead = np.zeros(self._stacks[DATA].shape[1:], np.uint8)
+                dead.flat[self._always[0]], dead.flat[self._always[1]] = 1, 0
+                self._file.create_dataset(ALWAYS_DEAD, data=dead, compression=1)
             self._file.close()
         self._sink.check()

@@ -9,7 +9,9 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from beamloop.adapters.export.huffman import Pieces, noise_block, sparse_block
+from beamloop.adapters.export.pixel_flags import DEAD, SATURATED
 from beamloop.errors import require
+from beamloop.science.coding.symbols import Unpacked
 from beamloop.science.pixels import unpack
 from beamloop.science.reduction.photons import Array
 
@@ -21,24 +23,34 @@ _ZLIB_HEADER, _LAST_BLOCK = b"\x78\x01", b"\x03\x00"
 
 
 def deflated_frames(blobs: Iterable[memoryview], shape: tuple[int, int]) -> Iterator[tuple[bytes, bytes]]:
-    isal, size = require("isal.isal_zlib", "files"), shape[0] * shape[1]
-    for blob in blobs:
-        lowest, unknown, places, counts = unpack(blob, shape)
-        planes = counts.view(np.uint8).reshape(-1, 4).T
-        lowest[unknown], lowest[places] = 0, planes[0]
-        sample = np.bincount(lowest[::_SAMPLE_STEP], minlength=256)
-        if size < _LARGE_PIXELS or sample[0] > _MOST_ZEROS * sample.sum():
-            deflater = isal.compressobj(1, wbits=-15)
-            noise = [deflater.compress(lowest), deflater.flush(isal.Z_SYNC_FLUSH)]
-        else:
-            noise = noise_block(lowest, sample)
-        plane, which = np.nonzero(planes[1:])
-        yield (
-            _stream(
-                noise, isal.adler32(lowest), 3 * size, plane * size + places[which], planes[plane + 1, which]
-            ),
-            _stream([], 1, 2 * size, unknown, np.ones(len(unknown), np.uint8)),
-        )
+    """The two chunks of each stored frame, with zero for a pixel that has no count."""
+    return (deflated(unpack(blob, shape)) for blob in blobs)
+
+
+def deflated(frame: Unpacked, saturated: Array | None = None) -> tuple[bytes, bytes]:
+    """The two chunks of a frame. Given its `saturated` pixels, all without a count get the values of `pixel_flags`."""
+    lowest, unknown, places, counts = frame
+    isal, size = require("isal.isal_zlib", "files"), len(lowest)
+    if saturated is not None:
+        flags = np.full(len(unknown), DEAD, np.int32)
+        flags[np.searchsorted(unknown, saturated)] = SATURATED
+        order = np.argsort(places := np.concatenate([places, unknown]), kind="stable")
+        places, counts = places[order], np.concatenate([counts, flags])[order]
+    planes = counts.view(np.uint8).reshape(-1, 4).T
+    lowest[unknown], lowest[places] = 0, planes[0]
+    sample = np.bincount(lowest[::_SAMPLE_STEP], minlength=256)
+    if size < _LARGE_PIXELS or sample[0] > _MOST_ZEROS * sample.sum():
+        deflater = isal.compressobj(1, wbits=-15)
+        noise = [deflater.compress(lowest), deflater.flush(isal.Z_SYNC_FLUSH)]
+    else:
+        noise = noise_block(lowest, sample)
+    plane, which = np.nonzero(planes[1:])
+    return (
+        _stream(
+            noise, isal.adler32(lowest), 3 * size, plane * size + places[which], planes[plane + 1, which]
+        ),
+        _stream([], 1, 2 * size, unknown, np.ones(len(unknown), np.uint8)),
+    )
 
 
 def _stream(start: Pieces, adler: int, size: int, places: Array, values: Array) -> bytes:

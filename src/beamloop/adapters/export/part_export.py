@@ -35,11 +35,18 @@ class PartExporter:
     """A file is replaced only by one that holds all its hits, which cannot be had while their nodes are away."""
 
     def __init__(
-        self, source: Source, folder: Path, pixels: bool, helpers: Helpers, progress: Callable[[str], None]
+        self,
+        source: Source,
+        folder: Path,
+        pixels: bool,
+        helpers: Helpers,
+        progress: Callable[[str], None],
+        flags: bool = False,
     ) -> None:
         self.setups = SetupWriter(source, folder)
         self.written_here = 0  # Hits.
         self._source, self._folder, self._pixels = source, folder, pixels
+        self._flags = flags and pixels
         self._scales = PixelScales(source)
         self._helpers, self._progress = helpers, progress
         self._receipts = Receipts(folder)
@@ -60,11 +67,12 @@ class PartExporter:
                 BatchSet.union(held.values()),
                 part.epoch.run,
                 opening_of(part.epoch),
+                self._flags,
             )
             ahead = older and not part.divided and older.basis.end_frame > part.end_frame
             if older and (ahead or older.basis.version > basis.version):
                 self._require_own_version(older.basis, part)
-                if older.basis.end_frame >= basis.end_frame and older.basis.pixels >= basis.pixels:
+                if older.basis.end_frame >= basis.end_frame and older.basis.has_pixels_for(basis):
                     return older
                 raise BeamloopError(
                     "Its files rest on a later epoch map than this export read. Export again."
@@ -86,12 +94,12 @@ class PartExporter:
             if (
                 outdated
                 and found.refined < outdated.refined
-                and outdated.basis.pixels >= basis.pixels
+                and outdated.basis.has_pixels_for(basis)
                 and self._holds_all(outdated, found)
             ):
                 return outdated
             if older and older.is_whole and older.digest == receipt.digest:
-                basis = replace(basis, pixels=older.basis.pixels)
+                basis = replace(basis, pixels=older.basis.pixels, flags=older.basis.flags)
                 receipt = replace(
                     older,
                     basis=basis,
@@ -279,7 +287,7 @@ class PartExporter:
         varies = part.divided or bool((rows["photon_ev"] > 0).any())
         subject = replace(subject, energy_varies=varies, most_peaks=int(rows["n_peaks"].max()))
 
-        subject = replace(subject, counts_per_photon=await self._scales.of(subject, rows))
+        subject = replace(subject, counts_per_photon=await self._scales.of(subject, rows), flags=self._flags)
 
         def say(count: int) -> None:
             self._progress(f"{subject.stem}: {count:,} of {len(rows):,} hits")
@@ -289,7 +297,8 @@ class PartExporter:
                 np.union1d(frames, found.frames[[it for places in misfits.values() for it in places]])
             )
             self._receipts.withdraw(part)
-            for path in outgrown:
+            # A master must not outlive the file whose frames it maps.
+            for path in *outgrown, *(it.with_suffix(".nxs") for it in (*outgrown, *paths) if self._pixels):
                 path.unlink(missing_ok=True)
 
         team = self._helpers.team_for(int(work_bytes(rows, self._pixels).sum()), len(rows))

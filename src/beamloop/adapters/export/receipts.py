@@ -26,13 +26,17 @@ class Basis(msgspec.Struct, frozen=True):
     batches: BatchSet  # All that may have had rows of it. An id never names other content.
     run: int | None = None
     opening: str | None = None  # As `opening_of` gives it.
+    flags: bool = False  # Its pixels can be read through an NXmx master.
 
     def is_of(self, epoch: Epoch) -> bool:
         return self.run in (None, epoch.run) and self.opening in (None, opening_of(epoch))
 
     def serves(self, other: "Basis") -> bool:
         """Whether the same hits would give the files that `other` asks for."""
-        return self.meaning == other.meaning and self.pixels >= other.pixels
+        return self.meaning == other.meaning and self.has_pixels_for(other)
+
+    def has_pixels_for(self, other: "Basis") -> bool:
+        return self.pixels >= other.pixels and self.flags >= other.flags
 
     def is_as_new_as(self, other: "Basis") -> bool:
         return self.end_frame >= other.end_frame and other.batches <= self.batches

@@ -6,9 +6,10 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from beamloop.adapters.export.cxi import Events, geometry_text
-from beamloop.adapters.export.deflate import deflated_frames
+from beamloop.adapters.export.cxi import Events, geometry_text, in_both
+from beamloop.adapters.export.deflate import deflated, deflated_frames
 from beamloop.adapters.export.frame_fields import stream_headers
+from beamloop.adapters.export.pixel_flags import saturated_pixels
 from beamloop.adapters.export.source import Hits
 from beamloop.adapters.parts import NO_EPOCH
 from beamloop.config.cluster import Cluster
@@ -21,6 +22,8 @@ from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.energies import knob_energy, overruled_by, own_energies
 from beamloop.science.formats.crystfel_stream import Chunk, ChunkFormat, StreamCrystal
 from beamloop.science.geometry import Geometry
+from beamloop.science.integration import Integrator
+from beamloop.science.pixels import decompress, unpack
 from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import Finding, Screener
 
@@ -43,6 +46,7 @@ class Subject(msgspec.Struct, frozen=True):
     misfit_pixels: int = 0  # The size of its frames, if they are those of a part whose geometry has another.
     disputed: bool = False  # Its hits share their numbers with other frames.
     counts_per_photon: float = 1.0  # Another if the pixels were calibrated at another energy than counts now.
+    flags: bool = False  # Pixels without a count get the values of `pixel_flags`.
 
     @property
     def epoch_stem(self) -> str:
@@ -101,6 +105,8 @@ class Renderer:
         self.geometry = self.geometry.supplied(distance_of(epoch))
         self.geometry_text = geometry_text(self.geometry, subject.energy_varies, subject.counts_per_photon)
         self.format = ChunkFormat(self.geometry_text, subject.cell())
+        cell = subject.cell() if subject.pixels and subject.geometry_known else None
+        self._integrator = Integrator(self.geometry, cell) if cell else None
         self._screened = opened.supplied(distance_of(epoch), knob_energy(epoch.at_version(0)))
         self._screener, self._min_peaks = Screener(self._screened), reader.min_peaks_of(epoch)
         self._is_corrected = bool(subject.screened_with) or (
@@ -131,21 +137,49 @@ class Renderer:
         if not self._subject.pixels:
             return Rendered(stream, None)
         blobs = (hits.pixels.data[span] for span in _spans(rows["pixel_bytes"]))
-        frames = list(deflated_frames(blobs, self.geometry.shape))
-        return Rendered(stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames))
+        frames, always, shape = [], None, self.geometry.shape
+        if self._subject.flags:
+            for blob, own_peaks in zip(blobs, _spans(rows["n_peaks"]), strict=True):
+                frame, saturated = (
+                    unpack(blob, shape),
+                    saturated_pixels(decompress(blob, shape), peaks[own_peaks]),
+                )
+                always = in_both(always, (frame.masked, saturated))
+                frames.append(deflated(frame, saturated))
+        else:
+            frames += deflated_frames(blobs, shape)
+        return Rendered(stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames, always))
+
+    def _crystals(
+        self, crystals: Table, peaks: Table, blob: memoryview, photon_ev: float
+    ) -> list[StreamCrystal]:
+        """The crystals of one hit, with their intensities if its pixels are at hand and can be integrated."""
+        plain = list(
+            map(StreamCrystal, crystals["basis"].astype(np.float64), crystals["resolution_a"].tolist())
+        )
+        if not (plain and self._integrator):
+            return plain
+        counts = decompress(blob, self.geometry.shape)
+        try:
+            found = self._integrator.integrate(counts, peaks, crystals, photon_ev)
+        except (InputError, ValueError, ArithmeticError):  # Its pixels and lattices are still exported.
+            return plain
+        each = zip(
+            plain,
+            np.split(found.reflections, found.starts[1:-1]),
+            found.crystals["width"].tolist(),
+            strict=True,
+        )
+        return [crystal.integrated(reflections, width, counts) for crystal, reflections, width in each]
 
     def _chunks(self, hits: Hits, first_event: int, photon_ev: Array, findings: Table) -> list[Chunk]:
         rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
-        crystals = [
-            StreamCrystal(basis, limit_a)
-            for basis, limit_a in zip(
-                hits.crystals["basis"].astype(np.float64), hits.crystals["resolution_a"].tolist(), strict=True
-            )
-        ]
         chunks, headers = [], stream_headers(rows, epoch)
         recovered = are_rechecked(findings, epoch) & (hits.n_crystals > 0)
-        spans = zip(_spans(rows["n_peaks"]), _spans(hits.n_crystals), strict=True)
-        for place, (own_peaks, own_crystals) in enumerate(spans):
+        spans = zip(
+            _spans(rows["n_peaks"]), _spans(hits.n_crystals), _spans(rows["pixel_bytes"]), strict=True
+        )
+        for place, (own_peaks, own_crystals, own_pixels) in enumerate(spans):
             fields = {
                 "hit": "0" if findings[place] & Finding.NOT_A_CRYSTAL.value and not recovered[place] else "1",
                 "photon_energy_eV": f"{photon_ev[place]:f}",
@@ -156,7 +190,13 @@ class Renderer:
             if epoch.kind == "transition":
                 fields["header/int/transition"] = "1"
             name, event = f"{self._subject.stem}.cxi", f"//{first_event + place}"
-            chunks.append(Chunk(name, event, peaks[own_peaks], fields, crystals[own_crystals]))
+            crystals = self._crystals(
+                hits.crystals[own_crystals],
+                peaks[own_peaks],
+                hits.pixels.data[own_pixels],
+                float(photon_ev[place]),
+            )
+            chunks.append(Chunk(name, event, peaks[own_peaks], fields, crystals))
         return chunks
 
 

@@ -17,8 +17,10 @@ from typing import NamedTuple
 import msgspec
 
 from beamloop.adapters.export import receipts
+from beamloop.adapters.export.data_set_files import write_data_sets
 from beamloop.adapters.export.folder import locked, put, whole_file
 from beamloop.adapters.export.helpers import open_helpers
+from beamloop.adapters.export.nxmx import Sensor
 from beamloop.adapters.export.ownership import (
     claim_folder,
     require_same_epochs,
@@ -55,6 +57,7 @@ class Exported(NamedTuple):
     not_read: list[str]  # The silent edge nodes that the user does without.
     disputed: int  # Those that share their numbers with other frames. They are written only with pixels.
     without_pixels: int  # Hits that are only listed, because their pixels are not saved.
+    data_sets: list[Path]  # Their folders.
 
 
 async def export(
@@ -66,8 +69,13 @@ async def export(
     progress: Callable[[str], None],
     experiment: str | None = None,
     without: Sequence[str] = (),
+    nxmx: bool = False,
+    sensor: Sensor | None = None,
 ) -> Exported:
-    """Write the epochs with these `numbers`, or those of `run`, or all. The edge nodes in `without` may be silent."""
+    """Write the epochs with these `numbers`, or those of `run`, or all. The edge nodes in `without` may be silent.
+
+    A folder that was once given `nxmx`, or a `sensor` with it, keeps that.
+    """
     if pixels:
         for module in "h5py", "isal":
             require(module, "files")
@@ -93,11 +101,17 @@ async def export(
                 require_same_past(folder, epochs)
                 await require_same_runs(folder, epochs, source)
                 require_same_epochs(folder, earlier, source.map.epochs)
-                exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
+                sensor = _sensor_of(folder, nxmx, sensor)
+                helpers = stack.enter_context(open_helpers())
+                exporter = PartExporter(source, folder, pixels, helpers, progress, flags=sensor is not None)
                 if not (tables_kept := counts_more(table, epochs, source.results)):
                     _write_tables(source, listed, folder)
                 done, failures = await _export_parts(exporter, parts, pixels, progress)
                 exporter.drop_placed()
+                progress("Writing the data sets")
+                data_sets = (
+                    write_data_sets(folder, epochs, source.cluster.instrument, sensor) if pixels else []
+                )
             except OSError as error:
                 if isinstance(error, BeamloopError):
                     raise
@@ -125,7 +139,16 @@ async def export(
         sorted(source.silent_edges),
         sum(receipt.disputed for its in done.values() for receipt in its),
         sum(receipt.without_pixels for its in done.values() for receipt in its),
+        data_sets,
     )
+
+
+def _sensor_of(folder: Path, nxmx: bool, given: Sensor | None) -> Sensor | None:
+    """The sensor of the folder's NXmx masters, which it remembers. None if it is to have none."""
+    path = folder / receipts.FOLDER / "nxmx.json"
+    if nxmx and (given or not path.exists()):
+        put(path, msgspec.json.encode(given or Sensor()))
+    return msgspec.json.decode(path.read_bytes(), type=Sensor) if path.exists() else None
 
 
 async def _export_parts(

@@ -26,12 +26,30 @@ from beamloop.science.geometry.layout import PHOTON_EV
 FORMAT = "CrystFEL stream format 2.3"
 _PEAK_TITLES = "  fs/px   ss/px (1/d)/nm^-1   Intensity  Panel"
 _REFLECTION_TITLES = "   h    k    l          I   sigma(I)       peak background  fs/px  ss/px panel"
+_REFLECTION_LINE = "%4d %4d %4d %10.2f %10.2f %10.2f %10.2f %6.1f %6.1f %s"
+_WIDTHS_A_RADIUS = 2.33  # CrystFEL's profile radius takes in 98% of the peaks.
 _AXES = ("astar", "bstar", "cstar")
 
 
 class StreamCrystal(NamedTuple):
     basis: Matrix  # Conventional vectors as rows.
     resolution_a: float
+    # Written, but not read. A row for each: h, k, l, I, sigma, its highest pixel, its background, fs and ss.
+    reflections: Matrix = np.empty((0, 9))
+    profile_radius: float = 0.0002  # In 1/angstrom.
+
+    def integrated(self, reflections: Table, width: float, counts: Table) -> "StreamCrystal":
+        """This crystal with the integrator's `reflections` and rms `width`, measured on the frame `counts`."""
+        if not len(reflections):
+            return self
+        rows, columns = (
+            (np.rint(reflections[axis]).astype(np.intp)[:, None] + np.arange(-2, 3)).clip(0, size - 1)
+            for axis, size in zip(("ss", "fs"), counts.shape, strict=True)
+        )
+        highest = counts[rows[:, :, None], columns[:, None]].max(axis=(1, 2))
+        fields = [reflections[name] for name in ("hkl", "intensity", "sigma", "background", "fs", "ss")]
+        table = np.column_stack([*fields[:3], highest, *fields[3:]])
+        return self._replace(reflections=table, profile_radius=_WIDTHS_A_RADIUS * width)
 
 
 @dataclass
@@ -219,7 +237,7 @@ class StreamWriter:
 
 
 class ChunkFormat:
-    """Lattices and peaks, without intensities: integration is left to CrystFEL."""
+    """The text of chunks. Intensities are corrected for nothing, since CrystFEL does that when it merges."""
 
     def __init__(self, geometry_text: str, cell: Cell | None) -> None:
         self._geometry = parse_geometry(geometry_text)
@@ -284,13 +302,22 @@ class ChunkFormat:
                 f"lattice_type = {cell.lattice_type}",
                 f"centering = {cell.centering}",
                 f"unique_axis = {cell.unique_axis}",
-                "profile_radius = 0.00200 nm^-1",
+                f"profile_radius = {10 * crystal.profile_radius:.5f} nm^-1",
                 "predict_refine/det_shift x = 0.000 y = 0.000 mm",
                 f"diffraction_resolution_limit = {10 / crystal.resolution_a:.2f} nm^-1 or {crystal.resolution_a:.2f} A",
-                "num_reflections = 0",
+                f"num_reflections = {len(crystal.reflections)}",
                 "Reflections measured after indexing",
                 _REFLECTION_TITLES,
+                *self._reflection_lines(crystal.reflections),
                 "End of reflections",
                 "--- End crystal\n",
             ]
             yield "\n".join(lines)
+
+    def _reflection_lines(self, reflections: Matrix) -> list[str]:
+        if not len(reflections):
+            return []
+        *numbers, fs, ss = reflections.T
+        panels = [self._panel_names[number] for number in self._geometry.panel_of(fs, ss).tolist()]
+        columns = (column.tolist() for column in (*numbers, fs + 0.5, ss + 0.5))
+        return [_REFLECTION_LINE % row for row in zip(*columns, panels, strict=True)]

@@ -1,0 +1,161 @@
+"""A folder for each data set of an export, ready for CrystFEL and DIALS, and the NXmx master of each CXI file.
+
+All of it is derived from the epochs' files, so it covers every epoch that the export's folder holds.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from beamloop.adapters.export import receipts
+from beamloop.adapters.export.cxi import frames_in, has_flags
+from beamloop.adapters.export.folder import locked, put
+from beamloop.adapters.export.nxmx import Sensor, write_master
+from beamloop.adapters.export.render import TRANSITIONS
+from beamloop.adapters.export.scripts import crystfel_script, dials_script
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.ledger.data_sets import divided_into_data_sets, separating_knobs
+from beamloop.model.epochs import Epoch
+from beamloop.science.cell import Cell, read_cell
+from beamloop.science.geometry import parse_geometry
+
+FOLDER = "data_sets"
+_UP = "../.."  # From a data set's folder to the export's.
+_NO_TAG = "all"
+_OURS = "geometry_*.geom", "geometry_*.lst", "split.lst", "masters/*/*.h5", "crystfel.sh", "dials.sh"
+_LINES = (
+    b"Event: ",
+    b"hit = ",
+    b"header/int/frame = ",
+    b"header/str/tag = ",
+    b"astar",
+    b"bstar",
+    b"cstar",
+    b"----- End c",
+)
+_LATTICE_LETTERS = {"triclinic": "a"}  # The others go by their first letter.
+
+
+class _Hit(NamedTuple):
+    event: int
+    frame: int
+    tag: str
+    orientations: list[str]  # Of each crystal: a*, b* and c* as nine numbers in 1/nm.
+
+
+def write_data_sets(
+    folder: Path, epochs: Sequence[Epoch], instrument: InstrumentConfig, sensor: Sensor | None
+) -> list[Path]:
+    """Write them, and return their folders. With a `sensor`, the files with flagged pixels get masters."""
+    with locked(folder / receipts.FOLDER / "data_sets.lock", wait=True):
+        streams = defaultdict[int, list[Path]](list)
+        for path in sorted([*folder.glob("epoch_*.stream"), *folder.glob(f"{TRANSITIONS}/*.stream")]):
+            match = re.fullmatch(r"(?:epoch|transition)_(\d+)(_\d+)?", path.stem)
+            if match and int(match[1]) < len(epochs) and (cxi := path.with_suffix(".cxi")).exists():
+                streams[int(match[1])].append(path)
+                if sensor:
+                    events = range(len(frames_in(cxi)))
+                    _master(path.with_suffix(".nxs"), cxi, events, epochs[int(match[1])], sensor)
+        return [
+            _write_one(folder, members, streams, instrument, sensor)
+            for members in divided_into_data_sets(epochs, instrument)
+            if any(streams[epoch.number] for epoch in members)
+        ]
+
+
+def _write_one(
+    export: Path,
+    epochs: list[Epoch],
+    streams: defaultdict[int, list[Path]],
+    instrument: InstrumentConfig,
+    sensor: Sensor | None,
+) -> Path:
+    """Write one data set, and return its folder. That is named after its first epoch, whether exported or not."""
+    sample = epochs[0].setting.get("sample")
+    name = re.sub(r"[^A-Za-z0-9-]+", "_", str(sample or "sample"))[:40]
+    folder = export / FOLDER / f"{epochs[0].number:04d}_{name}"
+    exported = [epoch for epoch in epochs if streams[epoch.number]]
+    cell_path = export / f"epoch_{exported[-1].number:04d}.cell"
+    cell = read_cell(cell_path) if cell_path.exists() else None
+    lines, stems, masters = defaultdict[str, list[str]](list), dict[str, str](), set[Path]()
+    lines.update({"hits.lst": [], "orientations.sol": []})
+    counts = defaultdict[str, int](int)
+    for epoch in exported:
+        geometry = (export / f"epoch_{epoch.number:04d}.geom").read_text()
+        for stream in streams[epoch.number]:
+            cxi, events = stream.with_suffix(".cxi"), defaultdict[str, list[int]](list)
+            for hit in _hits_in(stream):
+                stem = stems.setdefault(geometry, f"geometry_{len(stems) + 1}")
+                line = f"{_UP}/{cxi.name} //{hit.event}"
+                lines["hits.lst"].append(line)
+                lines[f"{stem}.lst"].append(line)
+                lines["split.lst"].append(f"{line} {hit.tag}")
+                lines["orientations.sol"] += [
+                    f"{line} {it} 0 0 {_lattice(cell)}" for it in hit.orientations if cell
+                ]
+                events[hit.tag].append(hit.event)
+                counts[hit.tag] += 1
+            for tag, its in events.items():
+                path = folder / "masters" / f"tag_{tag}" / f"{cxi.stem}_master.h5"
+                if sensor and _master(path, cxi, its, epoch, sensor):
+                    masters.add(path)
+    if not (tagged := any(epoch.tagging.names for epoch in exported)):
+        lines.pop("split.lst", None)
+    texts = {name: "".join(f"{line}\n" for line in its) for name, its in lines.items()}
+    texts |= {f"{stem}.geom": geometry for geometry, stem in stems.items()}
+    facts = {
+        "sample": sample,
+        "knobs": separating_knobs(epochs[0], instrument),
+        "epochs": [epoch.number for epoch in exported],
+        "hits": counts,
+    }
+    texts["data_set.json"] = msgspec.json.format(msgspec.json.encode(facts)).decode() + "\n"
+    if cell and stems:
+        texts |= {"sample.cell": cell.text(), "crystfel.sh": crystfel_script(cell, [*stems.values()], tagged)}
+        texts |= {"dials.sh": dials_script(cell)} if masters else {}
+    folder.mkdir(parents=True, exist_ok=True)
+    for name, text in texts.items():
+        put(folder / name, text.encode())
+    for path in {path for pattern in _OURS for path in folder.glob(pattern)} - masters:
+        if path.name not in texts:
+            path.unlink()
+    return folder
+
+
+def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor) -> bool:
+    """Write a master, unless the file was exported without flags. Returns whether it did."""
+    if flagged := has_flags(cxi):
+        geometry = parse_geometry(cxi.with_name("_".join(cxi.stem.split("_")[:2]) + ".geom").read_text())
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_master(
+            path, cxi, np.array(events), geometry, str(epoch.setting.get("sample", "unknown")), sensor
+        )
+    return flagged
+
+
+def _hits_in(stream: Path) -> Iterator[_Hit]:
+    """The hits of one of our streams that screening kept. Unlike `read_stream`, it spends no time on their peaks."""
+    fields, vectors = dict[str, str](), list[str]()
+    with stream.open("rb") as file:
+        for key, *words in (line.decode().split() for line in file if line.startswith(_LINES)):
+            if key.endswith("star"):
+                vectors.append(" ".join(words[1:4]))
+            elif key != "-----":
+                fields[key] = words[-1]
+            else:
+                if fields["hit"] == "1":
+                    crystals = [" ".join(vectors[first : first + 3]) for first in range(0, len(vectors), 3)]
+                    tag = fields.get("header/str/tag", _NO_TAG)
+                    yield _Hit(int(fields["Event:"][2:]), int(fields["header/int/frame"]), tag, crystals)
+                fields, vectors = {}, []
+
+
+def _lattice(cell: Cell) -> str:
+    """Its lattice as CrystFEL's list of orientations names it, such as `tPc`."""
+    letter = _LATTICE_LETTERS.get(cell.lattice_type, cell.lattice_type[0])
+    return letter + cell.centering + cell.unique_axis.strip("*")

@@ -1,0 +1,121 @@
+"""The shell scripts that take a data set to a merged file for each tag.
+
+Both programs scale all tags together and split them last, so that light and dark share their scale and indexing.
+"""
+
+import shlex
+from collections.abc import Sequence
+
+import gemmi
+
+from beamloop.science.cell import Cell
+
+_START = """#!/bin/sh
+# {purpose}
+set -e
+cd "$(dirname "$0")"
+symmetry={symmetry}
+symmetry=${{1:-$symmetry}}
+: "${{symmetry:?Give it as the first argument, as in: sh {example}}}"
+cores=${{CORES:-$(nproc)}}
+"""
+
+_DIALS = """mkdir -p dials
+cd dials
+rm -f integrated_*
+dials.import ../masters/*/*.h5
+dials.find_spots imported.expt nproc="$cores"
+dials.ssx_index imported.expt strong.refl unit_cell={cell} space_group="$symmetry" nproc="$cores"
+dials.ssx_integrate indexed.expt indexed.refl nproc="$cores"
+dials.cosym integrated_*.expt integrated_*.refl space_group="$symmetry" partiality_threshold=0.25 nproc="$cores"
+dials.scale symmetrized.expt symmetrized.refl model=KB full_matrix=False partiality_cutoff=0.25 \\
+    min_partiality=0.25 reflection_selection.method=intensity_ranges Isigma_range=2,0 nproc="$cores"
+dials.python - <<'END'
+from pathlib import Path
+from dials.array_family import flex
+from dxtbx.model import ExperimentList
+
+crystals = ExperimentList.from_file("scaled.expt", check_format=False)
+reflections = flex.reflection_table.from_file("scaled.refl")
+for tag in Path("../masters").iterdir():
+    own = ExperimentList([it for it in crystals if Path(it.imageset.paths()[0]).parent.name == tag.name])
+    Path(f"{{tag.name}}.expt").unlink(missing_ok=True)
+    if own:
+        table = reflections.select_on_experiment_identifiers(list(own.identifiers()))
+        table.reset_ids()
+        table.as_file(f"{{tag.name}}.refl")
+        own.as_file(f"{{tag.name}}.expt")
+    else:
+        print(f"No crystal of {{tag.name}} is left to merge.")
+END
+for file in tag_*.expt; do
+    stem=${{file%.expt}}
+    dials.merge "$file" "$stem.refl" partiality_threshold=0.25 output.mtz="merged_${{stem#tag_}}.mtz" output.html=None
+done
+"""
+
+
+def dials_script(cell: Cell) -> str:
+    """The script for DIALS, which finds and indexes the spots itself."""
+    start = _START.format(
+        purpose="Writes dials/merged_TAG.mtz. The first argument is the space group.",
+        symmetry=shlex.quote(cell.space_group.replace(" ", "")),
+        example="dials.sh P43212",
+    )
+    return start + _DIALS.format(cell=",".join(f"{it:g}" for it in cell.parameters))
+
+
+def crystfel_script(cell: Cell, geometries: Sequence[str], tagged: bool) -> str:
+    """The script for CrystFEL, which integrates at our orientations. `geometries` are the stems of their files."""
+    own, lattice = _point_groups(cell)
+    merged = "merged-TAG.hkl" if tagged else "merged.hkl"
+    lines = [
+        _START.format(
+            purpose=f"Writes crystfel/{merged}. The first argument is the point group, without inversion.",
+            symmetry=shlex.quote(own),
+            example="crystfel.sh 422",
+        )
+        + "mkdir -p crystfel",
+        *(
+            f'indexamajig -i {stem}.lst -g {stem}.geom -p sample.cell -o crystfel/{stem}.stream -j "$cores" \\\n'
+            "    --peaks=cxi --indexing=file --fromfile-input-file=orientations.sol --multi --no-retry"
+            for stem in geometries
+        ),
+        f"cat {' '.join(f'crystfel/{stem}.stream' for stem in geometries)} > crystfel/all.stream",
+        "cd crystfel",
+        "# A lattice with more symmetry than its crystal can be indexed in several ways.",
+        'resolve() { ambigator all.stream -o resolved.stream -y "$1" -w "$2" --ncorr=1000 -j "$cores"; '
+        "mv resolved.stream all.stream; }",
+        *(
+            ['if [ "$symmetry" = 3_H ]; then resolve 321_H 622; resolve 3_H 321_H']
+            if lattice == "622"
+            else []
+        ),
+        f'{"elif" if lattice == "622" else "if"} [ "$symmetry" != {lattice} ]; then resolve "$symmetry" {lattice}; fi',
+        'partialator -i all.stream -o merged.hkl -y "$symmetry" --model=unity --iterations=1 -j "$cores"'
+        + " --custom-split=../split.lst" * tagged,
+        *(["rm merged.hkl merged.hkl1 merged.hkl2  # These mix the tags."] if tagged else []),
+    ]
+    return "\n".join(lines) + "\n"
+
+
+def _point_groups(cell: Cell) -> tuple[str, str]:
+    """CrystFEL's names for the crystal's rotations, or nothing without a space group, and for its lattice's."""
+    axis = f"_ua{cell.unique_axis}" if cell.unique_axis in "ab" else ""
+    lattice = {
+        "triclinic": "1",
+        "monoclinic": f"2{axis}",
+        "orthorhombic": "222",
+        "tetragonal": f"422{axis}",
+        "rhombohedral": "32_R",
+        "hexagonal": "622" if cell.centering == "P" else "321_H",
+        "cubic": "432",
+    }[cell.lattice_type]
+    if not (cell.space_group and (group := gemmi.find_spacegroup_by_name(cell.space_group))):
+        return "", lattice
+    own = group.point_group_hm()
+    if own not in ("3", "32"):
+        return own + axis * (cell.lattice_type in ("monoclinic", "tetragonal")), lattice
+    if cell.lattice_type == "rhombohedral":
+        return f"{own}_R", lattice
+    return "3_H" if own == "3" else "312_H" if group.hm.endswith("1 2") else "321_H", lattice
