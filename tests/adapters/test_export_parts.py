@@ -117,3 +117,21 @@ def test_a_short_export_fails_and_is_completed_later_and_never_made_shorter(fold
         path.write_text(json.dumps(receipt))
     run(folder, "export")
     assert_each_hit_once(folder / "export", expected)
+
+
+def test_a_folder_that_is_exported_again_as_nxmx_gets_masters_and_keeps_them(folder, expected):  # noqa: F811
+    out = folder / "export"
+    run(folder, "export")
+    assert list(out.glob("data_sets/*/crystfel.sh")) and not list(out.rglob("*.nxs"))
+    run(folder, "export", "--format=nxmx", "--sensor=CdTe:0.75")
+    min(out.glob("*.cxi")).unlink()
+    run(folder, "export")
+    assert_each_hit_once(out, expected)
+    for path in out.glob("*.cxi"):
+        with h5py.File(path) as cxi, h5py.File(path.with_suffix(".nxs")) as master:
+            detector, frames = master["entry/instrument/detector"], master["entry/data/data"][()]
+            trusted = (detector["underload_value"][()] <= frames) & (
+                frames <= detector["saturation_value"][()]
+            )
+            assert (trusted == (cxi["entry_1/data_1/mask"][()] == 0)).all()
+            assert detector["sensor_thickness"][()] == 0.75

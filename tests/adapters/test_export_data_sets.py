@@ -1,0 +1,176 @@
+"""Data sets' folders, NXmx masters and the stream's intensities, from simulated hits and without a cluster."""
+
+import asyncio
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from types import SimpleNamespace
+
+import h5py
+import numpy as np
+import pytest
+
+from beamloop.adapters.export.data_set_files import write_data_sets
+from beamloop.adapters.export.epoch_files import write_files
+from beamloop.adapters.export.helpers import Team
+from beamloop.adapters.export.nxmx import Sensor
+from beamloop.adapters.export.pixel_flags import DEAD, SATURATED
+from beamloop.adapters.export.render import Subject
+from beamloop.adapters.export.scripts import crystfel_script, dials_script
+from beamloop.adapters.export.source import Hits
+from beamloop.adapters.files import open_frames
+from beamloop.cli.main import main
+from beamloop.config.file import read_cluster
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import FRAME_INFO
+from beamloop.model.tags import Tagging
+from beamloop.science.cell import Cell
+from beamloop.science.formats.crystfel_stream import read_stream
+from beamloop.science.geometry import read_geometry
+from beamloop.science.indexing import Indexer
+from beamloop.science.integration import Integrator
+from beamloop.science.pixels import decompress
+from beamloop.science.reducer import Reducer
+from beamloop.sim.physics.camera import Camera
+from beamloop.sim.physics.truth import Truth
+from beamloop.sim.scenario import parse_scenario
+from beamloop.sim.site import Secrets, scenario_nodes, write_site
+
+SCENARIO = parse_scenario("""
+    detector = { shape = [512, 512], pixel_mm = 0.25, modules = [2, 2] }
+    sample = { hit_prob = 0.9, index_ok = [1, 1], all_reflections = true, d_min_a = 2.5 }
+""")
+CELL = Cell.from_space_group(SCENARIO.sample.cell, "P43212")
+# Alignment, another distance, and then another sample and another delay. Each epoch has four hits.
+SETTINGS = {}, {"jet_um": 3.0}, {"distance_mm": 333.0}, {"sample": "../b"}, {"delay_ms": 5.0}
+EPOCHS = [
+    Epoch(
+        n,
+        "steady",
+        1,
+        4 * n,
+        4 * n + 4,
+        {"sample": "a"} | it,
+        cell=CELL.text(),
+        tagging=Tagging(("off", "on"), "frame", (0, 1)),
+    )
+    for n, it in enumerate(SETTINGS)
+]
+
+
+@pytest.fixture(scope="module")
+def exported(tmp_path_factory):
+    site, folder = tmp_path_factory.mktemp("site"), tmp_path_factory.mktemp("export")
+    addresses = (f"127.0.0.1:{port}" for port in count(20000))
+    nodes = scenario_nodes(SCENARIO, addresses)
+    cluster = read_cluster(write_site(site, Secrets(SCENARIO, 1 << 24), nodes, next(addresses)))
+    camera = Camera(Truth(SCENARIO), 1)
+    geometry, truth = camera.sensor.geometry, camera.truth.frames(0, 30)
+    images = camera.photons(truth[truth["crystals"] == 1][:4]).astype(np.float32)
+    info, reducer, spots = np.zeros(1, FRAME_INFO), Reducer(geometry), []
+    info["photon_ev"] = np.nan
+    for image in images:
+        peaks = reducer.reduce(1, image[None], info).details
+        clear = peaks[(abs(peaks["fs"] - 128) < 100) & (abs(peaks["ss"] - 128) < 100)]
+        spots.append(tuple(round(float(clear[clear["intensity"].argmax()][axis])) for axis in ("ss", "fs")))
+        image[spots[-1]] = image[3, 3] = image[300] = np.nan
+    records = [reducer.reduce(1, image[None], info) for image in images]
+    crystals = [Indexer(CELL).records(geometry.q(it.details["fs"], it.details["ss"])) for it in records]
+    rows, peaks = (np.concatenate([getattr(it, name) for it in records]) for name in ("rows", "details"))
+    pixels = np.frombuffer(b"".join(it.bulk for it in records), np.uint8)
+
+    async def groups():
+        yield Hits(rows, peaks, pixels, np.array([len(it) for it in crystals]), np.concatenate(crystals))
+
+    for epoch in EPOCHS:
+        rows["frame"] = range(epoch.first_frame, epoch.end_frame)
+        subject = Subject(
+            cluster, epoch, None, geometry.text(), True, True, most_peaks=len(peaks), flags=True
+        )
+        with ThreadPoolExecutor(1) as pool:
+            asyncio.run(write_files(subject, groups(), folder, Team(pool, 1), id, id))
+        (folder / f"{subject.stem}.cell").write_text(CELL.text())
+    (folder / ".progress").mkdir()
+    data_sets = write_data_sets(folder, EPOCHS, cluster.instrument, Sensor())
+    return SimpleNamespace(**locals())
+
+
+def test_a_data_set_lists_each_hit_once_with_its_tag_geometry_and_orientations(exported):
+    assert [it.name for it in exported.data_sets] == ["0000_a", "0003__b", "0004_a"]
+    folder = exported.data_sets[0]
+    lines = {it.name: it.read_text().splitlines() for it in folder.glob("*.*")}
+    hits = [f"../../epoch_000{epoch}.cxi //{event}" for epoch in range(3) for event in range(4)]
+    assert (lines["hits.lst"], lines["geometry_1.lst"], lines["geometry_2.lst"]) == (hits, hits[:8], hits[8:])
+    assert read_geometry(folder / "geometry_2.geom").distance_mm == 333 and "geometry_3.geom" not in lines
+    assert lines["split.lst"] == [f"{hit} {tag}" for hit, tag in zip(hits, ["off", "on"] * 6, strict=True)]
+    assert json.loads((folder / "data_set.json").read_text())["hits"] == {"off": 6, "on": 6}
+    words = lines["orientations.sol"][0].split(" ")
+    assert words[:2] + words[11:] == [*hits[0].split(), "0", "0", "tPc"]
+    basis = np.linalg.inv(np.array(words[2:11], float).reshape(3, 3) / 10).T
+    assert basis == pytest.approx(exported.crystals[0]["basis"][0], abs=1e-3)
+    with (
+        h5py.File(folder / "masters/tag_on/epoch_0001_master.h5") as on,
+        h5py.File(exported.folder / "epoch_0001.nxs") as both,
+    ):
+        assert np.array_equal(on["entry/data/data"], both["entry/data/data"][1::2])
+
+
+def test_a_master_has_the_counts_and_geometry_and_tells_saturated_pixels_from_dead_ones(exported):
+    with h5py.File(exported.folder / "epoch_0000.nxs") as file:
+        frames, mask = file["entry/data/data"][()], file["entry/instrument/detector/pixel_mask"][()]
+    for frame, records, spot in zip(frames, exported.records, exported.spots, strict=True):
+        expected = decompress(records.bulk, frame.shape)
+        assert expected[spot] == expected[3, 3] == DEAD
+        expected[spot] = SATURATED
+        assert np.array_equal(frame, expected) and not mask[spot]
+    assert mask[3, 3] and mask[300].all() and mask.astype(bool).mean() < 0.1
+    fs, ss = np.random.default_rng(0).integers(0, 512, (2, 200))
+    read_back = open_frames(exported.folder / "epoch_0000.nxs", None).geometry
+    assert read_back.q(fs, ss) == pytest.approx(exported.geometry.q(fs, ss), abs=1e-6)
+
+
+def test_the_stream_has_the_integrators_intensities(exported):
+    path, records = exported.folder / "epoch_0000.stream", exported.records[0]
+    lines = path.read_text().split("Reflections measured after indexing\n")[1].split("End of")[0].splitlines()
+    written = np.array([line.split()[:9] for line in lines[1:]], float)
+    counts = decompress(records.bulk, exported.geometry.shape)
+    found = Integrator(exported.geometry, CELL).integrate(counts, records.details, exported.crystals[0])
+    own = found.take(np.array([0])).reflections
+    assert len(written) > 50 and np.array_equal(written[:, :3], own["hkl"])
+    expected = np.c_[own["intensity"], own["sigma"], own["background"], own["fs"] + 0.5, own["ss"] + 0.5]
+    assert written[:, [3, 4, 6, 7, 8]] == pytest.approx(expected, abs=0.06)
+    with read_stream(path) as stream:
+        assert [len(chunk.crystals) for chunk in stream] == [len(it) for it in exported.crystals]
+
+
+@pytest.mark.parametrize("script", [dials_script, lambda cell: crystfel_script(cell, ["geometry_1"], True)])
+def test_a_script_without_a_space_group_asks_for_it(script, tmp_path):
+    (path := tmp_path / "run.sh").write_text(script(Cell(60, 60, 90, 90, 90, 120, "hexagonal", "P", "c")))
+    subprocess.run(["sh", "-n", path], check=True)
+    done = subprocess.run(["sh", path], capture_output=True, text=True, check=False)
+    assert done.returncode and "Give it as the first argument" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("group", "name"), [("P31", "3_H"), ("P3112", "312_H"), ("P3121", "321_H"), ("P63", "6")]
+)
+def test_crystfel_is_given_the_point_group_by_its_own_name(group, name):
+    assert f"symmetry={name}\n" in crystfel_script(
+        Cell.from_space_group((60, 60, 90, 90, 90, 120), group), [], False
+    )
+
+
+@pytest.mark.parametrize(
+    ("options", "words"),
+    [
+        ("--format=cbf", "no format"),
+        ("--format=nxmx --no-pixels", "need the pixels"),
+        ("--format=nxmx --sensor=Si:450", "is no sensor"),
+        ("--sensor=Si:0.45", "Add --format nxmx"),
+    ],
+)
+def test_wrong_options_are_refused_at_once(options, words, capsys):
+    with pytest.raises(SystemExit):
+        main(["export", *options.split()])
+    assert words in capsys.readouterr().err
