@@ -30,6 +30,7 @@ import fabio
 import gemmi
 import numpy as np
 
+from beamloop.adapters.export.cxi import frames_in
 from beamloop.deploy.layout import free_addresses
 from beamloop.model.records import FRAME_INFO
 from beamloop.science.cell import Cell
@@ -206,14 +207,18 @@ def export(options):
         ours, _ = exported.process(sorted(exported.folder.glob("export/*.nxs")), cell)
         theirs, pairs = original.process(images, cell)[0], []
         print(f"{name}: {len(ours)} crystals from the export, and {len(theirs)} from the originals")
+        frames = frames_in(exported.folder / "export/epoch_0000.cxi")
+        by_image = {images[frames[it["index"]]].name: it for it in ours}
         for crystal in theirs:
-            # A header does not say which way is up, so compare the lattices in the axes of each one's panel.
-            turned = [
-                it | {"basis": it["basis"] @ panel_axes(it).T @ panel_axes(crystal), "image": "still_000001"}
-                for it in ours
-            ]
-            pairs.append(common(as_intensities(turned, 2.0), crystal))
-            print(f"  {crystal['image']}: {agreement(pairs[-1]) if len(pairs[-1]) else 'not indexed alike'}")
+            if own := by_image.get(crystal["image"]):
+                # A header does not say which way is up, so compare the lattices in the axes of each one's panel.
+                basis = own["basis"] @ panel_axes(own).T @ panel_axes(crystal)
+                pairs.append(
+                    common(as_intensities([own | {"basis": basis, "image": "still_000001"}], 2.0), crystal)
+                )
+            print(
+                f"  {crystal['image']}: {agreement(pairs[-1]) if own and len(pairs[-1]) else 'not indexed alike'}"
+            )
         print(f"  All: {agreement(np.concatenate(pairs))}", flush=True)
 
 
@@ -230,7 +235,7 @@ async def pump_probe_run(folder, n_hits):
     addresses = free_addresses()
     nodes = scenario_nodes(scenario, addresses)
     cluster_file = write_site(folder, Secrets(scenario, 1 << 24), nodes, next(addresses))
-    async with staged(cluster_file, addresses, print) as stage:
+    async with staged(cluster_file, addresses, lambda _: None) as stage:
         stage.instrument.begin()
         await asyncio.sleep(n_hits / 8)
         await stage.stop_lanes()

@@ -62,7 +62,7 @@ EPOCHS = [
 @pytest.fixture(scope="module")
 def exported(tmp_path_factory):
     site, folder = tmp_path_factory.mktemp("site"), tmp_path_factory.mktemp("export")
-    addresses = (f"127.0.0.1:{port}" for port in count(20000))
+    addresses = (f"127.0.0.1:{port}" for port in count(20000, 2))
     nodes = scenario_nodes(SCENARIO, addresses)
     cluster = read_cluster(write_site(site, Secrets(SCENARIO, 1 << 24), nodes, next(addresses)))
     camera = Camera(Truth(SCENARIO), 1)
