@@ -126,7 +126,8 @@ def test_a_master_has_the_counts_and_geometry_and_tells_saturated_pixels_from_de
         assert np.array_equal(frame, expected) and not mask[spot]
     assert mask[3, 3] and mask[300].all() and mask.astype(bool).mean() < 0.1
     fs, ss = np.random.default_rng(0).integers(0, 512, (2, 200))
-    read_back = open_frames(exported.folder / "epoch_0000.nxs", None).geometry
+    master = open_frames(exported.folder / "epoch_0000.nxs", None)
+    read_back = master.own_geometry().supplied(exported.geometry.distance_mm, exported.geometry.photon_ev)
     assert read_back.q(fs, ss) == pytest.approx(exported.geometry.q(fs, ss), abs=1e-6)
 
 
