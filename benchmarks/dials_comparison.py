@@ -6,7 +6,8 @@
     python -m benchmarks.dials_comparison commands --dials ENV --work FOLDER [--stills 200]
     python -m benchmarks.dials_comparison export --dials ENV --data CHECKOUT --work FOLDER
 
-ENV holds DIALS: `micromamba create -p ENV -c conda-forge dials 'numpy<2.4'`. CHECKOUT is of dials/data-files, whose
+ENV holds DIALS: `micromamba create -p ENV -c conda-forge dials 'numpy<2.4' 'pandas<3'`.
+CHECKOUT is of dials/data-files, whose
 `thaumatin_grid` and `ssx_CuNiR_test_data` are other people's measurements (Diamond Light Source, CC-BY-4.0). What DIALS
 works out is kept in FOLDER, and used again. Each program finds its own peaks and indexes them itself.
 
