@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from beamloop.control.agent.counter import forgotten_series
 from beamloop.control.instrument import MAX_SERIES
 from beamloop.sim.virtual.world import VirtualHost
 from beamloop.storage.client import LogClient
@@ -204,5 +205,79 @@ def test_a_series_has_one_run_whenever_the_agents_are_lost(after_ms):
         await asyncio.sleep(1)
         assert bench.instrument.armings[-1].run == 2
         await bring_back(bench, AWAY[1])
+
+    bench.run(story)
+
+
+async def forget_series(bench, count, *, saved=True):
+    """Returns the runs of series that were armed while the agents were away, by a counter that has restarted since."""
+    bench.check = lambda: None  # Nobody saw the last counts.
+    await take_away(bench, AWAY[1])
+    await arm(bench, count, each_s=0.7)
+    runs = [it.run for it in bench.instrument.armings[1:]]
+    await save_frames(bench, runs * saved)
+    await lose_counter(bench)
+    return runs
+
+
+async def save_frames(bench, runs):
+    log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+    for run in runs:
+        await log.save(frame_records(np.arange(5), run))
+
+
+async def until_in_transitions(bench, runs, within_s=10):
+    await bench.until(lambda: all(bench.map.locate(run, 4) for run in runs), within_s=within_s)
+    assert {bench.map.locate(run, frame).kind for run in runs for frame in range(5)} == {"transition"}
+
+
+def test_a_long_search_finds_every_forgotten_series_and_holds_up_no_saving(monkeypatch):
+    bench, outermost = Bench(), forgotten_series._outermost
+
+    async def slowly(*args, **kwargs):
+        await asyncio.sleep(0.2)
+        return await outermost(*args, **kwargs)
+
+    monkeypatch.setattr(forgotten_series, "_outermost", slowly)
+
+    async def story():
+        runs = await forget_series(bench, 30)
+        bench.instrument.restart()
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await bench.until(lambda: bench.instrument.armings[-1].run, within_s=4)
+        await until_in_transitions(bench, runs, within_s=20)
+        await bench.until(lambda: bench.map.current.run == bench.instrument.armings[-1].run)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("armed_again", [False, True])
+def test_a_forgotten_series_is_found_though_its_frames_are_saved_after_the_first_search(armed_again):
+    bench = Bench()
+
+    async def story():
+        runs = await forget_series(bench, 3, saved=False)
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await asyncio.sleep(5)
+        await save_frames(bench, runs)
+        await arm(bench, int(armed_again))
+        await until_in_transitions(bench, runs)
+
+    bench.run(story)
+
+
+def test_forgotten_series_are_found_after_everything_has_restarted():
+    bench = Bench()
+
+    async def story():
+        runs = await forget_series(bench, 3)
+        for name in (rest := ["store0", "edge0", "edge1", "edge2"]):
+            bench.world.kill(name)
+        bench.instrument.restart()
+        for name in (*rest, *AWAY[1]):
+            bench.world.start(name)
+        await until_in_transitions(bench, runs, within_s=20)
 
     bench.run(story)

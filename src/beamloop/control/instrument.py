@@ -83,12 +83,18 @@ def twin_of(series: Series, known: Collection[str]) -> str | None:
     return namesakes[-1] if start == "0" or namesakes == [series_id(name, 0)] else None
 
 
+def is_among(series: Series, known: Collection[str]) -> bool:
+    """Whether one of the `known` ids is of the same arming."""
+    return series.id in known or twin_of(series, known) is not None
+
+
 class RunPermit(msgspec.Struct, frozen=True):
     """Lets one start of one counter number its series, also while no agent can. All of it is committed."""
 
     counter: str  # As `Numbering.counter`.
     next_run: int  # No run from here on has been used, or will be by anybody else.
     counted_run: int  # The newest that the epoch map has.
+    none_chosen: bool = False  # No agent has chosen a run for any series that lacks one.
 
 
 class Numbering(msgspec.Struct, frozen=True):
@@ -191,7 +197,9 @@ class _Runs:
 
     def take(self, permit: RunPermit, listed: Sequence[Series]) -> None:
         """The first permit waits while a series lacks a run, since an agent may have chosen one for it."""
-        if permit.counter != self.name or (not self.next_run and _lacking_runs(listed)):
+        if permit.counter != self.name or (
+            not (self.next_run or permit.none_chosen) and _lacking_runs(listed)
+        ):
             return
         self._uncounted = {name: run for name, run in self._uncounted.items() if run > permit.counted_run}
         used = [] if self.next_run else [it.run for it in listed if it.run and it.run < RUN_LIMIT]

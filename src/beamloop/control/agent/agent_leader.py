@@ -7,7 +7,7 @@ motor does not hold up the watermark.
 import asyncio
 import logging
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import NamedTuple, NoReturn
 
 from beamloop.config.cluster import Cluster
@@ -115,12 +115,16 @@ class AgentLeader:
         self._has_read = asyncio.Condition()
 
     async def run(self, cluster: Cluster, mover: Mover) -> None:
+        with closing(ForgottenSeries(self._host, cluster, self.sequencer, self._permits)) as forgotten:
+            await self._run(cluster, mover, forgotten)
+
+    async def _run(self, cluster: Cluster, mover: Mover, forgotten: ForgottenSeries) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.committer.keep_committing())
             if self.sequencer.changes.committed < 0:  # The rest takes an inherited head for committed.
                 await self.committer.flush()
             tasks.create_task(mover.keep_surveying())
-            tasks.create_task(self._keep_reading(cluster, mover))
+            tasks.create_task(self._keep_reading(cluster, mover, forgotten))
             tasks.create_task(
                 saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images)
             )
@@ -157,9 +161,8 @@ class AgentLeader:
         except TimeoutError:
             raise Unreachable("The knobs have not been read since the command arrived.") from None
 
-    async def _keep_reading(self, cluster: Cluster, mover: Mover) -> NoReturn:
+    async def _keep_reading(self, cluster: Cluster, mover: Mover, forgotten: ForgottenSeries) -> NoReturn:
         outages = OutageDating(self._host, cluster, self.sequencer)
-        forgotten = ForgottenSeries(self._host, cluster, self.sequencer, self._permits)
         if self.sequencer.timeline.epoch is None:
             await mover.surveyed.wait()  # The first epoch needs a reduction version.
         beat_at = 0.0
@@ -203,14 +206,19 @@ class AgentLeader:
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover, outages, forgotten)
         try:
-            listed = await forgotten.added_to(listed, self._devices.numbering, span.received)
+            whole = await forgotten.added_to(listed, self._devices.numbering, span.received)
         except Unreachable as error:
             self._note("counter", f"The next series waits. {error}")
             return False
+        if whole is None:
+            self._note("counter", "Counting waits until it is known which runs have been used.")
+            with self._permits.noting(self._devices.numbering, span, sent_unix_s):
+                self._permits.leave_to_counter(listed)
+            return False
         self._note("counter", None)
-        await outages.prepare(listed, span)
+        await outages.prepare(whole, span)
         with self._permits.noting(self._devices.numbering, span, sent_unix_s):
-            sequencer.counting.on_counter(listed, span)
+            sequencer.counting.on_counter(whole, span)
         self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
         self._note("step", sequencer.counting.counter_trouble)
         return True

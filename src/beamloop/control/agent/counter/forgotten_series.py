@@ -5,86 +5,103 @@ begins at the lowest of those, and its end is never known.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.counter.run_permits import LEAST_LEFT_OUT, RunPermits
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.instrument import Numbering, Series, twin_of
+from beamloop.control.instrument import Numbering, Series, is_among
 from beamloop.control.log.watermarks import COPIES
+from beamloop.control.readable import RUN_LIMIT
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.records import FRAME_KINDS, BatchId
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
 from beamloop.storage.batch import parse_lots
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange
+from beamloop.storage.hedge import abandon
+from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange, Probe
 from beamloop.storage.streams import stream_kind
 
-# The next series waits for the search, and its frames lie in the sender's buffer meanwhile.
-ANSWER_WITHIN_S, SEARCH_WITHIN_S = 0.3, 2.0
+# A node that misses the first limit is taken for dead. Once it has answered, it may take the second for each call.
+ANSWER_WITHIN_S, READ_WITHIN_S = 0.3, 5.0
+WAIT_S = 0.5  # If a search takes longer, the counter numbers its series meanwhile.
+SEARCH_EVERY_S = 1.0
 _BATCHES_A_WRITER = 4  # In one fetch.
 
 _Place = tuple[int, int]  # A run, and a frame's number.
 
 
 class ForgottenSeries:
-    """Searches once for each counter and tenure, when the map is about to pass the runs that are left out."""
+    """Searches the runs that are left out until the map passes them, for the last time just before it does."""
 
     def __init__(self, host: Host, cluster: Cluster, sequencer: Sequencer, permits: RunPermits) -> None:
         self._host, self._cluster, self._sequencer, self._permits = host, cluster, sequencer, permits
-        self._searched_for: str | None = None
+        self._searched_for: tuple[str, bool] | None = None  # A counter, and whether it had been armed.
+        self._searching: asyncio.Task[dict[int, Series]] | None = None
+        self._searched_at = 0.0
+        self._must_wait = False  # The map may not go on before the search has ended.
         self._found: dict[int, Series] = {}  # By run.
+
+    def close(self) -> None:
+        if self._searching:
+            abandon(self._searching)
+        self._searching = None
 
     async def added_to(
         self, listed: tuple[Series, ...], numbering: Numbering | None, now: float
-    ) -> tuple[Series, ...]:
+    ) -> tuple[Series, ...] | None:
         """A reading, with the series that earlier counters have numbered. Call it before `RunPermits.noting`.
 
+        None while a search is under way that the reading must wait for.
         Raises `Unreachable` if fewer than two edge nodes answer. Nothing could be committed then.
         """
         runs, timeline = self._sequencer.head.runs, self._sequencer.timeline
-        # Lower runs may be of a past that the hutch has forgotten, which stays apart.
-        first_run = max(timeline.run, self._sequencer.other_past.last_run) + 1
+        first_run = timeline.run + 1
         run_floor, counter = self._permits.run_floor(numbering, now), numbering.counter if numbering else ""
-        goes_on = listed and (listed[-1].id in runs or twin_of(listed[-1], runs))
+        goes_on = listed and is_among(listed[-1], runs)
         if goes_on or first_run > run_floor:
+            self.close()
             return listed
-        if self._searched_for != counter:
-            margin = LEAST_LEFT_OUT * self._permits.goes_by_clocks(numbering)
-            self._found, self._searched_for = await self._search(first_run, run_floor, margin), counter
-            self._permits.leave_out(max(self._found, default=0))
+        is_armed = any(not it.remembered for it in listed)
+        if is_new := self._searched_for != (counter, is_armed):
+            self.close()
+            if self._permits.goes_by_clocks(numbering):
+                run_floor = await highest_saved_run(self._host, self._cluster, run_floor, LEAST_LEFT_OUT)
+                self._permits.leave_out(run_floor)
+            self._searched_for, self._must_wait = (counter, is_armed), True
+        if not self._searching and (self._must_wait or now >= self._searched_at + SEARCH_EVERY_S):
+            self._searching = asyncio.create_task(self._search(first_run, run_floor))
+            await asyncio.wait([self._searching], timeout=WAIT_S * is_new)
+        if (search := self._searching) and search.done():
+            self._searching, self._searched_at = None, now
+            self._found, self._must_wait = self._found | search.result(), False
+        if self._must_wait:
+            return None
+        # A reading has room for only some of the series that its counter has numbered.
+        own_from = min((it.reserved_run for it in listed if it.reserved_run), default=RUN_LIMIT)
         whole = list(listed)
         for run, series in sorted(self._found.items()):
             known = [runs.get(it.id) or it.run or 0 for it in whole]
-            if run >= first_run and run not in known:
+            if first_run <= run < own_from and run not in known:
                 whole.insert(max((n + 1 for n, it in enumerate(known) if 0 < it < run), default=0), series)
         return tuple(whole)
 
-    async def _search(self, first_run: int, last_run: int, margin: int) -> dict[int, Series]:
-        """The series with saved frames up to `last_run`, and beyond while each lies within `margin` of the last."""
-        nodes = self._host.membership.members.known.read(self._cluster.nodes("edge"))
+    async def _search(self, first_run: int, last_run: int) -> dict[int, Series]:
+        """The series among these runs that have saved frames."""
         spans: dict[int, tuple[int, int]] = {}
-        answered: set[str] = set()
 
-        async def search(node: Node) -> None:
-            with closing(Caller(self._host, node.address)) as caller, suppress(BeamloopError):
-                place = await _outermost(caller, (first_run, 0), (last_run + 1, 0), last=False)
-                answered.add(node.name)
-                while place:
-                    run, low = place
-                    _, high = await _outermost(caller, place, (run, HIGHEST_FIRST_FRAME), last=True) or place
-                    known = spans.get(run, (low, high))
-                    spans[run] = min(low, known[0]), max(high, known[1])
-                    end = max(last_run, run + margin) + 1, 0
-                    place = await _outermost(caller, (run + 1, 0), end, last=False)
+        async def search(caller: Caller) -> None:
+            run = first_run - 1
+            while place := await _outermost(caller, (run + 1, 0), (last_run + 1, 0), last=False):
+                run, low = place
+                _, high = await _outermost(caller, place, (run, HIGHEST_FIRST_FRAME), last=True) or place
+                known = spans.get(run, (low, high))
+                spans[run] = min(low, known[0]), max(high, known[1])
 
-        with suppress(TimeoutError):
-            async with asyncio.timeout(SEARCH_WITHIN_S):
-                await asyncio.gather(*map(search, nodes))
-        if len(answered) < min(COPIES, len(nodes)):
-            raise Unreachable("Two edge nodes must first say which series an earlier counter has numbered.")
+        await _on_each_edge_node(self._host, self._cluster, search)
         return {
             run: Series(f"forgotten/{run}", low, high + 1, run, may_grow=True)
             for run, (low, high) in spans.items()
@@ -92,12 +109,45 @@ class ForgottenSeries:
         }
 
 
+async def highest_saved_run(host: Host, cluster: Cluster, run: int, margin: int) -> int:
+    """The highest run from `run` on that has saved frames, while each lies within `margin` of the last. Else `run`.
+
+    Raises `Unreachable` if fewer than two edge nodes answer.
+    """
+    found = [run]
+
+    async def search(caller: Caller) -> None:
+        if place := await _outermost(caller, (run + 1, 0), (run + margin + 1, 0), last=True):
+            found.append(place[0])
+
+    while True:
+        await _on_each_edge_node(host, cluster, search)
+        if max(found) == run:
+            return run
+        run = max(found)
+
+
+async def _on_each_edge_node(
+    host: Host, cluster: Cluster, search: Callable[[Caller], Awaitable[None]]
+) -> None:
+    async def completes(node: Node) -> bool:
+        with closing(Caller(host, node.address)) as caller, suppress(BeamloopError):
+            await caller.exchange(Probe(), timeout_s=ANSWER_WITHIN_S)
+            await search(caller)
+            return True
+        return False
+
+    nodes = host.membership.members.known.read(cluster.nodes("edge"))
+    if sum(await asyncio.gather(*map(completes, nodes))) < min(COPIES, len(nodes)):
+        raise Unreachable("Two edge nodes must first say which series an earlier counter has numbered.")
+
+
 async def _outermost(caller: Caller, first: _Place, end: _Place, *, last: bool) -> _Place | None:
     """The first or the `last` frame that this node holds from `first` up to `end`. It reads few batches."""
     found, read = None, BatchSet()
     while True:
         question = AskRange(*first, end_frame=end[1], end_run=end[0])
-        unread = (await caller.call(question, InRange, timeout_s=ANSWER_WITHIN_S)).batches - read
+        unread = (await caller.call(question, InRange, timeout_s=READ_WITHIN_S)).batches - read
         wanted = [
             BatchId(stream, sequence)
             for stream, bounds in unread.bounds.items()
@@ -106,7 +156,7 @@ async def _outermost(caller: Caller, first: _Place, end: _Place, *, last: bool) 
         ][:MAX_BATCHES_A_FETCH]
         if not wanted:
             return found
-        packet = await caller.exchange(FetchBatches(wanted), timeout_s=ANSWER_WITHIN_S)
+        packet = await caller.exchange(FetchBatches(wanted), timeout_s=READ_WITHIN_S)
         expect(packet, Fetched)
         read.update(BatchSet.of(wanted))
         for records in (lot.records for lot in parse_lots(packet.payload) if len(lot.records.rows)):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import PermittedCounter
-from beamloop.control.instrument import AGENT_WAIT_S, RUNS_A_SECOND, Numbering, RunPermit
+from beamloop.control.instrument import AGENT_WAIT_S, RUNS_A_SECOND, Numbering, RunPermit, Series, is_among
 from beamloop.control.log.other_pasts import highest_possible_run
 
 CLOCKS_AGREE_WITHIN_S = 10.0  # Those of two agents.
@@ -26,6 +26,7 @@ class RunPermits:
 
     def __init__(self, sequencer: Sequencer, *, one_counter: bool) -> None:
         self._one_counter = one_counter
+        self._none_chosen = False  # As in `RunPermit`.
         self._ended_by = math.inf  # Since its latest reading.
         self._sequencer, self._head, self._timeline = sequencer, sequencer.head, sequencer.timeline
         self._timeline.run_floor = max(self._timeline.run_floor, self._head.counter.run_floor)
@@ -42,7 +43,13 @@ class RunPermits:
             or timeline.next_run > permitted.next_run
         ):
             return None
-        return RunPermit(permitted.name, timeline.next_run, timeline.run if timeline.epoch else 0)
+        return RunPermit(
+            permitted.name, timeline.next_run, timeline.run if timeline.epoch else 0, self._none_chosen
+        )
+
+    def leave_to_counter(self, listed: tuple[Series, ...]) -> None:
+        """Call it inside `noting`, in place of counting the reading."""
+        self._none_chosen = not any(it.run is None and is_among(it, self._head.runs) for it in listed)
 
     def on_not_listening(self, now: float) -> None:
         """The counter's machine has said that no process has its port."""
@@ -77,7 +84,7 @@ class RunPermits:
             timeline.run_floor = max(timeline.run_floor, run_floor)
         # One that has rivals may go on for that long after another has taken over.
         self._idle_until = span.sent + AGENT_WAIT_S * self._one_counter
-        self._ended_by = math.inf
+        self._ended_by, self._none_chosen = math.inf, False
         yield
         known = max(head.counter.next_run, next_run)
         head.counter = PermittedCounter(
