@@ -61,3 +61,34 @@ def test_a_gateway_that_cannot_hear_its_rival_holds_its_images():
         assert await beamline.counts_when_final() == [[200, 200]]
 
     beamline.run(story)
+
+
+@pytest.mark.parametrize("forgets_again", [False, True])
+@pytest.mark.parametrize("standby", [False, True])
+@pytest.mark.parametrize("away", ["store", "agent"])
+def test_a_gateway_that_starts_or_takes_over_in_an_outage_saves_new_series(away, standby, forgets_again):
+    beamline = Beamline(standby=standby)
+
+    async def restart(name):
+        beamline.world.kill(name)
+        await asyncio.sleep(2)
+        beamline.world.start(name)
+
+    async def story():
+        names = ["gateway", "standby" if standby else "gateway"]
+        for series in range(1, 9):
+            if series == 2:
+                beamline.world.kill(away)
+            if series in (4, 7):
+                await restart(names[series % 2])
+            beamline.queue += [start(series, number_of_images=2), *frames(0, 1, series=series), end(series)]
+            await asyncio.sleep(3)
+            assert len(beamline.pixels) == 2 * series  # By run and frame.
+        if forgets_again:
+            await restart(names[0])
+        beamline.world.start(away)
+        await beamline.until(lambda: beamline.seen.current.run == max(beamline.pixels)[0])
+        beamline.queue += [start(9, number_of_images=2), *frames(0, 1, series=9), end(9)]  # It ends the last epoch.
+        assert await beamline.counts_when_final() == [[2, 2]] * 9
+
+    beamline.run(story)

@@ -179,6 +179,9 @@ class SharedCounter(Protocol):
 
     def assign_alone(self, series: str, run: int) -> None: ...
 
+    async def first_free_run(self, lacking: Sequence[Series]) -> int:
+        """Where to begin without a permit. Raises `BeamloopError` if that cannot be found out."""
+
 
 class _Runs:
     """The runs that a counter reserves for its series. Pure.
@@ -316,6 +319,18 @@ def serve_counter(
                     if own.is_overdue(now):
                         (shared.assign_alone if shared else assign)(*own.assign_oldest())
 
+    async def keep_doing_without_permit() -> None:
+        waiting: list[Series] = []
+        while shared:
+            await asyncio.sleep(AGENT_WAIT_S)
+            own, waited, waiting = own_runs(), waiting, []
+            with suppress(BeamloopError):
+                waiting = [] if own.next_run else _lacking_runs(shared.read_alone())
+                if waited and waiting:
+                    next_run = await shared.first_free_run(waiting)
+                    if not own.next_run:
+                        own.take(RunPermit(own.name, next_run, 0, none_chosen=True), shared.read_alone())
+
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:
         if any(series.id == request.series and series.run is None for series in read()):
             assign(request.series, request.run)
@@ -324,6 +339,8 @@ def serve_counter(
     router.call(ReadCounter, answer_read)
     router.call(AssignRun, answer_assign)
     router.background.append(keep_assigning)
+    if shared:
+        router.background.append(keep_doing_without_permit)
     answer_health(router, Health)  # A gateway with more to report replaces this afterwards.
 
 

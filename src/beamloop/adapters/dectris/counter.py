@@ -29,6 +29,7 @@ from beamloop.adapters.dectris.protocol import (
 )
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.config.cluster import Cluster
+from beamloop.control.agent.counter.own_permit import first_free_run
 from beamloop.control.instrument import AGENT_WAIT_S, Series, serve_counter
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
@@ -66,7 +67,7 @@ class Counter:
     ) -> None:
         config = cluster.instrument
         self._lanes = (lanes.start, lanes.stop) if lanes else None
-        self._host, self._place, self._groups = host, place, groups
+        self._host, self._cluster, self._place, self._groups = host, cluster, place, groups
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
         self._stream = Lateness(config.counter_lag_s, cluster.detector.stream_delay_s)
         self._clock_alarm = ""
@@ -132,6 +133,9 @@ class Counter:
 
     def assign_alone(self, series: str, run: int) -> None:
         self._sole_book().assign(series, run)
+
+    async def first_free_run(self, lacking: Sequence[Series]) -> int:
+        return await first_free_run(self._host, self._cluster, lacking)
 
     def _sole_book(self) -> SeriesBook:
         """Raises `Refused` unless each other gateway has just been found to stand by, or to have no process."""

@@ -8,11 +8,13 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 
+from msgspec.structs import replace
+
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.counter.run_permits import LEAST_LEFT_OUT, RunPermits
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.instrument import Numbering, Series, is_among
+from beamloop.control.instrument import MAX_UNCOUNTED_SERIES, Numbering, Series, is_among
 from beamloop.control.log.watermarks import COPIES
 from beamloop.control.readable import RUN_LIMIT
 from beamloop.errors import BeamloopError, Unreachable
@@ -29,6 +31,7 @@ from beamloop.storage.streams import stream_kind
 ANSWER_WITHIN_S, READ_WITHIN_S = 0.3, 5.0
 WAIT_S = 0.5  # If a search takes longer, the counter numbers its series meanwhile.
 SEARCH_EVERY_S = 1.0
+OWN_RUNS_WITHIN = MAX_UNCOUNTED_SERIES + LEAST_LEFT_OUT  # Of the last known one: see `own_permit`.
 _BATCHES_A_WRITER = 4  # In one fetch.
 
 _Place = tuple[int, int]  # A run, and a frame's number.
@@ -55,13 +58,24 @@ class ForgottenSeries:
     ) -> tuple[Series, ...] | None:
         """A reading, with the series that earlier counters have numbered. Call it before `RunPermits.noting`.
 
-        None while a search is under way that the reading must wait for.
+        None while the reading must wait for a search, or for a gateway to reserve its runs.
         Raises `Unreachable` if fewer than two edge nodes answer. Nothing could be committed then.
         """
         runs, timeline = self._sequencer.head.runs, self._sequencer.timeline
         first_run = timeline.run + 1
         run_floor, counter = self._permits.run_floor(numbering, now), numbering.counter if numbering else ""
         goes_on = listed and is_among(listed[-1], runs)
+        if numbering and numbering.knows_rivals and timeline.epoch and not goes_on:
+            # A gateway may number without a permit. So may the one before it have done.
+            if counter != self._sequencer.head.counter.name:
+                known_run = max(run_floor, timeline.next_run - 1)
+                if (
+                    saved := await highest_saved_run(self._host, self._cluster, known_run, OWN_RUNS_WITHIN)
+                ) > known_run:
+                    self._permits.leave_out(run_floor := saved)
+            lacking = [it for it in listed if it.run is None]
+            if lacking and not numbering.next_run and not any(is_among(it, runs) for it in lacking):
+                return None
         if goes_on or first_run > run_floor:
             self.close()
             return listed
@@ -85,8 +99,12 @@ class ForgottenSeries:
         whole = list(listed)
         for run, series in sorted(self._found.items()):
             known = [runs.get(it.id) or it.run or 0 for it in whole]
-            if first_run <= run < own_from and run not in known:
+            if not first_run <= run < own_from:
+                continue
+            if run not in known:
                 whole.insert(max((n + 1 for n, it in enumerate(known) if 0 < it < run), default=0), series)
+            elif (noted := whole[known.index(run)]).captured == noted.first_frame:
+                whole[known.index(run)] = replace(series, id=noted.id)  # Only its count was forgotten.
         return tuple(whole)
 
     async def _search(self, first_run: int, last_run: int) -> dict[int, Series]:
