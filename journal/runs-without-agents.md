@@ -45,3 +45,21 @@ leave out. With a clock 39 s behind, it gave run 28 to a new series though runs 
 
 A stray sender whose run lies among those cannot be told from a series, and gets a transition. So nothing is searched while the current series goes on, or a stray run would end it.
 On real processes, as above, with three series armed while both agents were off and the counter then restarted: 19,625 of 19,625 frames were counted, 10,320 of them in the three series.
+
+## A search that comes too early, or takes too long
+
+One search of at most 2 s missed frames that were saved after it, and it left out every run after a restart of the whole hutch.
+
+| Option | Outcome |
+|---|---|
+| An epoch for a run that the map has passed | Not built, though only this counts frames whenever they turn up. The map, the ledger's join, its clock and expiry all bisect epochs by run and frame |
+| An empty transition for each run that is left out | Not built: 36,000 epochs for an outage of an hour |
+| No time limit, and the next series waits | Not built. That would lose frames in order to count others |
+| Search each second and just before the map passes, with no limit. After 0.5 s the counter gets its permit | Chosen. In virtual time, a search of 12 s finds 30 of 30 series, and the next has its run within 4 s of the agents' start |
+
+## A gateway without a permit
+
+A DECTRIS gateway that started or took over in an outage saved nothing. Its own disk or its rival's last word may be old, so neither can say which runs are free. It now reads the
+control log and the highest saved run from the edge nodes, and begins 100 above. That is too low only if none of its predecessor's last 100 series has a saved frame yet.
+An agent chooses no run for a gateway that has reserved none, since without a store it could not tell the gateway.
+A gateway whose rival is silent still waits: the map may be passing its runs, and that needs the first option above.
