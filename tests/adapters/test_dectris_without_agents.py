@@ -88,7 +88,8 @@ def test_a_gateway_that_starts_or_takes_over_in_an_outage_saves_new_series(away,
             await restart(names[0])
         beamline.world.start(away)
         await beamline.until(lambda: beamline.seen.current.run == max(beamline.pixels)[0])
-        beamline.queue += [start(9, number_of_images=2), *frames(0, 1, series=9), end(9)]  # It ends the last epoch.
+        # Only a later series ends one whose end nobody saw.
+        beamline.queue += [start(9, number_of_images=2), *frames(0, 1, series=9), end(9)]
         assert await beamline.counts_when_final() == [[2, 2]] * 9
 
     beamline.run(story)
