@@ -135,3 +135,15 @@ def test_uneven_lanes_raise_nothing_though_some_blocks_are_lost(site, dropped_sh
 
     site.weights = [100, 10, 2]
     site.run(story)
+
+
+@pytest.mark.parametrize("after_s", [4, 9, 20])
+def test_a_lane_with_a_small_share_is_named_within_five_seconds(site, after_s):
+    async def story():
+        assert not any(await alarms_during(site, after_s))
+        site.dead = {1}
+        seen = await alarms_during(site, 8)
+        assert all(seen[19:]) and all("from lane 1 has" in alarm for alarm in seen if alarm)
+
+    site.weights = [5, 1, 4, 4]
+    site.run(story)

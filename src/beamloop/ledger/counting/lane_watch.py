@@ -2,6 +2,7 @@
 
 Silence alone says nothing, since lanes may be uneven, idle or no longer used. A lane is *dark* only if it has been
 silent for much longer than it usually is, and if the absent frames have risen since by at least half its share.
+After 3.5 s the silence is long enough for a busy lane, and for one that alone accounts for all absent frames.
 Time counts only while the map grows.
 """
 
@@ -78,14 +79,21 @@ class LaneWatch:
             self._frontiers.append(frontier)
             self._looks += 1
         self._hear(books)
-        self._dark = {}
+        named, self._dark = self._dark, {}
+        silent = [n for n, it in self._lanes.items() if self._looks - it.heard_at >= BUSY_PATIENCE_LOOKS]
         for number, lane in list(self._lanes.items()):
             silence, patience = self._looks - lane.heard_at, lane.patience
-            if silence < (min(patience, BUSY_PATIENCE_LOOKS) if lane.share >= BUSY_SHARE else patience):
+            is_plain = number in silent and (
+                lane.share >= BUSY_SHARE
+                or number in named
+                or (len(silent) == 1 and self._explains_all(books, lane))
+            )
+            if silence < patience and not is_plain:
                 continue
             first = self._frontiers[-min(silence, len(self._frontiers))]
             absent = _absent_share(books, first, self._frontiers[-1 - ON_THEIR_WAY_LOOKS])
-            if lane.gaps and absent - lane.absent_before >= (1 - lane.absent_before) * lane.share / 2:
+            is_missed = absent - lane.absent_before >= (1 - lane.absent_before) * lane.share / 2
+            if lane.gaps and is_missed:
                 self._dark[number] = absent
             elif silence >= patience + (0 if absent < lane.share / 8 else MEMORY_LOOKS):
                 del self._lanes[number]  # Others have taken its frames over.
@@ -100,6 +108,13 @@ class LaneWatch:
             f"lane: Nothing from {names} has been saved for {silent_s:.0f} s, and {max(self._dark.values()):.0%} of "
             "the detector's frames are absent. Check that the sender runs, and that it reaches the edge nodes."
         )
+
+    def _explains_all(self, books: Sequence[EpochEntries], lane: _Lane) -> bool:
+        """Whether no frame was absent before it fell silent, and not many more than its share since."""
+        places = list(self._frontiers)
+        first = places[max(len(places) - 2 - (self._looks - lane.heard_at), 0)]
+        since = _absent_share(books, first, places[-1 - ON_THEIR_WAY_LOOKS])
+        return first > places[0] and not _absent_share(books, places[0], first) and since <= 3 * lane.share
 
     def _hear(self, books: Sequence[EpochEntries]) -> None:
         if not self._arrived:
