@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from beamloop.model.exclusions import LeaveOut
 from beamloop.model.indexing import Reindex
 
 # Programs decide by these codes, never by the sentences beside them. docs/steering.md says what each one means.
@@ -28,7 +29,7 @@ FailureCode = Literal["stopped", "refused", "missed", "timed_out", "given_up", "
 
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Exactly one of `set`, `step`, `stop`, `confirm`, `reindex` and `withdraw` is given."""
+    """Exactly one of `set`, `step`, `stop`, `confirm`, `reindex`, `leave_out`, `take_back` and `withdraw` is given."""
 
     id: str
     epoch: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)]  # The one that the sender believes is current.
@@ -51,6 +52,13 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     only: str | None = (
         None  # With `stop`: the id of a move. Only its knobs halt, and only while it is under way.
     )
+    leave_out: LeaveOut | None = None
+    take_back: Annotated[int, msgspec.Meta(ge=1, le=2**62)] | None = None  # The number of an exclusion.
+
+    @property
+    def edits_data_sets(self) -> bool:
+        """Such a command moves nothing, ends no epoch and no trial, and gets no `order`. Its `epoch` is ignored."""
+        return bool(self.leave_out or self.take_back)
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -75,3 +83,4 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     reindexed: dict[int, int] = {}  # By epoch: the new indexing version that it gave.
     failure_code: FailureCode | None = None  # The kind of `failure`, which is for people and may be reworded.
     too_late: bool = False  # Of a stop: the move that it was to halt has reached its targets all the same.
+    exclusion: int | None = None  # The number of the one that it made, or took back.
