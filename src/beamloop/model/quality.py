@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from beamloop.model.completeness import Aim
 from beamloop.model.results import Snapshot
 
 USEFUL_CC_HALF = 0.3
@@ -50,3 +51,31 @@ class Quality(Snapshot, frozen=True):
     aimed_resolution_a: float
     is_enough: bool  # Up to there, every shell has a useful CC1/2 and meets the aim, and the symmetry holds.
     differences: list[Difference]  # For each pair of tags.
+
+
+# `working`: indexed frames are still to be merged. `centre_silent`: some are, and no broker answers.
+MergeState = Literal["current", "working", "centre_silent", "indexing_again", "no_crystals", "failed"]
+
+
+class MergeReport(Snapshot, frozen=True):
+    """The merge of one data set, or of one tag of it, and how much of that it covers."""
+
+    epoch: int  # The data set's newest.
+    sample: float | str | None
+    knobs: dict[str, float | str]  # The other knobs that separate data sets, with this one's values.
+    aim: Aim
+    tags: tuple[str, ...]  # `Difference.tags` are places in this. "" stands for epochs that use no tags.
+    state: MergeState
+    reason: str  # Why it has `failed`.
+    age_s: float | None  # Of the figures.
+    # These four count frames, of all tags. A frame may have several crystals.
+    indexed: int
+    integrated: int  # Those that the figures rest on.
+    broken: int  # The integrator failed on them.
+    without_pixels: int  # Their pixels are not saved.
+    figures: Quality | None
+
+    @property
+    def dealt_with(self) -> int:
+        """The indexed frames that no longer wait for the merge."""
+        return self.integrated + self.broken + self.without_pixels
