@@ -27,3 +27,14 @@ All figures are of quick trials in virtual time (`benchmarks.trials`, AMD EPYC),
 **Learn small upsets from many moves.** A trial that does not wait has no such frames, and in 14 s its own stays cannot tell 20% that lasts from 20% that wears off in 2 s. But each ordinary move shows its
 *onset*: the first half second against the time from 3.2 s on. Only the difference between the two directions matters. The trial skips its waits if that is surely under 0.15 in log yield, and its answer must exceed the bound.
 The constants of this rule (0.5 s, 2.5 errors, 0.15) were reckoned from a calm jet's noise, and no others were tried.
+
+With the onsets' difference taken as it was, an upset of 10% over 2 s still misled 9.3% of 300 trials, and a real 20% took a median of 12.3 s. With 1.5 times the difference, on another seed, these were 5.0% and 14.7 s.
+The 5% outranks the target of 14 s, so that was kept. The benchmark models the onsets from the same counts as a trial's stays; it does not run the ledger.
+
+## Against late pairs
+
+[The manual](../docs/trials.md#upsets) has today's figures. Late pairs took 66 s for a quick 20% whatever the shift had shown, and called 43% in an ordinary trial. So a knob that has shown itself calm is now over four times as quick.
+One that has not is slower: 74 s, and only 20% called. Late pairs were dropped all the same. Their test was a model where the coins are exact, they could not find a change that an upset had hidden, and keeping them meant two rules.
+They are in commit 30027706.
+
+Not tried: beginning without waits on a rough jet, and waiting only if the answer is within the bound. A twofold change on 38% over 18 s takes 69 s, and could take a fraction of that.

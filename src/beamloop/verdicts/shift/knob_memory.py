@@ -32,6 +32,7 @@ EXCESS_RETURNS = (
 # The onsets of the two directions may differ by this many standard errors more than they did. A trial waits if that
 # comes to over `MOST_DOUBT` in log yield, or if a direction has fewer than `FEWEST_ONSETS`.
 ONSET_ERRORS, MOST_DOUBT, FEWEST_ONSETS = 2.5, 0.15, 5
+UNSEEN_ONSET = 1.5  # An upset is up to this much larger than its onset, which misses its peak and its tail.
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -143,7 +144,7 @@ def _doubts(moves: Sequence[Move]) -> list[float]:
     if min(len(ups), len(downs)) < FEWEST_ONSETS:
         return [math.inf, math.inf]
     return [
-        abs(statistics.fmean(up) - statistics.fmean(down))
+        UNSEEN_ONSET * abs(statistics.fmean(up) - statistics.fmean(down))
         + ONSET_ERRORS * math.sqrt(sum(statistics.variance(it) / len(it) for it in (up, down)))
         for up, down in zip(zip(*ups, strict=True), zip(*downs, strict=True), strict=True)
     ]
