@@ -18,7 +18,7 @@ from beamloop.model.records import Table
 from beamloop.model.results import Interval
 from beamloop.verdicts.counts.dropouts import PER_FRAME, Dropouts, times_factor
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
-from beamloop.verdicts.counts.rates import hit_counts
+from beamloop.verdicts.counts.rates import hit_counts, yield_from
 from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
@@ -342,7 +342,7 @@ def _allow_for_absent_strata(mean: Levels, profile: Profile) -> Levels:
         estimates[metric] = estimate.reaching(lower, higher).widened(variance=variance)
     if "yield" in estimates:
         rate = estimates["hit_rate"]
-        passed = rate.times(estimates["index_rate"]) if "index_rate" in estimates else rate
+        passed = yield_from(rate, estimates["index_rate"]) if "index_rate" in estimates else rate
         estimates["yield"] = mean.recovered.added_to(passed)
     return replace(mean, estimates=estimates)
 

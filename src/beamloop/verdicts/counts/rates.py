@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.special import betaincinv, ndtr
 
 from beamloop.model.records import Table
@@ -34,6 +35,18 @@ def log_share(share: float, trials: float) -> float:
 
 def variance_out_to(log_distance: float) -> float:
     return (log_distance / TYPICAL_DEVIATIONS) ** 2
+
+
+def yield_from(hit_rate: Estimate, index_rate: Estimate) -> Estimate:
+    """Their product, with an upper limit that holds for few hits too.
+
+    Upwards, a small count's errors fall off faster than normal ones. So two of them together reach further than the
+    root of their squares. The term that allows for this vanishes as hits grow: see journal/yield-from-few-hits.md.
+    """
+    hits, indexing = (math.sqrt(each.above.variance) for each in (hit_rate, index_rate))
+    overlap = min(TYPICAL_DEVIATIONS * hits / 3, 1.0)
+    product = hit_rate.times(index_rate)
+    return replace(product, above=product.above.plus(Side(0.0, 2 * overlap * hits * indexing, 0.0)))
 
 
 def hit_counts(tallies: Table, earlier_repeat: float) -> tuple[Counts, float]:

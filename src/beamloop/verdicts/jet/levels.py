@@ -19,7 +19,7 @@ from beamloop.model.records import Table
 from beamloop.verdicts.counts.dropouts import Dropouts
 from beamloop.verdicts.counts.loss import Delivery
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, Crystals, Outcomes
-from beamloop.verdicts.counts.rates import hit_rate
+from beamloop.verdicts.counts.rates import hit_rate, yield_from
 from beamloop.verdicts.counts.screened import Recovered
 from beamloop.verdicts.counts.strata import Profile, exposures, mix_of
 from beamloop.verdicts.estimate import Estimate
@@ -196,7 +196,7 @@ class Stretch:
             # Hits that are still to be indexed can help even when no more frames will.
             least = min(least, indexed.variance * float(outcomes.sampled.sum()) / max(outcomes.hits, 1))
             estimates["index_rate"] = weighting.finished(indexed, least)
-            passed = estimates["hit_rate"].times(estimates["index_rate"])
+            passed = yield_from(estimates["hit_rate"], estimates["index_rate"])
             estimates["yield"] = recovered.added_to(passed)
             others = crystals and crystals.times(math.exp(-passed.log_value))
             mixes.append(mix_of(self.tallies, factors))
