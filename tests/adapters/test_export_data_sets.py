@@ -23,6 +23,7 @@ from beamloop.adapters.files import open_frames
 from beamloop.cli.main import main
 from beamloop.config.file import read_cluster
 from beamloop.model.epochs import Epoch
+from beamloop.model.exclusions import Exclusion
 from beamloop.model.records import FRAME_INFO
 from beamloop.model.tags import Tagging
 from beamloop.science.cell import Cell
@@ -175,3 +176,18 @@ def test_wrong_options_are_refused_at_once(options, words, capsys):
     with pytest.raises(SystemExit):
         main(["export", *options.split()])
     assert words in capsys.readouterr().err
+
+
+def test_a_stretch_that_is_left_out_is_in_no_list_or_master_until_it_is_taken_back(exported):
+    def files(*exclusions):
+        folder = write_data_sets(exported.folder, EPOCHS, exported.cluster.instrument, Sensor(), exclusions)[
+            0
+        ]
+        return {str(it.relative_to(folder)): it.read_bytes() for it in folder.rglob("*.*")}
+
+    whole, frames = files(), {0: (1, 3), 2: (8, 12)}
+    less = files(Exclusion(1, frames, "nozzle clogged", "ben"))
+    assert less["hits.lst"].splitlines() == [whole["hits.lst"].splitlines()[n] for n in (0, 3, 4, 5, 6, 7)]
+    assert b"nozzle clogged" in less["data_set.json"]
+    assert not [name for name in less if "epoch_0002" in name or "geometry_2" in name]
+    assert files(Exclusion(1, frames, "nozzle clogged", "ben", taken_back=True)) == whole

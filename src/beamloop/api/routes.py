@@ -16,11 +16,13 @@ from beamloop.api.schema import Routes, as_json
 from beamloop.api.sequel import sequel
 from beamloop.api.services import Services
 from beamloop.api.workers import summarised
+from beamloop.control.epoch_map import EXCLUSION_PREFIX
 from beamloop.control.steering import read_decision
 from beamloop.errors import InputError, Unreachable
 from beamloop.ledger.queries import messages
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import WITHOUT_A_MOVE
+from beamloop.model.exclusions import Exclusion
 from beamloop.model.glimpse import Glimpse
 from beamloop.model.results import FrameList, FrameStory, Result, Window
 from beamloop.model.trials import trial_behind
@@ -164,6 +166,13 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         """The newest epoch up to which nothing has moved since this one, but by the commands with the ids in `own`."""
         async with _prompt_store():
             return as_json(Sequel(await sequel(services.store, n, own)))
+
+    @routes.get("/exclusions", list[Exclusion])
+    async def exclusions() -> Response:
+        """The stretches that commands have left out of the data sets, also those that were taken back."""
+        async with _prompt_store():
+            entries = await services.store.read(prefixes=[EXCLUSION_PREFIX])
+        return as_json([msgspec.json.decode(entries[key], type=Exclusion) for key in sorted(entries)])
 
     @routes.get("/decisions", Decisions)
     async def decisions() -> Response:

@@ -26,6 +26,7 @@ GROUPS = {
         "epochs",
         "compare",
         "enough",
+        "leave-out",
         "export",
         "audit",
     ),
@@ -61,7 +62,7 @@ def main(arguments: list[str] | None = None) -> None:
     )
     groups = {name: title for title, names in GROUPS.items() for name in names}
     for name in [name for name in groups if name in arguments[:1]] or groups:
-        module = PYTHON_NAMES.get(name, name)
+        module = PYTHON_NAMES.get(name, name.replace("-", "_"))
         command = getattr(import_module(f"beamloop.cli.{module}"), module)
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, rich_help_panel=groups[name])

@@ -26,6 +26,7 @@ from beamloop.control.readable import RUN_LIMIT, readable_cell, readable_epoch
 from beamloop.control.store import Store, Writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.exclusions import Exclusion, Spans, spans_by_epoch
 from beamloop.model.indexing import Indexer, Revision
 from beamloop.model.records import BatchId
 from beamloop.model.setups import content_name
@@ -39,6 +40,7 @@ _GEOMETRY_PREFIX = PREFIX + "geometry/"
 _FILE_PREFIX = PREFIX + "file/"
 _INDEXER_KEY = PREFIX + "indexer"  # Of the epochs that a release before 0.3 opened.
 _REVISION_PREFIX = PREFIX + "revision/"  # It sorts after the epochs.
+EXCLUSION_PREFIX = PREFIX + "exclusion/"
 # In place of a name: the geometry of the epochs that have no setup, because a release before 0.3 opened them.
 INHERITED = "inherited"
 MAX_GEOMETRY_BYTES = 96 << 10  # Compressed. So a commit of several changes stays within the store's limit.
@@ -78,6 +80,10 @@ def basis_of(epoch: Epoch) -> str:
 def revision_writes(order: int, revisions: list[Revision]) -> dict[str, bytes]:
     """`order` is that of the command behind them."""
     return {f"{_REVISION_PREFIX}{order:09d}": msgspec.json.encode(revisions)}
+
+
+def exclusion_writes(exclusion: Exclusion) -> dict[str, bytes]:
+    return {f"{EXCLUSION_PREFIX}{exclusion.number:09d}": msgspec.json.encode(exclusion)}
 
 
 def highest_version_in(writes: dict[str, bytes]) -> int:
@@ -123,6 +129,8 @@ class EpochMap:
         self.watermark: Watermark | None = None  # None until the detector has been armed.
         self.geometries: dict[str, str] = {}  # Their texts, by name.
         self.files: dict[str, list[BatchId]] = {}  # The batches of each stored file, by its name.
+        self.exclusions: dict[int, Exclusion] = {}  # By number.
+        self.left_out: dict[int, Spans] = {}  # For every epoch that any of them has ever named.
         # When the newest beat arrived, on this host's clock. None if it may have lain in the store for long.
         self.heard_at: float | None = None
         self._inherited_indexer = Indexer()
@@ -165,6 +173,10 @@ class EpochMap:
                 self.geometries[key.removeprefix(_GEOMETRY_PREFIX)] = zlib.decompress(value).decode()
             elif key.startswith(_FILE_PREFIX):
                 self.files[key.removeprefix(_FILE_PREFIX)] = msgspec.json.decode(value, type=list[BatchId])
+            elif key.startswith(EXCLUSION_PREFIX):
+                exclusion = msgspec.json.decode(value, type=Exclusion)
+                if exclusion.taken_back or exclusion.number not in self.exclusions:
+                    self.exclusions[exclusion.number] = exclusion
             elif key == _INDEXER_KEY:
                 self._inherited_indexer = msgspec.json.decode(value, type=Indexer)
                 for epoch in self.epochs:
@@ -180,6 +192,11 @@ class EpochMap:
             elif self.epochs[epoch.number].end_frame is None and epoch != self.epochs[epoch.number]:
                 self.epochs[epoch.number] = epoch
                 changed.add(epoch.number)
+        if any(key.startswith(EXCLUSION_PREFIX) for key in entries):
+            spans = spans_by_epoch(self.exclusions.values())
+            self.left_out = {
+                epoch: spans.get(epoch, ()) for it in self.exclusions.values() for epoch in it.frames
+            }
         self.changed.set()
         return [self.epochs[number] for number in sorted(changed)]
 
@@ -192,7 +209,7 @@ class EpochMap:
         epochs = [epoch_key(number) for number in range(first, first + _FEW_EPOCHS)]
         entries = await store.read(
             keys=[*keys, *epochs, WATERMARK_KEY, RATE_KEY, _INDEXER_KEY],
-            prefixes=[_GEOMETRY_PREFIX, _FILE_PREFIX, _REVISION_PREFIX],
+            prefixes=[_GEOMETRY_PREFIX, _FILE_PREFIX, _REVISION_PREFIX, EXCLUSION_PREFIX],
         )
         return None if epochs[-1] in entries else entries
 

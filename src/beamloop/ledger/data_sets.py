@@ -2,15 +2,20 @@
 
 A data set is the steady frames of one sample and cell, at one value of each knob that is not mere alignment. A tag
 divides it further, frame by frame. A setting of the reduction, such as the mask, divides nothing.
+A stretch that a person has left out is in no data set.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_position
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.model.epochs import Epoch
+from beamloop.model.exclusions import Spans
+from beamloop.model.records import Table
 from beamloop.verdicts.shift.comparability import cell_name
 
 
@@ -23,6 +28,11 @@ class DataSet(NamedTuple):
     def key(self) -> tuple[object, ...]:
         """A name for it, which does not change when it gains epochs."""
         return *self.sample, *sorted(self.knobs.items())
+
+    @property
+    def left_out(self) -> tuple[tuple[int, Spans], ...]:
+        """Each epoch that has stretches left out, with those."""
+        return tuple((book.epoch.number, book.left_out) for book in self.books if book.left_out)
 
 
 def data_set_of(book: EpochEntries, books: Sequence[EpochEntries], instrument: InstrumentConfig) -> DataSet:
@@ -38,6 +48,46 @@ def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig
     while rest:
         belongs = _belongs_with(next(iter(rest.values())), instrument)
         yield [rest.pop(epoch.number) for epoch in list(rest.values()) if belongs(epoch)]
+
+
+def are_kept(frames: Table, left_out: Spans) -> Table:
+    """Whether each of an epoch's `frames` lies outside the stretches that are left out of it."""
+    kept = np.ones(len(frames), bool)
+    for first, end in left_out:
+        kept &= (frames < first) | (end <= frames)
+    return kept
+
+
+def mergeable_by_slice(book: EpochEntries, first: int = 0, end: int | None = None) -> Table:
+    """For these slices of a steady epoch, the indexed frames that have pixels and are not left out."""
+    slices = book.slices[first:end]
+    return np.asarray(
+        (slices["indexed"] - slices["indexed_without_pixels"]) * _kept_slices(book, first, len(slices))
+    )
+
+
+def mergeable(book: EpochEntries) -> int:
+    """The sum of `mergeable_by_slice`. The slices, which may be compressed, are read only if some are left out."""
+    totals = book.totals
+    return (
+        int(mergeable_by_slice(book).sum())
+        if book.left_out
+        else totals["indexed"] - totals["indexed_without_pixels"]
+    )
+
+
+def kept_share(book: EpochEntries) -> float:
+    """The share of a steady epoch's hits that are not left out."""
+    if not book.left_out:
+        return 1.0
+    hits = book.slices["hits"]
+    return float(hits[_kept_slices(book, 0, len(hits))].sum() / max(hits.sum(), 1))
+
+
+def _kept_slices(book: EpochEntries, first: int, count: int) -> Table:
+    return are_kept(
+        book.epoch.first_frame + (first + np.arange(count)) * book.grid.slice_frames, book.left_out
+    )
 
 
 def separating_knobs(epoch: Epoch, instrument: InstrumentConfig) -> dict[str, float | str]:

@@ -69,6 +69,8 @@ class LedgerState:
     def apply_map(self, epochs: list[Epoch]) -> None:
         """For `EpochMap.follow`."""
         self.tally.apply_map(epochs, mark := self.map.watermark)
+        for number, spans in self.map.left_out.items():
+            self.tally.books[number].left_out = spans
         if mark:
             self.clock.hear(mark, self._host.now())
 

@@ -6,6 +6,7 @@ All of it is derived from the epochs' files, so it covers every epoch that the e
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,8 +20,9 @@ from beamloop.adapters.export.nxmx import Sensor, write_master
 from beamloop.adapters.export.render import TRANSITIONS
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.ledger.data_sets import divided_into_data_sets, separating_knobs
+from beamloop.ledger.data_sets import are_kept, divided_into_data_sets, separating_knobs
 from beamloop.model.epochs import Epoch
+from beamloop.model.exclusions import Exclusion, spans_by_epoch
 from beamloop.science.cell import Cell, read_cell
 from beamloop.science.geometry import parse_geometry
 
@@ -49,7 +51,11 @@ class _Hit(NamedTuple):
 
 
 def write_data_sets(
-    folder: Path, epochs: Sequence[Epoch], instrument: InstrumentConfig, sensor: Sensor | None
+    folder: Path,
+    epochs: Sequence[Epoch],
+    instrument: InstrumentConfig,
+    sensor: Sensor | None,
+    exclusions: Sequence[Exclusion] = (),
 ) -> list[Path]:
     """Write them, and return their folders. With a `sensor`, the files with flagged pixels get masters."""
     with locked(folder / receipts.FOLDER / "data_sets.lock", wait=True):
@@ -62,7 +68,7 @@ def write_data_sets(
                     events = range(len(frames_in(cxi)))
                     _master(path.with_suffix(".nxs"), cxi, events, epochs[int(match[1])], sensor)
         return [
-            _write_one(folder, members, streams, instrument, sensor)
+            _write_one(folder, members, streams, instrument, sensor, exclusions)
             for members in divided_into_data_sets(epochs, instrument)
             if any(streams[epoch.number] for epoch in members)
         ]
@@ -74,6 +80,7 @@ def _write_one(
     streams: defaultdict[int, list[Path]],
     instrument: InstrumentConfig,
     sensor: Sensor | None,
+    exclusions: Sequence[Exclusion],
 ) -> Path:
     """Write one data set, and return its folder. That is named after its first epoch, whether exported or not."""
     sample = epochs[0].setting.get("sample")
@@ -84,12 +91,14 @@ def _write_one(
     cell = read_cell(cell_path) if cell_path.exists() else None
     lines, stems, masters = defaultdict[str, list[str]](list), dict[str, str](), set[Path]()
     lines.update({"hits.lst": [], "orientations.sol": []})
-    counts = defaultdict[str, int](int)
+    counts, left_out = defaultdict[str, int](int), spans_by_epoch(exclusions)
     for epoch in exported:
         geometry = (export / f"epoch_{epoch.number:04d}.geom").read_text()
         for stream in streams[epoch.number]:
             cxi, events = stream.with_suffix(".cxi"), defaultdict[str, list[int]](list)
-            for hit in _hits_in(stream):
+            hits = list(_hits_in(stream))
+            kept = are_kept(np.array([hit.frame for hit in hits]), left_out.get(epoch.number, ()))
+            for hit in compress(hits, kept):
                 stem = stems.setdefault(geometry, f"geometry_{len(stems) + 1}")
                 line = f"{_UP}/{cxi.name} //{hit.event}"
                 lines["hits.lst"].append(line)
@@ -113,6 +122,11 @@ def _write_one(
         "knobs": separating_knobs(epochs[0], instrument),
         "epochs": [epoch.number for epoch in exported],
         "hits": counts,
+        "left_out": [
+            it
+            for it in exclusions
+            if not it.taken_back and any(epoch.number in it.frames for epoch in exported)
+        ],
     }
     texts["data_set.json"] = msgspec.json.format(msgspec.json.encode(facts)).decode() + "\n"
     if cell and stems:

@@ -110,7 +110,11 @@ async def export(
                 exporter.drop_placed()
                 progress("Writing the data sets")
                 data_sets = (
-                    write_data_sets(folder, epochs, source.cluster.instrument, sensor) if pixels else []
+                    write_data_sets(
+                        folder, epochs, source.cluster.instrument, sensor, [*source.map.exclusions.values()]
+                    )
+                    if pixels
+                    else []
                 )
             except OSError as error:
                 if isinstance(error, BeamloopError):

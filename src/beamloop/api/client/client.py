@@ -28,6 +28,7 @@ from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
+from beamloop.model.exclusions import Exclusion
 from beamloop.model.glimpse import Glimpse
 from beamloop.model.indexing import EnergySource, Reindex
 from beamloop.model.live import LiveView
@@ -217,6 +218,30 @@ class Client:
         """
         request = Reindex(geometry, cell, None if epochs is None else tuple(epochs), energy_from=energy_from)
         return self.steer(reindex=request, epoch=epoch, id=id)
+
+    def leave_out(
+        self, epochs: Iterable[int], note: str, seconds: tuple[float, float] | None = None
+    ) -> Exclusion:
+        """Keep what these epochs hold so far, or these `seconds` from the start of one, out of their data sets.
+
+        Raises `InputError` if that is no frames, and `Unreachable` if no decision is heard: then see `exclusions`.
+        """
+        return self._edit_data_sets(leave_out={"epochs": tuple(epochs), "note": note, "seconds": seconds})
+
+    def take_back(self, number: int) -> Exclusion:
+        """Count the frames of that exclusion again. It raises like `leave_out`."""
+        return self._edit_data_sets(take_back=number)
+
+    def exclusions(self) -> list[Exclusion]:
+        """Every stretch that was left out, also those that were taken back."""
+        return self.get("exclusions", list[Exclusion])
+
+    def _edit_data_sets(self, **fields: object) -> Exclusion:
+        reply = self._sender.edit_data_sets(fields | {"by": self._name}, DECIDED_WITHIN_S)
+        if reply.status != "accepted":
+            raise (InputError if reply.status == "rejected" else Unreachable)(reply.reason)
+        number = self.decision(reply).exclusion
+        return next(it for it in self.exclusions() if it.number == number)
 
     def advice(self, epoch: int | None = None, timeout_s: float = 60.0) -> Advice:
         """What a sample of hits says about the geometry and the cell. It waits for the epoch's first."""

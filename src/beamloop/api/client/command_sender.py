@@ -139,6 +139,11 @@ class CommandSender:
 
         return send
 
+    def edit_data_sets(self, fields: dict[str, Any], timeout_s: float) -> Reply:
+        """Send a `leave_out` or `take_back`. It rests on no epoch, and has no place among the client's other commands."""
+        fields = fields | {"id": secrets.token_hex(8), "epoch": 0, "experiment": self.experiment}
+        return self._post(checked(fields, Command, "command"), time.monotonic() + timeout_s)
+
     def retry(self, timeout_s: float) -> Reply:
         stops, deadline_s = self.stops, time.monotonic() + timeout_s
         if errand := self._errand:
@@ -337,7 +342,7 @@ class CommandSender:
     def _note_decided(self, command: Command, reply: Reply) -> None:
         if undecided := self._undecided.pop(command.id, None):
             command = undecided.command
-        if reply.status != "accepted":
+        if reply.status != "accepted" or command.edits_data_sets:
             return
         self._own.append(command.id)
         with self._showing:

@@ -7,8 +7,17 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from beamloop.control.epoch_map import INHERITED, EpochMap, file_writes, geometry_name, geometry_writes
+from beamloop.control.agent.exclusions import exclusion_for
+from beamloop.control.epoch_map import (
+    INHERITED,
+    EpochMap,
+    exclusion_writes,
+    file_writes,
+    geometry_name,
+    geometry_writes,
+)
 from beamloop.control.reduction import StoredSetup
+from beamloop.model.commands import Command
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import EnergySource, Indexing
 from beamloop.model.setups import Setup, content_name
@@ -42,11 +51,18 @@ class Catalogue:
             self.note(epoch)
 
     def with_geometries(self, writes: dict[str, bytes]) -> dict[str, bytes]:
-        """Take in these writes to the map. Returns them, with the geometries that were kept since the last call."""
+        """Take in these writes to the map. Returns them, with what was kept since the last call."""
         self._map.apply(dict(writes), None)
         self._map.apply(rate := self._map.rate_writes(), None)
         unwritten, self._unwritten = self._unwritten, {}
         return unwritten | rate | writes
+
+    def exclude(self, command: Command, rate_hz: float) -> int:
+        """Keep the command's exclusion for the next write, and return its number. Raises `InputError`."""
+        writes = exclusion_writes(exclusion := exclusion_for(command, self._map, rate_hz))
+        self._map.apply(dict(writes), None)
+        self._unwritten |= writes
+        return exclusion.number
 
     def keep(self, name: str, text: str) -> None:
         if name not in self._geometries:

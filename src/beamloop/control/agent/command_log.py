@@ -70,8 +70,12 @@ class CommandLog:
         earlier: Decision | None,
         now: float,
         plan: Callable[[Reindex], dict[int, int]],
+        exclude: Callable[[Command], int],
     ) -> Reply:
-        """`earlier` is the decision already made under this id. `plan` gives each epoch's new version, or raises."""
+        """`earlier` is the decision already made under this id. `plan` gives each epoch's new version, or raises.
+
+        `exclude` carries out a command that edits the data sets and gives its exclusion's number, or raises.
+        """
         stored = Command(command.id[: rules.MAX_TEXT_CHARS], command.epoch)
         try:
             rules.check_size(command)
@@ -84,6 +88,9 @@ class CommandLog:
                 )
             if command.withdraw:
                 raise Rejected("withdrawn", "Its sender withdrew it before it was decided.")
+            if command.edits_data_sets:
+                reply = Reply("accepted", command.id)
+                return self._log(command, sender, reply, "settled", {}, exclusion=exclude(command)).reply
             self._head.permit.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
             if command.set or command.step:
@@ -229,6 +236,7 @@ class CommandLog:
         state: Literal["rejected", "accepted", "started", "settled"],
         targets: Setting,
         reindexed: dict[int, int] | None = None,
+        exclusion: int | None = None,
     ) -> Decision:
         self._head.decisions += 1
         if command.stop:
@@ -240,7 +248,16 @@ class CommandLog:
             self._head.permit = self._head.permit.after(command, self._head.decisions)
         sender = sender[: rules.MAX_TEXT_CHARS]
         self._unwritten.append(
-            Decision(self._head.decisions, command, sender, reply, state, targets, reindexed=reindexed or {})
+            Decision(
+                self._head.decisions,
+                command,
+                sender,
+                reply,
+                state,
+                targets,
+                reindexed=reindexed or {},
+                exclusion=exclusion,
+            )
         )
         return self._unwritten[-1]
 

@@ -202,7 +202,11 @@ class Sequencer:
             )
             return {number: it.indexing.version for it in planned[0].revisions for number in it.epochs}
 
-        reply = self._log.decide(command, sender, turn, earlier, now, plan)
+        def exclude(command: Command) -> int:
+            self.write(now)  # So that the catalogue knows how far the open epoch has come.
+            return self.catalogue.exclude(command, self._cluster.detector.rate_hz)
+
+        reply = self._log.decide(command, sender, turn, earlier, now, plan, exclude)
         if planned:
             self._correct(planned[0], command.id, now)
         if self.head.order > order and (move := self.head.move):

@@ -37,7 +37,7 @@ class Permit(msgspec.Struct, frozen=True):
         return self.valid and self.trial_id == trial_id
 
     def is_interrupted_by(self, command: Command) -> bool:
-        return self.valid and trial_behind(command.id) is None
+        return self.valid and not command.edits_data_sets and trial_behind(command.id) is None
 
     def after(self, command: Command, decision: int) -> "Permit":
         """Once this command has been decided, either way, under that number."""

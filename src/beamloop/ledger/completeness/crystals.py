@@ -16,6 +16,7 @@ from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
+from beamloop.ledger.data_sets import are_kept, mergeable, mergeable_by_slice
 from beamloop.ledger.judging.hash_order import sample_keys
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import BatchId, Kind, Status, Table, outcome_version
@@ -92,8 +93,7 @@ class CrystalSample:
         if self._read_at.get(book.epoch.number) == progress(book):  # Its slices may be compressed.
             return True
         size = _windows_a_stretch(book) * book.grid.window_slices
-        slices = book.slices[number * size : (number + 1) * size]
-        return bool((slices["indexed"] - slices["indexed_without_pixels"]).sum() == known.indexed)
+        return bool(mergeable_by_slice(book, number * size, (number + 1) * size).sum() == known.indexed)
 
     def _choose(self, books: Sequence[EpochEntries]) -> tuple[list[tuple[EpochEntries, int]], float, bool]:
         """The stretches, the share of the frames in each, and whether those are all stretches."""
@@ -128,6 +128,7 @@ class StretchReader:
             own = np.flatnonzero(
                 counts_as_hit(page) & ~lacks_pixels(page) & (page["status"] == Status.INDEXED)
             )
+            own = own[are_kept(own + book.first_frame_of_window(window), book.left_out)]
             places.append(own + book.first_frame_of_window(window))
             entries.append(page[own])
         frames, indexed = np.concatenate(places), np.concatenate(entries, dtype=ENTRY)
@@ -188,9 +189,8 @@ class StretchReader:
 
 
 def progress(book: EpochEntries) -> tuple[int, int]:
-    """The epoch's indexing version, and its indexed frames that have pixels. Only those can be merged."""
-    totals = book.totals
-    return book.epoch.indexing.version, totals["indexed"] - totals["indexed_without_pixels"]
+    """The epoch's indexing version, and its indexed frames that can be merged."""
+    return book.epoch.indexing.version, mergeable(book)
 
 
 def _windows_a_stretch(book: EpochEntries) -> int:

@@ -108,7 +108,7 @@ class CompletenessService:
             raise InputError(
                 f"This data set has no tag {aim.tag!r}. Its tags are: {', '.join(tags) or 'none'}."
             )
-        key = data_set.key, aim
+        key = data_set.key, data_set.left_out, aim
         question = self._questions.setdefault(key, _Question(aim, book))
         self._questions.move_to_end(key)
         question.book, question.asked_at = book, now
@@ -209,7 +209,7 @@ class CompletenessService:
         if not books or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
             return
         cell = self._accounts.tally.reader.cell_of(books[-1].epoch)  # It may be corrected during the reading.
-        key = data_set.key, question.aim.tag
+        key = data_set.key, data_set.left_out, question.aim.tag
         sample = self._samples.setdefault(key, CrystalSample(question.aim.tag))
         self._samples.move_to_end(key)
         if len(self._samples) > MAX_SAMPLES:
@@ -217,6 +217,9 @@ class CompletenessService:
         edges = self._host.membership.members.known.read(self._edges)
         with closing(RangeReader(self._host, edges)) as ranges:
             await sample.refresh(books, StretchReader(self._accounts.tally.reader, self._edge_log, ranges))
+        if data_set.left_out != key[1]:  # It changed during the reading.
+            self._samples.pop(key, None)
+            return
         stretches = sample.stretches.values()
         if used := sum(len(it.crystals) for it in stretches):
             total = round(sample.indexed * sample.tag_share() * used / sum(it.frames for it in stretches))

@@ -23,6 +23,7 @@ from beamloop.ledger.counting.tag_counts import TagCounts
 from beamloop.ledger.counting.window_order import WindowOrder
 from beamloop.model.entries import SLICE, Fact, Grid, Mark
 from beamloop.model.epochs import Epoch
+from beamloop.model.exclusions import Spans
 from beamloop.model.records import Table
 from beamloop.model.results import PixelCopies
 
@@ -78,6 +79,7 @@ class EpochEntries:
         self._pixels_expired = 0  # Its first frames, whose pixels no sender holds any more.
         # Slices that are not finished, though they have frames and no hit without an outcome.
         self.answered: set[int] = set()
+        self.left_out: Spans = ()  # The whole slices that are in no data set. The epoch map gives them.
         self.findings = Findings()
         self.tags = TagCounts(len(epoch.tagging.labels))
         # The end of the newest run of frames, as long as a slice, of which most are included. 0: there is none.

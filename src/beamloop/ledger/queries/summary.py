@@ -9,7 +9,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger.counting import plots
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.data_sets import data_set_of
+from beamloop.ledger.data_sets import data_set_of, kept_share, mergeable
 from beamloop.ledger.judging.best_setting import of_same_sample
 from beamloop.ledger.judging.hutch_review import ENOUGH_HITS
 from beamloop.ledger.judging.judge import Judge
@@ -58,9 +58,9 @@ def indexed_and_expected(books: Sequence[EpochEntries], judge: Judge) -> tuple[i
     with_pixels, expected = 0, 0.0
     for book, (refined, its) in zip(books, counts, strict=True):
         totals = book.totals
-        saved_share = 1 - totals["without_pixels"] / max(totals["hits"], 1)
+        saved_share = (1 - totals["without_pixels"] / max(totals["hits"], 1)) * kept_share(book)
         is_current = refined == totals["refined"]
-        with_pixels += its - totals["indexed_without_pixels"] if is_current else round(its * saved_share)
+        with_pixels += mergeable(book) if is_current else round(its * saved_share)
         if shed := (totals["hits"] - refined) * saved_share:
             # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
             found = judge.hutch.findings(book.epoch.number) if judge.hutch and refined < ENOUGH_HITS else None
