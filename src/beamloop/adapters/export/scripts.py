@@ -30,7 +30,8 @@ dials.ssx_integrate indexed.expt indexed.refl nproc="$cores"
 dials.cosym integrated_*.expt integrated_*.refl space_group="$symmetry" partiality_threshold=0.25 nproc="$cores"
 dials.scale symmetrized.expt symmetrized.refl model=KB full_matrix=False partiality_cutoff=0.25 \\
     min_partiality=0.25 reflection_selection.method=intensity_ranges Isigma_range=2,0 nproc="$cores"
-dials.python - <<'END'
+python=$(command -v dials.python || echo "$(dirname "$(command -v dials.import)")/python")
+"$python" - <<'END'
 from pathlib import Path
 from dials.array_family import flex
 from dxtbx.model import ExperimentList
