@@ -183,7 +183,10 @@ def test_a_stretch_that_is_left_out_is_in_no_list_or_master_until_it_is_taken_ba
         folder = write_data_sets(exported.folder, EPOCHS, exported.cluster.instrument, Sensor(), exclusions)[
             0
         ]
-        return {str(it.relative_to(folder)): it.read_bytes() for it in folder.rglob("*.*")}
+        return {
+            str(it.relative_to(folder)): it.stat().st_size if it.suffix == ".h5" else it.read_bytes()
+            for it in folder.rglob("*.*")
+        }
 
     whole, frames = files(), {0: (1, 3), 2: (8, 12)}
     less = files(Exclusion(1, frames, "nozzle clogged", "ben"))

@@ -140,7 +140,7 @@ class CommandSender:
         return send
 
     def edit_data_sets(self, fields: dict[str, Any], timeout_s: float) -> Reply:
-        """Send a `leave_out` or `take_back`. It rests on no epoch, and has no place among the client's other commands."""
+        """Send a `leave_out` or `take_back`. It rests on no epoch, and follows no other command."""
         fields = fields | {"id": secrets.token_hex(8), "epoch": 0, "experiment": self.experiment}
         return self._post(checked(fields, Command, "command"), time.monotonic() + timeout_s)
 
