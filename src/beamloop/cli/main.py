@@ -33,7 +33,7 @@ GROUPS = {
     "To run a beamline": ("init", "experiment", "cluster", "calibrate", "up", "node", "gateway", "pv"),
     "To test it": ("drill", "simulate"),
 }
-PYTHON_NAMES = {"try": "trial"}  # For a command whose name is a keyword.
+PYTHON_NAMES = {"try": "trial", "leave-out": "leave_out"}  # Where a command's name cannot be a module's.
 
 
 def _print_version(asked: bool) -> None:
@@ -62,7 +62,7 @@ def main(arguments: list[str] | None = None) -> None:
     )
     groups = {name: title for title, names in GROUPS.items() for name in names}
     for name in [name for name in groups if name in arguments[:1]] or groups:
-        module = PYTHON_NAMES.get(name, name.replace("-", "_"))
+        module = PYTHON_NAMES.get(name, name)
         command = getattr(import_module(f"beamloop.cli.{module}"), module)
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, rich_help_panel=groups[name])
