@@ -1,7 +1,5 @@
 """Leaving out a stretch, through the command line, the client and the export. On real processes."""
 
-import json
-
 import pytest
 
 import beamloop
