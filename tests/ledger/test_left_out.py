@@ -32,7 +32,7 @@ def test_it_outlasts_a_failover_and_a_lost_store_and_can_be_taken_back():
     async def story(shift):
         await shift.moves(1, 3)
         (first, second), _ = await at_rest(shift)
-        shift._detector.stop = lambda: None  # A second stop would move the end, and expose all frames between.
+        shift._detector.stop = lambda: None  # A second stop would expose all frames since the first.
         for _ in range(2):  # A retry makes no second one.
             assert (await send(shift, "a", leave_out=LeaveOut((0,), "nozzle clogged"))).status == "accepted"
         assert await crystals(shift) == second.remote.indexed
