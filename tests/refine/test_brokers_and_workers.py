@@ -247,8 +247,9 @@ def test_a_new_epoch_takes_back_the_slots_of_slow_backfill_which_is_then_done_ag
     site.assert_true_answers(range(64))
 
 
-def test_demoted_hits_make_way_wherever_they_wait():
-    site = Site(workers=1, cost_s=0.01)
+@pytest.mark.parametrize("seed", range(12))
+def test_demoted_hits_make_way_wherever_they_wait(seed):
+    site = Site(workers=1, cost_s=0.01, seed=seed)
 
     async def story():
         site.submit(range(10), Priority.URGENT)

@@ -62,6 +62,8 @@ class Intake:
         self._changed = changed
         self._round_trips_s: dict[Connection, float] = {}
         self._unsent: defaultdict[tuple[Connection, int], list[Answer]] = defaultdict(list)
+        self._sending: asyncio.TimerHandle | None = None  # For the unsent answer that is due first.
+        self._due_at = float("inf")
 
     async def take_from(self, address: str) -> None:
         """One session. It ends only by an error."""
@@ -77,10 +79,13 @@ class Intake:
                 self._changed()
 
     def answer(self, job: Job, answer: Answer) -> None:
-        if not self._unsent:
-            least_s = LEAST_GATHER_S if job.priority == Priority.URGENT else UNHURRIED_GATHER_S
-            gather_s = min(max(GATHER_COSTS * answer.held_s, least_s), LONGEST_GATHER_S)
-            asyncio.get_running_loop().call_later(gather_s, self._send_answers)
+        loop = asyncio.get_running_loop()
+        least_s = LEAST_GATHER_S if job.priority == Priority.URGENT else UNHURRIED_GATHER_S
+        due_at = loop.time() + min(max(GATHER_COSTS * answer.held_s, least_s), LONGEST_GATHER_S)
+        if due_at < self._due_at:
+            if self._sending:
+                self._sending.cancel()
+            self._sending, self._due_at = loop.call_at(due_at, self._send_answers), due_at
         for giver in job.givers:
             self._unsent[giver, job.hit.run].append(answer)
 
@@ -94,6 +99,7 @@ class Intake:
         for (giver, run), answers in self._unsent.items():
             giver.send(*pack_answers(run, answers))
         self._unsent.clear()
+        self._due_at = float("inf")
 
     async def _offer(self, giver: Connection) -> None:
         sent = None
