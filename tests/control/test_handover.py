@@ -210,3 +210,26 @@ def test_of_two_agents_that_lack_motor_records_the_one_that_lacks_fewer_is_activ
         assert await term(bench) == before + handovers
 
     bench.run(story)
+
+
+@EITHER_PATH
+def test_agents_that_cannot_reach_each_other_compare_their_paths_through_the_store(peers):
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(2)
+        (active, standby), before = await agents(bench), await term(bench)
+        bench.world.partition([active], [standby])
+        for blind_s in (1.3, 2.15, 7.4):
+            cuts = bench.world.partition([active, standby], peers)
+            await asyncio.sleep(blind_s)
+            bench.world.heal(cuts)
+            await asyncio.sleep(4)
+        assert await term(bench) == before
+        bench.world.partition([active], peers)
+        await asyncio.sleep(3)
+        assert await bench.active_agent() == standby and age_s(bench) < 0.2
+        await asyncio.sleep(10)
+        assert await term(bench) == before + 1
+
+    bench.run(story)

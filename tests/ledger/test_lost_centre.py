@@ -36,3 +36,19 @@ def test_the_lease_moves_once_when_the_leader_loses_the_centre_and_stays_when_al
         world.heal(cuts)
 
     Shift(1, story).play()
+
+
+def test_the_lease_moves_though_the_leader_cannot_reach_its_standby_either():
+    async def story(shift):
+        world, store = shift.world, open_store(shift.world.host("scientist"), shift.cluster)
+        await asyncio.sleep(1)
+        first = holder_in(await store.get("lease/ledger"))
+        others = [it.name for it in shift.cluster.nodes("ledger") if it.name != first.node]
+        cuts = world.partition([first.node], [*world.link.remote, *others])
+        for seconds in (3, 5):
+            await asyncio.sleep(seconds)
+            holder = holder_in(await store.get("lease/ledger"))
+            assert holder.node in others and holder.term == first.term + 1
+        world.heal(cuts)
+
+    Shift(1, story).play()

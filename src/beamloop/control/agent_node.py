@@ -100,7 +100,14 @@ class Agent:
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
             if self._rivals:
                 tasks.create_task(self._paths.run())
-            await lead(self._host, self._store, LEASE, self._serve, self._cluster.nodes("agent"))
+            await lead(
+                self._host,
+                self._store,
+                LEASE,
+                self._serve,
+                self._cluster.nodes("agent"),
+                is_failing=self._handover.is_cut_off,
+            )
 
     async def _serve(self, lease: Lease) -> None:
         await self._handover.work_while_fittest(lease, self._work(lease), self._devices.has_move_in_flight)

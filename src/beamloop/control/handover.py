@@ -1,7 +1,9 @@
 """When the holder of a lease hands it to a standby that is fitter for the work. Agents and ledgers share the rule.
 
 The holder decides, and asks the others only while it lacks something itself. Equals never hand over, so the lease
-stays where it is when all have the same fault. Safety never rests on an answer, and a silent node is left out.
+stays where it is when all have the same fault. Safety never rests on an answer.
+
+A holder that lacks a path and cannot ask every standby writes its fitness into the lease. They then apply the same rule.
 """
 
 import asyncio
@@ -10,9 +12,10 @@ from collections.abc import Callable, Coroutine, Sequence, Sized
 from contextlib import suppress
 from typing import Any, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
-from beamloop.control.lease import Lease
+from beamloop.control.lease import Holder, Lease
 from beamloop.errors import BeamloopError
 from beamloop.model.results import STALE_AFTER_S
 from beamloop.net.calls import Caller, Router, expect
@@ -70,7 +73,8 @@ class Handover:
         self._callers = [Caller(host, address) for address in addresses]
         self._edge_nodes = edge_nodes
         self._fitness = fitness
-        self._may_lag_until = host.now()
+        self._may_lag_until = self._equal_at = self._looked_at = host.now()
+        self._all_answered = True
 
     def register(self, router: Router) -> None:
         async def fitness(_: AskFitness, __: memoryview) -> Fitness:
@@ -89,12 +93,27 @@ class Handover:
 
         While `must_stay` is true, a lost path causes no handover.
         """
+
+        def told() -> bytes:
+            if self._all_answered or all((own := self._own()).paths) or must_stay():
+                return b""
+            return msgspec.json.encode(own)
+
+        lease.fitness, self._all_answered = told, True
         async with asyncio.TaskGroup() as tasks:
             working = tasks.create_task(work)
             fitter = await self._until_one_is_fitter(must_stay)
             log.warning("standing down, since %s %s", fitter.name, fitter.reason)
             working.cancel()
         await lease.release(fitter.name)
+
+    async def is_cut_off(self, holder: Holder) -> bool:
+        """For `lease.lead`: whether the holder has said for a while that it lacks a path which this standby has."""
+        now, theirs = self._host.now(), holder.fitness and msgspec.json.decode(holder.fitness, type=Fitness)
+        if not (theirs and _better_connected(theirs, [self._own()])) or now > self._looked_at + PATIENCE_S:
+            self._equal_at = now
+        self._looked_at = now
+        return now >= self._equal_at + PATH_MISSED_FOR_S
 
     async def _until_one_is_fitter(self, must_stay: Callable[[], bool]) -> _Fitter:
         lagging_looks = cut_off_looks = 0
@@ -117,8 +136,11 @@ class Handover:
     async def _others_if_unfit(self) -> list[Fitness]:
         own = self._own()
         if all(own.paths) and own.sight == len(self._edge_nodes) and own.age_s <= LAGGING_S:
+            self._all_answered = True
             return []
-        return [expect(packet, Fitness) for packet in await self._ask(AskFitness(), Fitness)]
+        answers = await self._ask(AskFitness(), Fitness)
+        self._all_answered = len(answers) == len(self._callers)
+        return [expect(packet, Fitness) for packet in answers]
 
     def _own(self) -> Fitness:
         stood_down = self._host.now() < self._may_lag_until

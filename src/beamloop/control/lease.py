@@ -42,11 +42,12 @@ class Deposed(BeamloopError):
     """Another node holds the lease now. The commit took no effect."""
 
 
-class Holder(msgspec.Struct, frozen=True):
+class Holder(msgspec.Struct, frozen=True, omit_defaults=True):
     node: str
     term: int
     token: int  # Drawn at each takeover, so that no two tenures look alike.
     beat: int
+    fitness: bytes = b""  # For standbys that it cannot ask: see `handover`.
 
 
 def holder_in(entry: bytes) -> Holder:
@@ -80,6 +81,7 @@ def restored_between(earlier_term: int, term: int) -> bool:
 class Lease:
     def __init__(self, host: Host, store: Store, name: str, holder: Holder) -> None:
         self.term = holder.term  # Higher than that of every earlier holder.
+        self.fitness: Callable[[], bytes] = bytes  # Each commit tells it.
         self._host = host
         self._store = store
         self._key = PREFIX + name
@@ -123,7 +125,9 @@ class Lease:
                 if self._holder.node != self._host.name:
                     raise Deposed(f"{self._host.name} has released {self._key}.")
                 self._beat, sent_at = self._beat + 1, self._host.now()
-                renewed = msgspec.structs.replace(self._holder, node=node, beat=self._beat)
+                renewed = msgspec.structs.replace(
+                    self._holder, node=node, beat=self._beat, fitness=self.fitness()
+                )
                 expected = {self._key: msgspec.json.encode(self._holder)}
                 if await self._store.commit(expected, {**writes, self._key: msgspec.json.encode(renewed)}):
                     self._holder, self._renewed_at = renewed, sent_at

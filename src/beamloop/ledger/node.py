@@ -20,7 +20,7 @@ from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.handover import Fitness
-from beamloop.control.lease import lead
+from beamloop.control.lease import Holder, lead
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
@@ -243,8 +243,11 @@ class Ledger:
             while not accounts.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = True
-            serve, is_failing = self._tenure.serve, self._tenure.watch.is_failing
+            serve, is_failing = self._tenure.serve, self._is_failing
             await lead(host, self._store, LEASE, serve, self._ledgers, MOST_PATIENCE_S, is_failing)
+
+    async def _is_failing(self, holder: Holder) -> bool:
+        return await self._rivals.is_cut_off(holder) or await self._tenure.watch.is_failing(holder)
 
     async def _keep_advising(self) -> None:
         accounts = self._accounts
