@@ -29,3 +29,8 @@ On real processes, in network namespaces with etcd, on four shared cores, one ru
 
 Each agent of several sends about 25 small requests a second, and 5 more for each PV. When a path returns to all, a standby that reconnects over 1 s
 sooner gets the lease, once. A holder that cannot reach the standby keeps the lease.
+
+## A holder that cannot ask its standby
+
+It kept its lease. Releasing it on suspicion would flap when all have lost the path, so it now writes its fitness into the lease, which standbys poll anyway.
+In virtual time the standby has taken over within 3 s, and nobody does when all lose the path for 1.3 to 7.4 s.

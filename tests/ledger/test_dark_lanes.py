@@ -8,6 +8,7 @@ import pytest
 
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
+from beamloop.storage.client import LogClient
 from tests.ledger import hutch
 from tests.ledger.hutch import BLOCK, Hutch
 
@@ -146,4 +147,16 @@ def test_a_lane_with_a_small_share_is_named_within_five_seconds(site, after_s):
         assert all(seen[19:]) and all("from lane 1 has" in alarm for alarm in seen if alarm)
 
     site.weights = [5, 1, 4, 4]
+    site.run(story)
+
+
+def test_a_dead_lanes_late_block_does_not_put_the_alarm_off(site):
+    async def story():
+        await asyncio.sleep(4)
+        late = hutch.frame_records(np.arange(BLOCK) + 20 * BLOCK)
+        site.dead = {int(late.rows["lane"][0])}
+        await asyncio.sleep(6)
+        await LogClient(site.host, site.cluster.nodes("edge")).save(late)
+        assert all(await alarms_during(site, 3))
+
     site.run(story)

@@ -3,7 +3,7 @@
 The holder decides, and asks the others only while it lacks something itself. Equals never hand over, so the lease
 stays where it is when all have the same fault. Safety never rests on an answer.
 
-A holder that lacks a path and cannot ask every standby writes its fitness into the lease. They then apply the same rule.
+A holder that lacks a path and cannot ask every standby writes its fitness into the lease. They then decide.
 """
 
 import asyncio

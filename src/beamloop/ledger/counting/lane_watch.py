@@ -3,14 +3,15 @@
 Silence alone says nothing, since lanes may be uneven, idle or no longer used. A lane is *dark* only if it has been
 silent for much longer than it usually is, and if the absent frames have risen since by at least half its share.
 After 3.5 s the silence is long enough for a busy lane, and for one that alone accounts for all absent frames.
-Time counts only while the map grows.
+Time counts only while the map grows, and only a lane's newest frame ends its silence.
 """
 
 import math
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import groupby, pairwise
+from operator import itemgetter
 
 import numpy as np
 
@@ -36,6 +37,7 @@ MOST_NAMED = 8
 class _Lane:
     heard_at: int  # A look.
     steady_from: int  # The look since which it has not been silent for long.
+    newest: tuple[int, int] = (-1, -1)  # A run, and a frame's number.
     frames: float = 0.0  # Decaying, as is the sum over all lanes.
     share: float = 0.0  # Of all frames, when it was last heard.
     absent_before: float = 0.0  # The share of all frames that was absent then, unless through this lane.
@@ -59,14 +61,14 @@ class _Lane:
 class LaneWatch:
     def __init__(self) -> None:
         self._lanes: dict[int, _Lane] = {}
-        self._arrived: list[Table] = []  # The lane of each row since the last look.
+        self._arrived: list[tuple[int, Table, Table]] = []  # Since the last look: a run, lanes and frames.
         self._frontiers: deque[Place] = deque(maxlen=MEMORY_LOOKS)  # The end of the map at the last looks.
         self._looks = 0
         self._dark: dict[int, float] = {}  # By lane, the share of all frames that is absent since its last.
 
     def note(self, records: Records) -> None:
         if records.kind in FRAME_KINDS:
-            self._arrived.append(records.rows["lane"].copy())
+            self._arrived.append((records.run, records.rows["lane"].copy(), records.rows["frame"].astype(np.int64)))
 
     def look(self, books: Sequence[EpochEntries], *, caught_up: bool) -> None:
         """Call it every `LOOK_EVERY_S`. A ledger that has not `caught_up` cannot tell what is absent."""
@@ -119,12 +121,19 @@ class LaneWatch:
     def _hear(self, books: Sequence[EpochEntries]) -> None:
         if not self._arrived:
             return
-        counts, self._arrived = np.bincount(np.concatenate(self._arrived)), []
-        heard = np.flatnonzero(counts).tolist()
+        newest: dict[int, tuple[int, int]] = {}
+        counts = np.bincount(np.concatenate([lanes for _, lanes, _ in self._arrived]))
+        for run, parts in groupby(sorted(self._arrived, key=itemgetter(0)), itemgetter(0)):
+            _, lanes, frames = zip(*parts, strict=True)
+            np.maximum.at(highest := np.full(len(counts), -1), np.concatenate(lanes), np.concatenate(frames))
+            newest |= {n: (run, int(highest[n])) for n in np.flatnonzero(highest >= 0).tolist()}
+        self._arrived = []
+        heard = [n for n, it in newest.items() if n not in self._lanes or it > self._lanes[n].newest]
         for lane in self._lanes.values():
             lane.frames *= 1 - 1 / MEMORY_LOOKS
         for number in heard:
             lane = self._lanes.setdefault(number, _Lane(self._looks, self._looks))
+            lane.newest = min(newest[number], self._frontiers[-1])  # A stray number must not hide later frames.
             lane.frames += int(counts[number])
             if (gap := self._looks - lane.heard_at) and number not in self._dark:
                 lane.learn(gap)
