@@ -68,7 +68,9 @@ class LaneWatch:
 
     def note(self, records: Records) -> None:
         if records.kind in FRAME_KINDS:
-            self._arrived.append((records.run, records.rows["lane"].copy(), records.rows["frame"].astype(np.int64)))
+            self._arrived.append(
+                (records.run, records.rows["lane"].copy(), records.rows["frame"].astype(np.int64))
+            )
 
     def look(self, books: Sequence[EpochEntries], *, caught_up: bool) -> None:
         """Call it every `LOOK_EVERY_S`. A ledger that has not `caught_up` cannot tell what is absent."""
@@ -133,7 +135,9 @@ class LaneWatch:
             lane.frames *= 1 - 1 / MEMORY_LOOKS
         for number in heard:
             lane = self._lanes.setdefault(number, _Lane(self._looks, self._looks))
-            lane.newest = min(newest[number], self._frontiers[-1])  # A stray number must not hide later frames.
+            lane.newest = min(
+                newest[number], self._frontiers[-1]
+            )  # A stray number must not hide later frames.
             lane.frames += int(counts[number])
             if (gap := self._looks - lane.heard_at) and number not in self._dark:
                 lane.learn(gap)
