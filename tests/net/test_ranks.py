@@ -82,13 +82,14 @@ def test_only_the_files_of_the_hutch_can_steer(tmp_path, dialler, listener, coun
 
 FROM_WORKERS = """
 Abandon AskJobPiece AskPredictionJob Health HealthRequest OfferSlots Predicted PredictionJob Rerank Work
-WorkCredit WorkCreditSeen WorkDone
+WorkCredit WorkCreditSeen WorkDone IntegrateHits IntegratedHits OfferIntegration
 """
 FROM_THE_CENTRE = """
 AskEarlier AskEarlierLists AskHoldings AskKept AskMembers AskPulse AskRange AskSizes BatchSaved BatchSizes
 CopyFromArchive EarlierBatches EarlierHeld EarlierStock EarlierTaken FetchBatches FetchTables Fetched
 FollowLog Followed Holdings InRange JoinedTables OpenEarlierArchive Probe PullBatches Pulled Pulse StoreRead
 Echo OpenReports ReportSeen TellEarlierArchive _WithBatches
+AskEpochLayout AskIndexedCounts AskIndexedFrames AskMergePlans EpochLayout MergePlans MergedFigures
 """
 
 

@@ -13,6 +13,7 @@ from beamloop.api.display import add_display_routes, add_insight_routes
 from beamloop.api.documents import Problem
 from beamloop.api.live.viewer import LiveViewer, add_live_routes
 from beamloop.api.metrics import add_metrics
+from beamloop.api.quality import add_quality_routes
 from beamloop.api.routes import add_command_routes, add_result_routes
 from beamloop.api.schema import Routes, as_json, problem
 from beamloop.api.services import Services
@@ -33,6 +34,7 @@ def make_app(services: Services, trials: Trials, live: LiveViewer) -> FastAPI:
     add_insight_routes(routes, services, live)
     add_live_routes(routes, live)
     add_completeness_routes(routes, services)
+    add_quality_routes(routes, services)
     add_user_metric_routes(routes, services)
     add_metrics(app, services)
     add_dashboard(app)

@@ -12,6 +12,7 @@ from beamloop.api.services import Services
 from beamloop.api.wording.completeness_wording import Worded, worded
 from beamloop.errors import InputError
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery
 from beamloop.model.completeness import Aim
 
 _REFUSALS = {
@@ -23,7 +24,7 @@ _REFUSALS = {
 }
 
 
-def _check(aim: Aim) -> None:
+def check_aim(aim: Aim) -> None:
     """Raises `InputError` for the first value that lies outside the limits of `Aim`."""
     for name, refusal in _REFUSALS.items():
         try:
@@ -37,7 +38,8 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
 
     async def encoded(epoch: int, aim: Aim) -> bytes:
         answer = await services.ask_ledger(CompletenessQuery(epoch, aim), CompletenessAnswer)
-        return msgspec.json.encode(worded(answer.completeness))
+        merged = await services.ask_ledger(QualityQuery(epoch, aim), QualityAnswer)
+        return msgspec.json.encode(worded(answer.completeness, merged.report))
 
     @routes.get("/epochs/{n}/completeness", Worded)
     async def completeness(
@@ -51,9 +53,10 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
     ) -> Response:
         """The completeness and multiplicity that the orientations of this epoch's data set predict.
 
+        Whether that is enough goes by the merged intensities, once there are any.
         It answers at once with the last prediction and its age. Asking has a new one made, so ask again.
         """
         aim = Aim(tag, space_group, resolution_a, completeness, multiplicity, half_width)
-        _check(aim)
+        check_aim(aim)
         await known_epoch(services, n)
         return as_json(msgspec.Raw(await recent.get((n, aim), partial(encoded, n, aim))))

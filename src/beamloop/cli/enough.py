@@ -80,5 +80,5 @@ def _show(answer: "Worded") -> None:
                 f"{shell.multiplicity:,.1f}",
             )
         show(table)
-    for note in (*answer.notes, ""):
+    for note in (*answer.notes, *(answer.merged.notes if answer.merged else ()), ""):
         show(plain(note))

@@ -27,6 +27,7 @@ GROUPS = {
         "compare",
         "enough",
         "leave-out",
+        "quality",
         "export",
         "audit",
     ),

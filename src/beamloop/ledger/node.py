@@ -44,6 +44,7 @@ from beamloop.ledger.publishing import published
 from beamloop.ledger.publishing.ledger_leader import LedgerLeader
 from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
+from beamloop.ledger.quality.service import QualityService
 from beamloop.ledger.queries.glimpses import Glimpses
 from beamloop.ledger.queries.live_frames import LiveFrames
 from beamloop.ledger.queries.query_server import QueryServer
@@ -193,6 +194,7 @@ class Ledger:
         self._live = LiveFrames(host, cluster, accounts, self._glimpses.last_second)
         accounts.for_viewers += [self._glimpses.note, self._live.note]
         self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
+        self._quality = QualityService(host, cluster, accounts, lambda: tenure.active)
         self._indexing = IndexingWatch()
         self._paths = LargePacketWatch(host, node, [it for it in cluster.node if it.role not in REMOTE_ROLES])
         self._ready = False  # It has caught up with the edge logs at some time.
@@ -206,6 +208,7 @@ class Ledger:
         self._glimpses.register(router)
         self._live.register(router)
         self._completeness.register(router)
+        self._quality.register(router)
         self._keeper.register(router)
         self._rivals.register(router)
         router.session(OfferSlots, self._dispatcher.serve)

@@ -40,6 +40,11 @@ class Background:
             with suppress(TimeoutError):  # On a full machine it may not even get the time to end.
                 await asyncio.wait_for(self._child.dismiss(), 1.0)
 
+    @property
+    def has_ended(self) -> bool:
+        """Whether the next call would find a new child in place of an earlier one."""
+        return self._child is not None and not self._child.alive
+
     async def run(self, function: Callable[..., T], *arguments: Any) -> T:
         """`function` must be importable by its name. Cancelling the call ends the child."""
         request = pickle.dumps((function, arguments))

@@ -1,6 +1,6 @@
 """A broker: it dials every ledger for work, and shares that among the workers that dial it.
 
-It keeps nothing on disk. Whatever it held when it died is still in the ledger's backlog.
+It keeps nothing that it needs after a restart. Whatever it held when it died is still in the ledger's backlog.
 """
 
 import asyncio
@@ -26,13 +26,16 @@ from beamloop.refine.protocol import (
     WorkDone,
     unpack_answers,
 )
+from beamloop.refine.quality.merger import Merger
+from beamloop.refine.quality.protocol import OfferIntegration
 from beamloop.refine.roster import Roster
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
-    broker = _BrokerNode(host)
+    broker, merger = _BrokerNode(host), Merger(host, cluster)
     router = Router()
     router.session(OfferSlots, broker.serve_worker)
+    router.session(OfferIntegration, merger.workers.serve)
     answer_health(router, broker.health)
     async with host.listen(node.address, router), Background() as background, asyncio.TaskGroup() as tasks:
         for ledger in cluster.nodes("ledger"):
@@ -40,6 +43,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
             tasks.create_task(keep_trying(partial(take_jobs, host, ledger.address, background.run)))
         tasks.create_task(keep_reporting(host, node, cluster.nodes("ledger"), broker.health))
         tasks.create_task(broker.keep_hedging())
+        tasks.create_task(merger.run())
         await broker.keep_dealing()
 
 

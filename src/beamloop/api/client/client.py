@@ -19,10 +19,12 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from beamloop.api.client.command_sender import RETRY_PAUSE_S, CommandSender, checked
+from beamloop.api.client.quality_client import merged, mtz_file
 from beamloop.api.client.transport import Transport, decoded
 from beamloop.api.client.trial_client import attend
 from beamloop.api.held import Held, StreamClock, aged
 from beamloop.api.wording.completeness_wording import Worded
+from beamloop.api.wording.quality_wording import WordedMerge
 from beamloop.api.wording.wording import METRIC_NAMES
 from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
@@ -41,6 +43,11 @@ T = TypeVar("T")
 DECIDED_WITHIN_S = 10.0
 STALE_REPEAT_S = 1.0
 REINDEXING_POLL_S = 0.5
+
+
+def _check_keywords(aim: Mapping[str, object]) -> None:
+    if unknown := aim.keys() - Aim.__struct_fields__:
+        raise InputError(f"{min(unknown)} is not one of {', '.join(Aim.__struct_fields__)}.")
 
 
 def connect(
@@ -120,20 +127,40 @@ class Client:
     ) -> Worded:
         """Have we enough of this epoch's sample? The keywords are the fields of `model.completeness.Aim`.
 
-        It waits for a prediction that is no older than the call. After `wait_s`, it gives the last one.
+        It waits for a prediction that is no older than the call, and for the merge of what is indexed by now.
+        After `wait_s`, it gives the last ones.
         """
-        if unknown := aim.keys() - Aim.__struct_fields__:
-            raise InputError(f"{min(unknown)} is not one of {', '.join(Aim.__struct_fields__)}.")
+        _check_keywords(aim)
         query = urlencode({name: value for name, value in aim.items() if value is not None})
         path = f"epochs/{self._newest().epoch if epoch is None else epoch}/completeness?{query}"
-        began_s = time.monotonic()
+        began_s, indexed = time.monotonic(), None
         while True:
             answer: Worded = self.get(path, Worded)
             waited_s = time.monotonic() - began_s
             fresh = answer.age_s is not None and answer.age_s <= waited_s + 0.2
-            if fresh or waited_s >= wait_s or answer.state != "working":
+            merge = answer.merged
+            indexed = merge.indexed if merge and indexed is None else indexed
+            is_merging = merge and merge.state == "working" and merge.dealt_with < (indexed or 0)
+            if waited_s >= wait_s or ((fresh or answer.state != "working") and not is_merging):
                 return answer
             time.sleep(0.2)
+
+    def quality(
+        self, epoch: int | None = None, *, wait_s: float = 60, **aim: float | str | None
+    ) -> WordedMerge:
+        """The merge of this epoch's data set. The keywords are those of `completeness`.
+
+        It waits for figures that cover what is indexed by now. After `wait_s`, it gives the last ones.
+        """
+        _check_keywords(aim)
+        return merged(self._transport, self._newest().epoch if epoch is None else epoch, wait_s, **aim)
+
+    def mtz(
+        self, epoch: int | None = None, *, wait_s: float = 60, tag: str = "", space_group: str = ""
+    ) -> bytes:
+        """That merge as the content of an MTZ file. Raises `InputError` if nothing is merged within `wait_s`."""
+        number = self._newest().epoch if epoch is None else epoch
+        return mtz_file(self._transport, number, wait_s, tag, space_group)
 
     def user_metrics(self, *epochs: int) -> dict[str, UserMetric]:
         """Your own metrics by name, with their means in these epochs, or in all."""

@@ -2,8 +2,10 @@
 
 from msgspec.structs import asdict
 
+from beamloop.api.wording.quality_wording import WordedMerge, worded_merge
 from beamloop.api.wording.wording import setting_text
 from beamloop.model.completeness import Completeness, Prediction, State
+from beamloop.model.quality import USEFUL_CC_HALF, MergeReport, Quality
 
 _STATES: dict[State, str] = {
     "current": "",
@@ -21,14 +23,20 @@ class Worded(Completeness, frozen=True, kw_only=True):
 
     headline: str
     notes: list[str]
+    merged: WordedMerge | None = None  # If it has figures, they decide, and not `predicted.outlook`.
 
 
-def worded(it: Completeness) -> Worded:
+def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
+    merged = report and worded_merge(report)
     if (predicted := it.predicted) is None:
-        return Worded(**asdict(it), headline=f"No prediction. {it.reason or _STATES[it.state]}", notes=[])
+        headline = f"No prediction. {it.reason or _STATES[it.state]}"
+        return Worded(**asdict(it), headline=headline, notes=[], merged=merged)
+    figures = merged.figures if merged else None
     aim, overall = it.aim, predicted.overall
     headline = (
-        f"{_answer(it, predicted)} Predicted: {overall.completeness:.1%} complete to {overall.high_a:.2f} Å, "
+        (_merged_answer(it, predicted, figures) if figures else _answer(it, predicted))
+        + f" {merged.headline if merged else ''}" * bool(figures)
+        + f" Predicted: {overall.completeness:.1%} complete to {overall.high_a:.2f} Å, "
         f"multiplicity {overall.multiplicity:,.1f}."
     )
     sampled = predicted.crystals_used < predicted.crystals
@@ -38,10 +46,12 @@ def worded(it: Completeness) -> Worded:
         bool(it.knobs) and f"Only the frames at {setting_text(it.knobs)} count.",
         f"Enough means {100 * aim.completeness:g}% and a multiplicity of {aim.multiplicity:g} in every shell."
         + (" The resolution is the crystals' median." if aim.resolution_a is None else ""),
-        f"It rests on the orientations of {predicted.crystals:,} crystals"
+        figures and f"Every shell must also have a CC1/2 of {USEFUL_CC_HALF:g}, to {figures.aimed_resolution_a:.2f} Å.",
+        figures is None and "Nothing is integrated yet, so this is only a prediction: the data may still be poor.",
+        f"The prediction rests on the orientations of {predicted.crystals:,} crystals"
         + (f", by a sample of {predicted.crystals_used:,}" if sampled else "")
         + f", each to its own resolution and within {predicted.half_width:g} /Å of the Ewald sphere. "
-        "Nothing is integrated, and every observation is partial.",
+        "Every observation is partial.",
         f"No space group was given, so the Laue class {predicted.symmetry} is assumed, the lowest for this lattice."
         if predicted.symmetry_assumed
         else f"The space group is {predicted.symmetry}, and Friedel mates are merged.",
@@ -49,7 +59,15 @@ def worded(it: Completeness) -> Worded:
         and f"Each crystal can then be indexed in {predicted.indexing_choices} ways. "
         "The figures assume that merging will tell them apart.",
     ]
-    return Worded(**asdict(it), headline=headline, notes=[note for note in notes if note])
+    return Worded(**asdict(it), headline=headline, notes=[note for note in notes if note], merged=merged)
+
+
+def _merged_answer(it: Completeness, predicted: Prediction, figures: Quality) -> str:
+    if figures.is_enough:
+        return "Enough."
+    if (by_orientations := _answer(it, predicted)).startswith("Enough"):
+        return "Not enough: the orientations would do, but the merged intensities do not meet the aim yet."
+    return by_orientations
 
 
 def _answer(it: Completeness, predicted: Prediction) -> str:

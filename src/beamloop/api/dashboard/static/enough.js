@@ -2,6 +2,7 @@
 
 import { BLUE, axis, draw, showEmpty } from "./charts.js";
 import { byId, count, element, onChoice, percent, setText } from "./page.js";
+import { clearMerge, showMerge } from "./quality.js";
 import { followChoice, get } from "./server.js";
 
 const TONES = { enough: "better", rising: "", unknown: "", levelled_off: "mixed", out_of_reach: "mixed" };
@@ -19,15 +20,19 @@ export function setUpEnough(newestEpoch, cards) {
     byId("enough-shells").replaceChildren();
     byId("enough-notes").replaceChildren();
     showEmpty(byId("enough-growth"), "");
+    clearMerge("");
   }
   function load() {
     const epoch = samples.value ? [...cards.keys()].findLast((number) => sampleOf(number) === samples.value) : newestEpoch();
     return get(`epochs/${epoch}/completeness?tag=${encodeURIComponent(tags.value)}&${aim}`).catch((error) => ({ headline: error.message }));
   }
-  function show({ headline, notes, predicted, tags: known = [] }) {
+  function show({ headline, notes, predicted, merged, tags: known = [] }) {
     offer(tags, known);
-    if (!predicted) return clear(headline);
-    setText("enough-answer", headline, TONES[predicted.outlook]);
+    if (!predicted) clear(headline);
+    if (merged) showMerge(merged);
+    if (!predicted) return;
+    const outlook = merged?.figures?.is_enough ? "enough" : merged?.figures && predicted.outlook === "enough" ? "rising" : predicted.outlook;
+    setText("enough-answer", headline, TONES[outlook]);
     byId("enough-notes").replaceChildren(...notes.map((note) => element("div", {}, note)));
     showShells(predicted);
     showGrowth(predicted.growth);

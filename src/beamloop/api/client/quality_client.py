@@ -1,0 +1,36 @@
+"""The client's waiting for a merge."""
+
+import time
+from urllib.parse import urlencode
+
+from beamloop.api.client.transport import Transport, decoded, refusal
+from beamloop.api.wording.quality_wording import WordedMerge
+from beamloop.errors import InputError, Unreachable
+
+_POLL_S = 0.3
+
+
+def merged(transport: Transport, epoch: int, wait_s: float, **query: float | str | None) -> WordedMerge:
+    """The first figures that cover what was indexed at the call, or the last ones after `wait_s` seconds."""
+    path = f"epochs/{epoch}/quality?{urlencode({k: v for k, v in query.items() if v is not None})}"
+    began_s, indexed = time.monotonic(), None
+    while True:
+        answer = decoded(transport.request(f"/api/v1/{path}"), WordedMerge)
+        indexed, waited_s = answer.indexed if indexed is None else indexed, time.monotonic() - began_s
+        if answer.state != "working" or answer.dealt_with >= indexed or waited_s >= wait_s:
+            return answer
+        time.sleep(_POLL_S)
+
+
+def mtz_file(transport: Transport, epoch: int, wait_s: float, tag: str, space_group: str) -> bytes:
+    """Raises `InputError` if nothing is merged within `wait_s` seconds, or no file can be made of it."""
+    report = merged(transport, epoch, wait_s, tag=tag, space_group=space_group, mtz="true")
+    if report.figures is None:
+        raise InputError(report.headline)
+    query = urlencode({"tag": tag, "space_group": space_group})
+    answer = transport.request(f"/api/v1/epochs/{epoch}/merged.mtz?{query}")
+    if answer.status == 202:
+        raise Unreachable("The merge has just begun again. Try again.")
+    if answer.status != 200:
+        raise refusal(answer)
+    return answer.body

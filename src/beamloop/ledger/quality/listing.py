@@ -1,0 +1,58 @@
+"""Tells brokers which frames of an epoch are indexed, and where they are stored. The ledger reads no pixels."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from beamloop.errors import Refused
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.frame_classifier import distance_of
+from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.queries.guard import guarded
+from beamloop.model.records import Status
+from beamloop.net.calls import Answer, Done, Router
+from beamloop.refine.quality import protocol
+
+
+class Listing:
+    def __init__(self, accounts: LedgerState, book: Callable[[int], EpochEntries]) -> None:
+        """`book` gives an epoch's entries, or raises `Refused`."""
+        self._accounts, self._book = accounts, book
+
+    def register(self, router: Router) -> None:
+        router.call(protocol.AskEpochLayout, guarded(self._layout))
+        router.call(protocol.AskIndexedCounts, guarded(self._counts))
+        router.call(protocol.AskIndexedFrames, guarded(self._frames))
+
+    def _book_of(self, epoch: protocol.EpochVersion) -> EpochEntries:
+        book = self._book(epoch.number)
+        if book.sparse or (book.epoch.run, book.epoch.indexing.version) != (epoch.run, epoch.version):
+            raise Refused("That epoch has changed.")
+        return book
+
+    async def _layout(self, ask: protocol.AskEpochLayout, _: memoryview) -> protocol.EpochLayout:
+        reader, epoch = self._accounts.tally.reader, self._book_of(ask.epoch).epoch
+        geometry = reader.geometry_text(epoch) or reader.geometry_of(epoch).text()
+        return protocol.EpochLayout(
+            geometry, distance_of(epoch), reader.cell_of(epoch), reader.overruled_ev(epoch)
+        )
+
+    async def _counts(self, ask: protocol.AskIndexedCounts, _: memoryview) -> Answer:
+        book = self._book_of(ask.epoch)
+        counts = (slices := book.slices)["indexed"] - slices["indexed_without_pixels"]
+        firsts = np.arange(0, len(counts), book.grid.window_slices)
+        return Done(), [np.add.reduceat(counts, firsts).astype("<i4")]
+
+    async def _frames(self, ask: protocol.AskIndexedFrames, _: memoryview) -> Answer:
+        if ask.window not in (book := self._book_of(ask.epoch)).windows:
+            return Done()
+        page = await book.loaded_page(ask.window)
+        self._book_of(ask.epoch)  # It may have been revised meanwhile.
+        own = np.flatnonzero(counts_as_hit(page) & ~lacks_pixels(page) & (page["status"] == Status.INDEXED))
+        listed = np.empty(len(own), protocol.LISTED)
+        for name in "checksum", "outcome_checksum", "stream", "sequence", "row":
+            listed[name] = page[name][own]
+        listed["frame"] = own + book.first_frame_of_window(ask.window)
+        listed["tag"] = np.take(ask.epoch.tags, page["tag"][own], mode="clip")
+        return Done(), [listed]

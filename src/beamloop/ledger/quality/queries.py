@@ -1,0 +1,18 @@
+"""A question for the active ledger, like those of `ledger.queries.messages`."""
+
+from beamloop.model.completeness import Aim
+from beamloop.model.quality import MergeReport
+from beamloop.net.wire import Message
+
+
+class QualityQuery(Message, frozen=True):
+    """About the data set of this epoch."""
+
+    epoch: int
+    aim: Aim
+    mtz: bool = False
+
+
+class QualityAnswer(Message, frozen=True):
+    report: MergeReport
+    mtz: bytes = b""  # Of the same merge as the report's figures.

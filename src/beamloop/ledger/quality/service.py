@@ -1,0 +1,186 @@
+"""Answers `QualityQuery` with the last figures that a broker has sent, and names the broker for each data set.
+
+A data set is merged from the first question about it. Nothing is stored: brokers tell a new ledger what they hold.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster
+from beamloop.errors import InputError, Refused
+from beamloop.ledger.completeness.crystals import progress
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.data_sets import DataSet, data_set_of
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.quality.listing import Listing
+from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery
+from beamloop.ledger.queries.guard import guarded
+from beamloop.model.quality import MergeReport, MergeState
+from beamloop.net.calls import Done, Router
+from beamloop.net.host import Host
+from beamloop.refine.quality import protocol
+from beamloop.refine.quality.protocol import MAX_DATA_SETS, EpochVersion, Figures, MergedFigures, Question
+
+MAX_QUESTIONS = 16  # Of one data set. The one that was asked longest ago is forgotten.
+WANTED_FOR_S = 10.0  # After a question was last asked.
+CENTRE_SILENT_AFTER_S = 3.0
+# A data set then goes to another broker, which must integrate it all again. So this outlasts a short break of the link.
+BROKER_GONE_AFTER_S = 10.0
+NO_ARCHIVE = (
+    'Crystals are integrated from the archive, and this cluster has none. Add nodes with role = "archive".'
+)
+
+
+@dataclass
+class _Asked:
+    at_s: float
+    answer: MergedFigures | None = None
+
+
+@dataclass
+class _Wanted:
+    epoch: int  # Any of the data set.
+    broker: str = ""
+    questions: dict[Question, _Asked] = field(default_factory=dict)
+
+
+class QualityService:
+    """One broker merges a data set. It keeps it until it is silent while another one is heard."""
+
+    def __init__(
+        self, host: Host, cluster: Cluster, accounts: LedgerState, active: Callable[[], bool]
+    ) -> None:
+        self._host, self._accounts, self._active = host, accounts, active
+        self._archives = cluster.nodes("archive")
+        self._wanted: dict[str, _Wanted] = {}  # By key. The one that was asked about longest ago comes first.
+        self._heard_at: dict[str, float] = {}  # By broker.
+        self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
+        self._began_at = host.now()
+
+    def register(self, router: Router) -> None:
+        router.call(QualityQuery, guarded(self._answer))
+        router.call(protocol.AskMergePlans, guarded(self._plans))
+        router.call(MergedFigures, self._take)
+        Listing(self._accounts, self._book).register(router)
+
+    def _require_active(self) -> None:
+        if not self._active() or self._accounts.tally.unread:
+            raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
+
+    def _book(self, epoch: int) -> EpochEntries:
+        self._require_active()
+        if not 0 <= epoch < len(books := self._accounts.tally.books):
+            raise Refused(f"The ledger does not know epoch {epoch} yet. Try again in a moment.")
+        return books[epoch]
+
+    def _data_set(self, epoch: int) -> DataSet:
+        books = [each for each in self._accounts.tally.books if not each.sparse]
+        return data_set_of(self._book(epoch), books, self._accounts.instrument)
+
+    async def _answer(self, query: QualityQuery, _: memoryview) -> QualityAnswer:
+        data_set, aim, now = self._data_set(query.epoch), query.aim, self._host.now()
+        books, book = data_set.books, self._book(query.epoch)
+        tags = _tags_of(books or [book])
+        if aim.tag and aim.tag not in tags:
+            known = ", ".join(filter(None, tags)) or "none"
+            raise InputError(f"This data set has no tag {aim.tag!r}. Its tags are: {known}.")
+        question = Question(
+            replace(aim, half_width=None), tags.index(aim.tag) if aim.tag else None, query.mtz
+        )
+        wanted = self._wanted.pop(key := repr(data_set.key), None) or _Wanted(query.epoch)
+        asked = wanted.questions.pop(question, None) or _Asked(now)
+        wanted.epoch, asked.at_s = query.epoch, now
+        wanted.questions = dict([*wanted.questions.items(), (question, asked)][-MAX_QUESTIONS:])
+        self._wanted = dict([*self._wanted.items(), (key, wanted)][-MAX_DATA_SETS:])
+
+        epochs, answer = _epochs_of(books), asked.answer
+        if answer and not {it for it, _ in answer.epochs} <= {it for it, _ in epochs}:
+            answer = None  # It rests on a geometry or a cell that has been corrected since.
+        figures = answer.figures if answer else Figures()
+        has_archive = self._host.membership.members.known.read(self._archives)
+        reason = figures.reason if has_archive else NO_ARCHIVE
+        state = "failed" if reason else self._state(books, answer)
+        report = MergeReport(
+            (books or [book])[-1].epoch.number,
+            book.epoch.setting.get("sample"),
+            data_set.knobs,
+            aim,
+            tags if any(tags) else (),
+            state,
+            reason,
+            round(0.0 if state == "current" else max(now - answer.at_s, 0.0), 1) if answer else None,
+            sum(it.totals["indexed"] for it in books),
+            figures.integrated,
+            figures.broken,
+            sum(it.totals["indexed_without_pixels"] for it in books),
+            figures.quality,
+        )
+        return QualityAnswer(report, figures.mtz)
+
+    def _state(self, books: list[EpochEntries], answer: MergedFigures | None) -> MergeState:
+        if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
+            return "indexing_again"
+        if not any(progress(book)[1] for book in books):
+            return "no_crystals"
+        if answer and answer.is_whole and answer.epochs == _epochs_of(books):
+            return "current"
+        return "centre_silent" if self._centre_is_silent() else "working"
+
+    def _centre_is_silent(self) -> bool:
+        return self._host.now() > max(self._heard_at.values(), default=self._began_at) + CENTRE_SILENT_AFTER_S
+
+    async def _plans(self, ask: protocol.AskMergePlans, _: memoryview) -> protocol.MergePlans:
+        self._require_active()
+        now = self._host.now()
+        if self._centre_is_silent() or not self._heard_at:
+            self._centre_back_at = now
+        self._heard_at[ask.broker] = now
+        for key, epoch in ask.held.items():
+            if len(self._wanted) < MAX_DATA_SETS:
+                self._wanted.setdefault(key, _Wanted(epoch))
+        plans = []
+        for key, wanted in list(self._wanted.items()):
+            if self._is_for(ask.broker, wanted, key in ask.held):
+                data_set = self._data_set(wanted.epoch)
+                if repr(data_set.key) != key:  # Its cell has been corrected.
+                    del self._wanted[key]
+                elif data_set.books and self._host.membership.members.known.read(self._archives):
+                    wanted.broker = ask.broker
+                    wanted.questions = {
+                        question: asked
+                        for question, asked in wanted.questions.items()
+                        if not question.mtz or now < asked.at_s + WANTED_FOR_S
+                    }
+                    asked = [q for q, it in wanted.questions.items() if now < it.at_s + WANTED_FOR_S]
+                    cell = self._accounts.tally.reader.cell_of(data_set.books[-1].epoch)
+                    plans.append(protocol.Plan(key, cell, _epochs_of(data_set.books), asked, now))
+        return protocol.MergePlans(plans)
+
+    def _is_for(self, broker: str, wanted: _Wanted, holds_it: bool) -> bool:
+        now = self._host.now()
+        if not wanted.broker:  # One that holds it gets time to say so.
+            return holds_it or now > self._centre_back_at + CENTRE_SILENT_AFTER_S
+        silent_since = max(self._heard_at[wanted.broker], self._centre_back_at)
+        return broker == wanted.broker or now > silent_since + BROKER_GONE_AFTER_S
+
+    async def _take(self, answer: MergedFigures, _: memoryview) -> Done:
+        wanted = self._wanted.get(answer.key)
+        if wanted and wanted.broker == answer.broker and (asked := wanted.questions.get(answer.question)):
+            asked.answer = answer
+        return Done()
+
+
+def _tags_of(books: list[EpochEntries]) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(label for book in books for label in book.epoch.tagging.labels or ("",)))
+
+
+def _epochs_of(books: list[EpochEntries]) -> list[tuple[EpochVersion, int]]:
+    tags, epochs = _tags_of(books), []
+    for book in books:
+        epoch, (version, indexed) = book.epoch, progress(book)
+        numbers = tuple(map(tags.index, epoch.tagging.labels or ("",)))
+        epochs.append((EpochVersion(epoch.number, epoch.run, version, numbers), indexed))
+    return epochs

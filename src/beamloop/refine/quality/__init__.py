@@ -1,0 +1,1 @@
+"""Integration and merging at the compute centre. journal/live-merging.md has the design."""

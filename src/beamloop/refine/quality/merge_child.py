@@ -1,0 +1,60 @@
+"""A broker's handle on the `RunningMerge` of one data set, which lives in a child of its own."""
+
+import asyncio
+from functools import cache
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from beamloop.errors import BeamloopError
+from beamloop.model.records import Table
+from beamloop.net.background import Background, BackgroundFailed
+from beamloop.refine.quality.protocol import EpochVersion, Figures, Question
+
+if TYPE_CHECKING:
+    from beamloop.refine.quality.running_merge import RunningMerge
+
+
+class MergeChild:
+    """The methods are those of `RunningMerge`. Once the child has ended, every call raises `BackgroundFailed`."""
+
+    def __init__(self, child: Background, folder: Path) -> None:
+        self._child, self._folder = child, folder
+        self._turn = asyncio.Lock()
+        self._has_ended = False
+
+    async def lacking(self, epoch: EpochVersion, window: int, listed: Table) -> Table:
+        lacking: Table = await self._call("lacking", epoch, window, listed)
+        return lacking
+
+    async def add(self, epoch: EpochVersion, window: int, listed: Table, parts: list[bytes]) -> None:
+        await self._call("add", epoch, window, listed, parts)
+
+    async def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
+        figures: Figures = await self._call("figures", epochs, cell, question)
+        return figures
+
+    async def _call(self, method: str, *arguments: object) -> Any:
+        async with self._turn:
+            # `Background` would start another child, which holds nothing.
+            if self._has_ended or self._child.has_ended:
+                raise BackgroundFailed("The merge's process has ended.")
+            self._has_ended = True
+            answer = await self._child.run(_call, self._folder, method, *arguments)
+            self._has_ended = False
+        if isinstance(answer, BeamloopError):
+            raise answer
+        return answer
+
+
+def _call(folder: Path, method: str, *arguments: object) -> object:
+    try:
+        return getattr(_merge_in(folder), method)(*arguments)
+    except BeamloopError as error:
+        return error
+
+
+@cache
+def _merge_in(folder: Path) -> "RunningMerge":
+    from beamloop.refine.quality.running_merge import RunningMerge
+
+    return RunningMerge(folder)

@@ -1,0 +1,156 @@
+"""What brokers ask of the ledger and of workers in order to merge a data set."""
+
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from beamloop.model.completeness import Aim
+from beamloop.model.quality import Quality
+from beamloop.net.trust.ranks import Trust
+from beamloop.net.wire import Message
+
+ASK_EVERY_S = 0.5
+CALL_TIMEOUT_S = 5.0
+MAX_DATA_SETS = 8  # That are merged at once. The one that was asked about longest ago is given up.
+MAX_MTZ_BYTES = 15 << 20  # It travels in the body of a message.
+IDLE_JOB_EVERY_S = 5.0  # An idle worker is sent an empty job so often, which shows that both ends are alive.
+JOB_TIMEOUT_S = 60.0  # Then the job goes to another worker. The first on a machine compiles the integrator.
+
+# The fields of an ENTRY that decide a frame's intensities. If one changes, the frame is integrated again.
+IDENTITY = np.dtype([("frame", "<i8"), ("checksum", "<u4"), ("outcome_checksum", "<u4"), ("tag", "u1")])
+LISTED = np.dtype([*IDENTITY.descr, ("stream", "<i8"), ("sequence", "<u4"), ("row", "<u4")])
+
+_Number = Annotated[int, msgspec.Meta(ge=0)]
+
+
+class EpochVersion(msgspec.Struct, frozen=True):
+    """One indexing version of one epoch."""
+
+    number: _Number
+    run: int
+    version: int
+    tags: tuple[int, ...]  # The data set's number for each of the epoch's tags.
+
+
+class Question(msgspec.Struct, frozen=True):
+    aim: Aim
+    tag: int | None  # The data set's number for the aim's tag. None: all frames.
+    mtz: bool
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """A data set as the ledger sees it now, and what people want to know about it."""
+
+    key: str
+    cell: str
+    epochs: list[tuple[EpochVersion, int]]  # Each with its number of indexed frames that have pixels.
+    questions: list[Question]
+    at_s: float  # By the ledger's clock.
+
+
+class Figures(msgspec.Struct, frozen=True):
+    integrated: int = 0  # Frames.
+    broken: int = 0
+    quality: Quality | None = None
+    reason: str = ""  # Why there is no `quality`, or no `mtz`, although there are crystals.
+    mtz: bytes = b""
+
+
+class AskMergePlans(Message, frozen=True):
+    """The answer is `MergePlans`. Only the active ledger gives it."""
+
+    least_rank = Trust.CENTRE
+
+    broker: str
+    # The key and an epoch of each data set that it merges. So a ledger that restarts leaves them where they are.
+    held: Annotated[dict[str, _Number], msgspec.Meta(max_length=MAX_DATA_SETS)]
+
+
+class MergePlans(Message, frozen=True):
+    """All that this broker is to merge."""
+
+    least_rank = Trust.CENTRE
+
+    plans: list[Plan]
+
+
+class AskEpochLayout(Message, frozen=True):
+    least_rank = Trust.CENTRE
+
+    epoch: EpochVersion
+
+
+class EpochLayout(Message, frozen=True):
+    """What the integrator needs to know of an epoch."""
+
+    least_rank = Trust.CENTRE
+
+    geometry: str
+    distance_mm: float | None
+    cell: str
+    overruled_ev: tuple[float, float]  # As `science.energies.own_energies` takes it.
+
+
+class AskIndexedCounts(Message, frozen=True):
+    """The answer is `Done`, with an int32 for each one-second window: its indexed frames that have pixels."""
+
+    least_rank = Trust.CENTRE
+
+    epoch: EpochVersion
+
+
+class AskIndexedFrames(Message, frozen=True):
+    """The answer is `Done`, with a LISTED for each of those frames of one window, in their order."""
+
+    least_rank = Trust.CENTRE
+
+    epoch: EpochVersion
+    window: _Number
+
+
+class MergedFigures(Message, frozen=True):
+    """The answer to one question of a plan. `Done` is the reply."""
+
+    least_rank = Trust.CENTRE
+
+    broker: str
+    key: str
+    epochs: list[tuple[EpochVersion, int]]  # As in the plan.
+    at_s: float  # Likewise.
+    is_whole: bool  # It had dealt with every frame of these epochs.
+    question: Question
+    figures: Figures
+
+
+class OfferIntegration(Message, frozen=True):
+    """A worker opens a session with it, and then answers each `IntegrateHits` with `IntegratedHits`."""
+
+    least_rank = Trust.WORKER
+
+
+class IntegrateHits(Message, frozen=True):
+    """The payload is a `Job` in MessagePack, or empty."""
+
+    least_rank = Trust.WORKER
+
+
+class IntegratedHits(Message, frozen=True):
+    """The payload is a MessagePack list with the `Intensities` of each hit that did not break the integrator."""
+
+    least_rank = Trust.WORKER
+
+
+class Hit(msgspec.Struct, frozen=True):
+    frame: int
+    tag: int
+    photon_ev: float  # As its row has it.
+    peaks: bytes  # PEAK.
+    crystals: bytes  # CRYSTAL.
+    pixels: bytes  # Compressed.
+
+
+class Job(msgspec.Struct, frozen=True):
+    layout: EpochLayout
+    run: int
+    hits: list[Hit]
