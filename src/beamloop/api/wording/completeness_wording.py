@@ -46,8 +46,10 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
         bool(it.knobs) and f"Only the frames at {setting_text(it.knobs)} count.",
         f"Enough means {100 * aim.completeness:g}% and a multiplicity of {aim.multiplicity:g} in every shell."
         + (" The resolution is the crystals' median." if aim.resolution_a is None else ""),
-        figures and f"Every shell must also have a CC1/2 of {USEFUL_CC_HALF:g}, to {figures.aimed_resolution_a:.2f} Å.",
-        figures is None and "Nothing is integrated yet, so this is only a prediction: the data may still be poor.",
+        figures
+        and f"Every shell must also have a CC1/2 of {USEFUL_CC_HALF:g}, to {figures.aimed_resolution_a:.2f} Å.",
+        figures is None
+        and "Nothing is integrated yet, so this is only a prediction: the data may still be poor.",
         f"The prediction rests on the orientations of {predicted.crystals:,} crystals"
         + (f", by a sample of {predicted.crystals_used:,}" if sampled else "")
         + f", each to its own resolution and within {predicted.half_width:g} /Å of the Ewald sphere. "

@@ -98,10 +98,10 @@ def _integrator_for(layout: EpochLayout) -> tuple["Integrator", tuple[int, int]]
     from beamloop.science.cell import parse_cell
     from beamloop.science.geometry import stored_geometry
     from beamloop.science.integration import Integrator
-    from beamloop.science.pixels import compress, decompress
+    from beamloop.science.pixels import load_kernels
 
     geometry = stored_geometry(layout.geometry).supplied(layout.distance_mm)
     integrator = Integrator(geometry, parse_cell(layout.cell))
     integrator.warm_up()  # Compiling must not count against the first hit.
-    decompress(compress(np.zeros((64, 64), np.int32)), (64, 64))
+    load_kernels()
     return integrator, geometry.shape

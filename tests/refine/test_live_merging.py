@@ -1,0 +1,178 @@
+"""A worker's integration and a broker's running merge, without the network."""
+
+import asyncio
+import os
+import signal
+from contextlib import closing
+from functools import cache
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.api.wording.completeness_wording import worded
+from beamloop.errors import Corrupt, Refused
+from beamloop.model.completeness import Aim, Completeness, Prediction, Shell
+from beamloop.model.quality import MergeReport
+from beamloop.model.records import FRAME_INFO
+from beamloop.net.background import Background, BackgroundFailed
+from beamloop.refine.quality import integrating
+from beamloop.refine.quality.merge_child import MergeChild
+from beamloop.refine.quality.protocol import LISTED, EpochLayout, EpochVersion, Hit, Job, Question
+from beamloop.refine.quality.running_merge import RunningMerge
+from beamloop.science.cell import Cell
+from beamloop.science.indexing import Indexer
+from beamloop.science.integration import Intensities
+from beamloop.science.merging import Merge, choose_seed, quality, reference_from
+from beamloop.science.reducer import Reducer
+from beamloop.sim.physics.camera import Camera
+from beamloop.sim.physics.truth import Truth
+from beamloop.sim.scenario import parse_scenario
+from tests.science.stills import Sample
+
+EPOCH, QUESTION = EpochVersion(0, 1, 0, (0,)), Question(Aim(), None, False)
+KILLS, HANGS = 1001, 1002  # Frame numbers.
+
+
+@cache
+def job():
+    scenario = parse_scenario("""
+        detector = { shape = [512, 512], pixel_mm = 0.25 }
+        sample = { hit_prob = 0.9, index_ok = [1, 1], all_reflections = true, d_min_a = 2.5 }
+    """)
+    camera, cell = Camera(Truth(scenario), 1), Cell.from_space_group(scenario.sample.cell, "P43212")
+    geometry, indexer, hits = camera.sensor.geometry, Indexer(cell), []
+    reducer, info = Reducer(geometry, mask=camera.sensor.mask), np.zeros(1, FRAME_INFO)
+    info["photon_ev"] = np.nan
+    for frame, row in enumerate(camera.truth.frames(0, 8)[:, None]):
+        records = reducer.reduce(1, camera.photons(row), info)
+        peaks = records.details
+        if len(peaks) and len(crystals := indexer.records(geometry.q(peaks["fs"], peaks["ss"]))):
+            hits.append(Hit(frame, 0, np.nan, peaks.tobytes(), crystals.tobytes(), bytes(records.bulk)))
+    return Job(EpochLayout(geometry.text(), None, cell.text(), (0.0, 0.0)), 1, hits[:5])
+
+
+def integrate_with_faults(encoded):
+    """For the child."""
+
+    def faulty(*arguments, frame, **keywords):
+        if frame == KILLS:
+            os.kill(os.getpid(), signal.SIGKILL)
+        while frame == HANGS:
+            pass
+        return integrate(*arguments, frame=frame, **keywords)
+
+    with pytest.MonkeyPatch.context() as patch:
+        integrator, _ = integrating._integrator_for(msgspec.msgpack.decode(encoded, type=Job).layout)
+        integrate = integrator.integrate
+        patch.setattr(integrator, "integrate", faulty)
+        patch.setattr(integrating, "HIT_LIMIT_S", 1.0)
+        return integrating.integrate(encoded)
+
+
+def in_a_child(work):
+    async def story():
+        async with Background() as child:
+            return await integrating.integrate_in(child, msgspec.msgpack.encode(work))
+
+    return asyncio.run(story())
+
+
+def test_a_hit_that_is_damaged_or_kills_or_hangs_the_integrator_costs_only_itself(monkeypatch):
+    first, *others = good = job().hits
+    whole = integrating.integrate(msgspec.msgpack.encode(job()))
+    assert len(whole) == len(good) == 5 and all(len(Intensities.from_bytes(it).reflections) for it in whole)
+    monkeypatch.setenv("PYTHONPATH", os.getcwd())
+    monkeypatch.setattr(integrating, "integrate", integrate_with_faults)
+    bad = (
+        replace(first, frame=1000, pixels=first.pixels[:99]),
+        replace(first, frame=KILLS),
+        replace(first, frame=HANGS),
+    )
+    assert in_a_child(replace(job(), hits=[first, *bad, *others])) == whole
+
+
+def test_a_worker_that_cannot_integrate_at_all_blames_no_hit():
+    with pytest.raises(Refused):
+        in_a_child(replace(job(), layout=replace(job().layout, geometry="not a geometry")))
+
+
+def give(merge, stills, epoch=EPOCH, checksum=0, order=None):
+    """Lists all of these stills, in windows of 100 frames. Returns how many the merge lacked."""
+    frames, lacked = stills.crystals["frame"], 0
+    for window in order or np.unique(frames // 100).tolist():
+        listed = np.zeros(np.count_nonzero(frames // 100 == window), LISTED)
+        listed["frame"], listed["outcome_checksum"] = frames[frames // 100 == window], checksum
+        lacking = merge.lacking(epoch, window, listed)
+        parts = [stills.take(np.flatnonzero(frames == it)).to_bytes() for it in lacking["frame"]]
+        merge.add(epoch, window, lacking, parts)
+        lacked += len(lacking)
+    return lacked
+
+
+def at_once(stills, cell):
+    seed = stills.take(choose_seed(stills.crystals["run"], stills.crystals["frame"]))
+    (merge := Merge(reference_from(seed, cell))).add(stills)
+    return quality(merge)
+
+
+def test_the_figures_follow_only_from_the_frames_that_are_listed_last(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 40)
+    sample = Sample("P4")
+    stills, other = sample.stills(300)[0], sample.stills(300, noise=20.0)[0]
+    with closing(RunningMerge(tmp_path)) as merge:
+
+        def figures(epoch=EPOCH):
+            return merge.figures([epoch], sample.cell.text(), QUESTION)
+
+        for window in np.unique(stills.crystals["frame"] // 100).tolist()[::-1]:
+            give(merge, stills, order=[window])
+            figures()
+        assert give(merge, stills) == 0 and figures().quality == at_once(stills, sample.cell)
+        fewer = stills.take(np.delete(np.arange(300), 250))  # As when a frame's number is disputed.
+        assert give(merge, fewer) == 0 and figures().quality == at_once(fewer, sample.cell)
+        assert give(merge, stills) == 1 and figures().quality == at_once(stills, sample.cell)
+        assert give(merge, other, checksum=1) == 300 and figures().quality == at_once(other, sample.cell)
+        again = replace(EPOCH, version=1)
+        assert figures(again).integrated == 0
+        assert give(merge, stills, again) == 300 and figures(again).quality == at_once(stills, sample.cell)
+
+
+def test_an_answer_for_other_frames_is_refused_and_a_missing_one_counts_as_broken(tmp_path):
+    stills, listed = (sample := Sample("P4")).stills(3)[0], np.zeros(2, LISTED)
+    listed["frame"], parts = (
+        stills.crystals["frame"][:2],
+        [stills.take(np.array([n])).to_bytes() for n in range(3)],
+    )
+    with closing(RunningMerge(tmp_path)) as merge:
+        with pytest.raises(Corrupt):
+            merge.add(EPOCH, 0, listed, parts[1:])
+        merge.add(EPOCH, 0, listed, parts[:1])
+        figures = merge.figures([EPOCH], sample.cell.text(), QUESTION)
+    assert (figures.integrated, figures.broken) == (1, 1)
+
+
+def test_a_merge_whose_child_has_died_does_not_go_on_with_an_empty_one(tmp_path):
+    async def story():
+        async with Background() as child:
+            merge = MergeChild(child, tmp_path)
+            await merge.lacking(EPOCH, 0, np.zeros(1, LISTED))
+            os.kill(await child.run(os.getpid), signal.SIGKILL)
+            await asyncio.sleep(0.5)
+            for _ in range(2):
+                with pytest.raises(BackgroundFailed):
+                    await merge.figures([EPOCH], "", QUESTION)
+
+    asyncio.run(story())
+
+
+def test_complete_data_with_unrelated_intensities_are_not_enough():
+    shell = Shell(None, 2.8, 1000, 1.0, 100.0)
+    predicted = Prediction("P 4", False, 2, 5e-4, 947, 947, shell, [shell], [], "enough", 100)
+    complete = Completeness(0, None, Aim(), (), predicted, 0.0, "current", "", None, None)
+    assert "only a prediction" in " ".join(worded(complete).notes)
+    for unrelated, answer in (False, "Enough."), (True, "Not enough"):
+        figures = at_once((sample := Sample("P4")).stills(947, unrelated=unrelated)[0], sample.cell)
+        report = MergeReport(0, None, {}, Aim(), (), "current", "", 0.0, 947, 947, 0, 0, figures)
+        assert worded(complete, report).headline.startswith(answer)
