@@ -5,6 +5,7 @@ import os
 import signal
 from contextlib import closing
 from functools import cache
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -83,7 +84,7 @@ def test_a_hit_that_is_damaged_or_kills_or_hangs_the_integrator_costs_only_itsel
     first, *others = good = job().hits
     whole = integrating.integrate(msgspec.msgpack.encode(job()))
     assert len(whole) == len(good) == 5 and all(len(Intensities.from_bytes(it).reflections) for it in whole)
-    monkeypatch.setenv("PYTHONPATH", os.getcwd())
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     monkeypatch.setattr(integrating, "integrate", integrate_with_faults)
     bad = (
         replace(first, frame=1000, pixels=first.pixels[:99]),
