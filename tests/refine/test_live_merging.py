@@ -154,6 +154,19 @@ def test_an_answer_for_other_frames_is_refused_and_a_missing_one_counts_as_broke
     assert (figures.integrated, figures.broken) == (1, 1)
 
 
+def test_a_nearly_full_disk_stops_the_merge_and_says_so(tmp_path, monkeypatch):
+    stills = (sample := Sample("P4")).stills(60)[0]
+    with closing(RunningMerge(tmp_path)) as merge:
+        taken = give(merge, stills, order=[0])
+        with monkeypatch.context() as patch:
+            patch.setattr("shutil.disk_usage", lambda _: (100 << 30, 95 << 30, 5 << 30))
+            with pytest.raises(Refused):
+                give(merge, stills)
+            figures = merge.figures([EPOCH], sample.cell.text(), QUESTION)
+        assert "nearly full" in figures.reason and figures.quality.crystals == taken
+        assert give(merge, stills) == 60 - taken
+
+
 def test_a_merge_whose_child_has_died_does_not_go_on_with_an_empty_one(tmp_path):
     async def story():
         async with Background() as child:

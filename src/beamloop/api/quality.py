@@ -50,7 +50,7 @@ def add_quality_routes(routes: Routes, services: Services) -> None:
         check_aim(aim := Aim(tag, space_group))
         await known_epoch(services, n)
         answer = await services.ask_ledger(QualityQuery(n, aim, mtz=True), QualityAnswer)
-        if answer.report.reason:
+        if answer.report.reason and not answer.mtz:
             raise InputError(answer.report.reason)
         if not answer.mtz:
             return as_json(worded_merge(answer.report), 202)

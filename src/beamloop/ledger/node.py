@@ -193,8 +193,10 @@ class Ledger:
         self._glimpses = Glimpses(host, cluster, accounts, self._hutch.try_hits if self._hutch else None)
         self._live = LiveFrames(host, cluster, accounts, self._glimpses.last_second)
         accounts.for_viewers += [self._glimpses.note, self._live.note]
-        self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
         self._quality = QualityService(host, cluster, accounts, lambda: tenure.active)
+        self._completeness = CompletenessService(
+            host, cluster, accounts, edge_log, lambda: tenure.active, self._quality.is_wanted
+        )
         self._indexing = IndexingWatch()
         self._paths = LargePacketWatch(host, node, [it for it in cluster.node if it.role not in REMOTE_ROLES])
         self._ready = False  # It has caught up with the edge logs at some time.

@@ -32,7 +32,8 @@ from beamloop.refine.roster import Roster
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
-    broker, merger = _BrokerNode(host), Merger(host, cluster)
+    merger = Merger(host, cluster)
+    broker = _BrokerNode(host, merger.wanted)
     router = Router()
     router.session(OfferSlots, broker.serve_worker)
     router.session(OfferIntegration, merger.workers.serve)
@@ -40,7 +41,9 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
     async with host.listen(node.address, router), Background() as background, asyncio.TaskGroup() as tasks:
         for ledger in cluster.nodes("ledger"):
             tasks.create_task(keep_trying(partial(broker.intake.take_from, ledger.address)))
-            tasks.create_task(keep_trying(partial(take_jobs, host, ledger.address, background.run)))
+            tasks.create_task(
+                keep_trying(partial(take_jobs, host, ledger.address, background.run, merger.wanted))
+            )
         tasks.create_task(keep_reporting(host, node, cluster.nodes("ledger"), broker.health))
         tasks.create_task(broker.keep_hedging())
         tasks.create_task(merger.run())
@@ -48,8 +51,8 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
 
 
 class _BrokerNode:
-    def __init__(self, host: Host) -> None:
-        self._host = host
+    def __init__(self, host: Host, merging: asyncio.Event) -> None:
+        self._host, self._merging = host, merging
         self._broker = Broker()
         self._roster = Roster()
         self._changed = asyncio.Event()
@@ -64,7 +67,7 @@ class _BrokerNode:
                 if isinstance(message, WorkCredit):
                     self._broker.worker_offered(worker, message)
                     self._roster.offered(worker, message.slots)
-                    worker.send(WorkCreditSeen(message.stamp))
+                    worker.send(WorkCreditSeen(message.stamp, self._merging.is_set()))
                 elif isinstance(message, WorkDone):
                     answers = unpack_answers(message, payload)
                     if any(answer.reason not in MISHAPS for answer in answers):

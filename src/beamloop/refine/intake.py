@@ -56,6 +56,7 @@ class Intake:
         self, host: Host, taker: Taker, changed: Callable[[], None], *, one_of_many: bool = False
     ) -> None:
         """`one_of_many` sends few credits that say nothing new. A broker would spend most of its time on those."""
+        self.merging = asyncio.Event()  # Set once a giver has said that a data set is being merged.
         self._one_of_many = one_of_many
         self._host = host
         self._taker = taker
@@ -114,7 +115,9 @@ class Intake:
         while True:
             message, payload, _ = await receive_within(giver, SILENCE_S)
             match message:
-                case WorkCreditSeen(stamp):
+                case WorkCreditSeen(stamp, merging):
+                    if merging:
+                        self.merging.set()
                     sample_s = min(self._host.now() - stamp, _LONGEST_ROUND_TRIP_S)
                     self._round_trips_s[giver] += (sample_s - self._round_trips_s[giver]) / 4
                     continue

@@ -63,6 +63,7 @@ class PredictionJob(Message, frozen=True):
 
     number: int = 0  # 0: there is none.
     size: int = 0
+    merging: bool = False  # Some data set is to be merged, so ask for plans.
 
 
 class AskJobPiece(Message, frozen=True):
@@ -84,11 +85,13 @@ class Predicted(Message, frozen=True):
 Run = Callable[[Callable[[bytes], Prediction | str], bytes], Awaitable[Prediction | str]]
 
 
-async def take_jobs(host: Host, ledger: str, run: Run) -> NoReturn:
+async def take_jobs(host: Host, ledger: str, run: Run, merging: asyncio.Event) -> NoReturn:
     with closing(Caller(host, ledger)) as caller:
         while True:
             await asyncio.sleep(ASK_EVERY_S)
             job = await caller.call(AskPredictionJob(), PredictionJob, timeout_s=CALL_TIMEOUT_S)
+            if job.merging:
+                merging.set()
             if job.number:
                 async with asyncio.TaskGroup() as tasks:
                     holding = tasks.create_task(_keep_holding(caller, job.number))

@@ -82,6 +82,7 @@ class WorkCreditSeen(Message, frozen=True):
     least_rank = Trust.WORKER
 
     stamp: float
+    merging: bool = False  # From a broker: some data set is being merged, so offer to integrate.
 
 
 class Work(Message, frozen=True):

@@ -5,14 +5,11 @@ It keeps nothing on disk, so it may be started, killed or moved at any time.
 
 import asyncio
 import logging
-from functools import partial
 
 import numpy as np
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.model.records import CRYSTAL, Reason, Table
-from beamloop.net.background import Background
-from beamloop.net.calls import keep_trying
 from beamloop.net.host import Host
 from beamloop.refine.engine import BuiltinEngine, Engine, IndexerCrashed, OtherLattice
 from beamloop.refine.engines import Engines
@@ -21,7 +18,7 @@ from beamloop.refine.intake import Intake
 from beamloop.refine.job_queue import Job, JobQueue, Key
 from beamloop.refine.plugin_engine import CellRefused, PluginEngine
 from beamloop.refine.protocol import MISHAPS, Answer, Rerank, WorkCredit
-from beamloop.refine.quality.integrating import take_hits
+from beamloop.refine.quality.integrating import keep_integrating
 from beamloop.refine.slots import Slots
 from beamloop.refine.time_limit import TimeLimit, within
 
@@ -33,10 +30,9 @@ async def run(host: Host, cluster: Cluster, node: Node, *, engine: Engine | None
     engines = Engines(host, cluster, node, engine)
     try:
         await engines.own.prepare()
-        async with Background() as integrator, asyncio.TaskGroup() as tasks:
-            for broker in brokers:  # Any of them may be merging.
-                tasks.create_task(keep_trying(partial(take_hits, host, broker, integrator), pause_s=1.0))
+        async with asyncio.TaskGroup() as tasks:
             worker = _Worker(host, engines, node.slots, cluster.indexing.timeout_s, tasks)
+            tasks.create_task(keep_integrating(host, brokers, worker.intake.merging))
             await keep_taking(host, worker.intake, brokers)
     finally:
         await engines.close()

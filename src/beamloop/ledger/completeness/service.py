@@ -79,12 +79,13 @@ class CompletenessService:
         accounts: LedgerState,
         edge_log: LogClient,
         active: Callable[[], bool],
+        merging: Callable[[], bool],
     ) -> None:
         self._host = host
         self._edges = cluster.nodes("edge")
         self._accounts = accounts
         self._edge_log = edge_log
-        self._active = active
+        self._active, self._merging = active, merging
         self._questions: OrderedDict[Hashable, _Question] = OrderedDict()
         self._samples: OrderedDict[Hashable, CrystalSample] = OrderedDict()
         self._job: _Job | None = None
@@ -271,8 +272,8 @@ class CompletenessService:
             self._held(ask.holding).held_at = now
         elif (job := self._job) and now > job.held_at + CENTRE_SILENT_AFTER_S:
             job.held_at = now
-            return predicting.PredictionJob(job.number, len(job.encoded))
-        return predicting.PredictionJob()
+            return predicting.PredictionJob(job.number, len(job.encoded), self._merging())
+        return predicting.PredictionJob(merging=self._merging())
 
     async def _piece(self, ask: predicting.AskJobPiece, _: memoryview) -> Answer:
         return Done(), [self._held(ask.number).encoded[ask.offset : ask.offset + predicting.PIECE_BYTES]]

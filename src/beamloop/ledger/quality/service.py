@@ -58,13 +58,17 @@ class QualityService:
         self._wanted: dict[str, _Wanted] = {}  # By key. The one that was asked about longest ago comes first.
         self._heard_at: dict[str, float] = {}  # By broker.
         self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
-        self._began_at = host.now()
+        self._began_at = host.now()  # When a merge was first wanted. Brokers ask for no plans before.
 
     def register(self, router: Router) -> None:
         router.call(QualityQuery, guarded(self._answer))
         router.call(protocol.AskMergePlans, guarded(self._plans))
         router.call(MergedFigures, self._take)
         Listing(self._accounts, self._book).register(router)
+
+    def is_wanted(self) -> bool:
+        """Whether brokers should ask for plans."""
+        return bool(self._wanted and self._host.membership.members.known.read(self._archives))
 
     def _require_active(self) -> None:
         if not self._active() or self._accounts.tally.unread:
@@ -90,6 +94,8 @@ class QualityService:
         question = Question(
             replace(aim, half_width=None), tags.index(aim.tag) if aim.tag else None, query.mtz
         )
+        if not self._wanted:
+            self._began_at = now
         wanted = self._wanted.pop(key := repr(data_set.key), None) or _Wanted(query.epoch)
         asked = wanted.questions.pop(question, None) or _Asked(now)
         wanted.epoch, asked.at_s = query.epoch, now
@@ -130,7 +136,7 @@ class QualityService:
         return "centre_silent" if self._centre_is_silent() else "working"
 
     def _centre_is_silent(self) -> bool:
-        return self._host.now() > max(self._heard_at.values(), default=self._began_at) + CENTRE_SILENT_AFTER_S
+        return self._host.now() > max([self._began_at, *self._heard_at.values()]) + CENTRE_SILENT_AFTER_S
 
     async def _plans(self, ask: protocol.AskMergePlans, _: memoryview) -> protocol.MergePlans:
         self._require_active()

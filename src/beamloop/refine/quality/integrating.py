@@ -1,8 +1,9 @@
 """A worker's part: it integrates hits in a child that gets only the processor time that indexing leaves."""
 
+import asyncio
 import logging
 import signal
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
@@ -11,7 +12,7 @@ import numpy as np
 from beamloop.errors import BeamloopError, Refused
 from beamloop.model.records import CRYSTAL, PEAK
 from beamloop.net.background import Background, BackgroundFailed
-from beamloop.net.calls import expect, receive_within, session
+from beamloop.net.calls import expect, keep_trying, receive_within, session
 from beamloop.net.host import Host
 from beamloop.refine.quality.protocol import (
     IDLE_JOB_EVERY_S,
@@ -32,7 +33,15 @@ HIT_LIMIT_S = 10.0
 _TRIES_ALONE = 2  # A child may also die of causes that the hit has no part in.
 
 
-async def take_hits(host: Host, broker: str, child: Background) -> NoReturn:
+async def keep_integrating(host: Host, brokers: list[str], wanted: asyncio.Event) -> None:
+    """Once it is `wanted`, for all brokers, since any of them may be merging."""
+    await wanted.wait()
+    async with Background() as child, asyncio.TaskGroup() as tasks:
+        for broker in brokers:
+            tasks.create_task(keep_trying(partial(_take_hits, host, broker, child), pause_s=1.0))
+
+
+async def _take_hits(host: Host, broker: str, child: Background) -> NoReturn:
     async with session(host, broker, OfferIntegration()) as connection:
         while True:
             packet = await receive_within(connection, 3 * IDLE_JOB_EVERY_S)

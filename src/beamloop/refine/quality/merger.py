@@ -50,10 +50,12 @@ class _Order:
 class Merger:
     def __init__(self, host: Host, cluster: Cluster) -> None:
         self.workers = WorkerPool()
+        self.wanted = asyncio.Event()  # Until it is set, nothing is sent.
         self._host, self._cluster = host, cluster
         self._held: dict[str, tuple[_Order, asyncio.Task[NoReturn]]] = {}
 
     async def run(self) -> None:
+        await self.wanted.wait()
         async with asyncio.TaskGroup() as tasks:
             for ledger in self._cluster.nodes("ledger"):
                 tasks.create_task(self._follow(ledger.address, tasks))

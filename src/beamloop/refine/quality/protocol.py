@@ -53,7 +53,7 @@ class Figures(msgspec.Struct, frozen=True):
     integrated: int = 0  # Frames.
     broken: int = 0
     quality: Quality | None = None
-    reason: str = ""  # Why there is no `quality`, or no `mtz`, although there are crystals.
+    reason: str = ""  # Why there is no `quality` or no `mtz`, or why no more is merged.
     mtz: bytes = b""
 
 

@@ -1,6 +1,7 @@
 """The intensities of one data set and their merges. This runs in a broker's child, and loads the kernels."""
 
 import os
+import shutil
 import tempfile
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from beamloop.errors import Corrupt, InputError
+from beamloop.errors import Corrupt, InputError, Refused
 from beamloop.model.records import Table
 from beamloop.refine.quality.protocol import IDENTITY, MAX_MTZ_BYTES, EpochVersion, Figures, Question
 from beamloop.science.cell import parse_cell
@@ -16,6 +17,8 @@ from beamloop.science.integration import Intensities
 from beamloop.science.merging import Merge, choose_seed, mtz_bytes, quality, reference_from
 
 MAX_SPACE_GROUPS = 3  # Each has a merge of its own. The one that was asked about longest ago is given up.
+# The file stops growing when less than both is free, since the disk may be an archive node's too.
+LEAST_FREE_SHARE, LEAST_FREE_BYTES = 0.1, 20 << 30
 _FRAMES_AN_ADD = 256
 
 _HELD = np.dtype([*IDENTITY.descr, ("run", "<u8"), ("offset", "<i8"), ("size", "<i8")])  # Size 0: broken.
@@ -49,7 +52,12 @@ class RunningMerge:
         self._file.close()
 
     def lacking(self, epoch: EpochVersion, window: int, listed: Table) -> Table:
-        """Those of a window's LISTED frames that it lacks. It drops those that are no longer listed as they were."""
+        """Those of a window's LISTED frames that it lacks. It drops those that are no longer listed as they were.
+
+        Raises `Refused` while the disk has no room for more.
+        """
+        if trouble := self._lack_of_room():
+            raise Refused(trouble)
         held = self._windows.get((epoch, window), np.empty(0, _HELD))
         ours, theirs = _identities(held), _identities(listed)
         if not (stay := np.isin(ours, theirs)).all():
@@ -84,7 +92,7 @@ class RunningMerge:
                 self._merges.clear()
         every = np.frombuffer(b"".join(it.tobytes() for it in self._windows.values()), _HELD)
         held = every[every["size"] > 0]
-        figures = Figures(len(held), len(every) - len(held))
+        figures = Figures(len(held), len(every) - len(held), reason=self._lack_of_room())
         if not len(held):
             return figures
         try:
@@ -95,6 +103,12 @@ class RunningMerge:
         except InputError as error:
             return msgspec.structs.replace(figures, reason=str(error))
         return msgspec.structs.replace(figures, mtz=mtz)
+
+    def _lack_of_room(self) -> str:
+        total, _, free = shutil.disk_usage(self.folder)
+        if free >= min(LEAST_FREE_SHARE * total, LEAST_FREE_BYTES):
+            return ""
+        return f"No more is merged, since the disk of {self.folder} is nearly full. Make room there."
 
     def _merge_of(self, held: Table, cell: str, space_group: str) -> Merge:
         seed = np.sort(held[choose_seed(held["run"], held["frame"])], order=["run", "frame"])
