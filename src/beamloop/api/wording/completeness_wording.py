@@ -27,7 +27,7 @@ class Worded(Completeness, frozen=True, kw_only=True):
 
 
 def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
-    merged = report and worded_merge(report)
+    merged = worded_merge(report) if report else None
     if (predicted := it.predicted) is None:
         headline = f"No prediction. {it.reason or _STATES[it.state]}"
         return Worded(**asdict(it), headline=headline, notes=[], merged=merged)
