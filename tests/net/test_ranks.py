@@ -82,7 +82,7 @@ def test_only_the_files_of_the_hutch_can_steer(tmp_path, dialler, listener, coun
 
 FROM_WORKERS = """
 Abandon AskJobPiece AskPredictionJob Health HealthRequest OfferSlots Predicted PredictionJob Rerank Work
-WorkCredit WorkCreditSeen WorkDone IntegrateHits IntegratedHits OfferIntegration
+WorkCredit WorkCreditSeen WorkDone IntegrateHits IntegratedHits OfferIntegration FetchHits
 """
 FROM_THE_CENTRE = """
 AskEarlier AskEarlierLists AskHoldings AskKept AskMembers AskPulse AskRange AskSizes BatchSaved BatchSizes

@@ -107,7 +107,7 @@ def give(merge, stills, epoch=EPOCH, checksum=0, order=None):
         listed["frame"], listed["outcome_checksum"] = frames[frames // 100 == window], checksum
         lacking = merge.lacking(epoch, window, listed)
         parts = [stills.take(np.flatnonzero(frames == it)).to_bytes() for it in lacking["frame"]]
-        merge.add(epoch, window, lacking, parts)
+        merge.add(epoch, window, lacking, msgspec.msgpack.encode(parts))
         lacked += len(lacking)
     return lacked
 
@@ -148,8 +148,8 @@ def test_an_answer_for_other_frames_is_refused_and_a_missing_one_counts_as_broke
     )
     with closing(RunningMerge(tmp_path)) as merge:
         with pytest.raises(Corrupt):
-            merge.add(EPOCH, 0, listed, parts[1:])
-        merge.add(EPOCH, 0, listed, parts[:1])
+            merge.add(EPOCH, 0, listed, msgspec.msgpack.encode(parts[1:]))
+        merge.add(EPOCH, 0, listed, msgspec.msgpack.encode(parts[:1]))
         figures = merge.figures([EPOCH], sample.cell.text(), QUESTION)
     assert (figures.integrated, figures.broken) == (1, 1)
 

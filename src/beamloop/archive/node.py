@@ -31,6 +31,7 @@ from beamloop.net.trust.ranks import Trust
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import ask_holdings, by_rack
+from beamloop.storage.hits import serve_hits
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, poll_period_s
 from beamloop.storage.placement import archive_racks
 from beamloop.storage.protocol import (
@@ -370,6 +371,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
         )
     archive = Archive(host, cluster, node)
     answer_health(archive.storage.router, archive.health)
+    serve_hits(archive.storage)
     hear_members(
         archive.storage.router,
         host,

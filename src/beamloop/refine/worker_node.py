@@ -32,7 +32,7 @@ async def run(host: Host, cluster: Cluster, node: Node, *, engine: Engine | None
         await engines.own.prepare()
         async with asyncio.TaskGroup() as tasks:
             worker = _Worker(host, engines, node.slots, cluster.indexing.timeout_s, tasks)
-            tasks.create_task(keep_integrating(host, brokers, worker.intake.merging))
+            tasks.create_task(keep_integrating(host, brokers, node.slots, worker.intake.merging))
             await keep_taking(host, worker.intake, brokers)
     finally:
         await engines.close()

@@ -9,6 +9,7 @@ A slice with every frame settled is finished by that alone. One that lacks frame
 """
 
 import asyncio
+import itertools
 from collections.abc import Sequence
 
 import msgspec
@@ -39,6 +40,7 @@ _OF_OUTCOMES = (
     "indexed_without_pixels",
 )
 _PAGE_POLL_S = 0.001
+_STAMPS = itertools.count(1)
 CHUNK_SLICES = 2000
 # An epoch that grows by more at once holds a leap, though the agent of a release before 0.3 did not mark it.
 MAX_STEP_S = 48 * 3600
@@ -84,6 +86,9 @@ class EpochEntries:
         self.tags = TagCounts(len(epoch.tagging.labels))
         # The end of the newest run of frames, as long as a slice, of which most are included. 0: there is none.
         self.full_until = 0
+        # Numbers that this process gives out once each: when this was made, last written, and each window last written.
+        self.first_stamp = self.last_stamp = next(_STAMPS)
+        self.window_stamps: dict[int, int] = {}
         self._pages = pages
         self._order = WindowOrder() if epoch.leap else None
         self._open: Table | None = np.zeros(0, SLICE)
@@ -432,6 +437,7 @@ class EpochEntries:
         within = np.flatnonzero(np.bincount(places // self.grid.slice_frames))
         self._written.update((within + self._place_of(number) * self.grid.window_slices).tolist())
         self._pages.wrote((self.epoch.number, number))
+        self.last_stamp = self.window_stamps[number] = next(_STAMPS)
 
     def settle(self) -> list[int]:
         """Recount the slices that were written. Returns them and those that grew, in order."""

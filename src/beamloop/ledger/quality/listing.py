@@ -16,9 +16,9 @@ from beamloop.refine.quality import protocol
 
 
 class Listing:
-    def __init__(self, accounts: LedgerState, book: Callable[[int], EpochEntries]) -> None:
-        """`book` gives an epoch's entries, or raises `Refused`."""
-        self._accounts, self._book = accounts, book
+    def __init__(self, accounts: LedgerState, book: Callable[[int], EpochEntries], origin: int) -> None:
+        """`book` gives an epoch's entries, or raises `Refused`. `origin` is added to every stamp."""
+        self._accounts, self._book, self._origin = accounts, book, origin
 
     def register(self, router: Router) -> None:
         router.call(protocol.AskEpochLayout, guarded(self._layout))
@@ -42,7 +42,11 @@ class Listing:
         book = self._book_of(ask.epoch)
         counts = (slices := book.slices)["indexed"] - slices["indexed_without_pixels"]
         firsts = np.arange(0, len(counts), book.grid.window_slices)
-        return Done(), [np.add.reduceat(counts, firsts).astype("<i4")]
+        windows = np.empty(len(firsts), protocol.WINDOW)
+        windows["count"] = np.add.reduceat(counts, firsts)
+        windows["stamp"] = [book.window_stamps.get(it, book.first_stamp) for it in range(len(windows))]
+        windows["stamp"] += self._origin
+        return Done(), [windows]
 
     async def _frames(self, ask: protocol.AskIndexedFrames, _: memoryview) -> Answer:
         if ask.window not in (book := self._book_of(ask.epoch)).windows:

@@ -59,12 +59,13 @@ class QualityService:
         self._heard_at: dict[str, float] = {}  # By broker.
         self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
         self._began_at = host.now()  # When a merge was first wanted. Brokers ask for no plans before.
+        self._origin = int(host.unix_time() * 1e9)  # So that no other ledger has given the same stamps.
 
     def register(self, router: Router) -> None:
         router.call(QualityQuery, guarded(self._answer))
         router.call(protocol.AskMergePlans, guarded(self._plans))
         router.call(MergedFigures, self._take)
-        Listing(self._accounts, self._book).register(router)
+        Listing(self._accounts, self._book, self._origin).register(router)
 
     def is_wanted(self) -> bool:
         """Whether brokers should ask for plans."""
@@ -162,8 +163,9 @@ class QualityService:
                     }
                     asked = [q for q, it in wanted.questions.items() if now < it.at_s + WANTED_FOR_S]
                     cell = self._accounts.tally.reader.cell_of(data_set.books[-1].epoch)
-                    plans.append(protocol.Plan(key, cell, _epochs_of(data_set.books), asked, now))
-        return protocol.MergePlans(plans)
+                    stamps = [self._origin + book.last_stamp for book in data_set.books]
+                    plans.append(protocol.Plan(key, cell, _epochs_of(data_set.books), stamps, asked, now))
+        return protocol.MergePlans(plans, self._host.membership.members.known)
 
     def _is_for(self, broker: str, wanted: _Wanted, holds_it: bool) -> bool:
         now = self._host.now()

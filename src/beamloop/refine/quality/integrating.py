@@ -3,24 +3,28 @@
 import asyncio
 import logging
 import signal
+from contextlib import closing
 from functools import lru_cache, partial
 from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 import numpy as np
 
-from beamloop.errors import BeamloopError, Refused
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.records import CRYSTAL, PEAK
 from beamloop.net.background import Background, BackgroundFailed
 from beamloop.net.calls import expect, keep_trying, receive_within, session
 from beamloop.net.host import Host
+from beamloop.refine.quality.archive_reader import PixelReader
 from beamloop.refine.quality.protocol import (
     IDLE_JOB_EVERY_S,
     EpochLayout,
+    Hit,
     IntegratedHits,
     IntegrateHits,
     Job,
     OfferIntegration,
+    StoredHits,
 )
 
 if TYPE_CHECKING:
@@ -30,30 +34,64 @@ log = logging.getLogger(__name__)
 
 # A hit that takes this much processor time ends the child. Time on the clock says nothing, since the child may starve.
 HIT_LIMIT_S = 10.0
+SLOTS_A_CHILD, MAX_CHILDREN = 4, 4  # Each child has a session with each broker.
 _TRIES_ALONE = 2  # A child may also die of causes that the hit has no part in.
 
 
-async def keep_integrating(host: Host, brokers: list[str], wanted: asyncio.Event) -> None:
+async def keep_integrating(host: Host, brokers: list[str], slots: int, wanted: asyncio.Event) -> None:
     """Once it is `wanted`, for all brokers, since any of them may be merging."""
+
+    async def with_a_child() -> None:
+        async with Background() as child, asyncio.TaskGroup() as sessions:
+            for broker in brokers:
+                sessions.create_task(
+                    keep_trying(partial(_take_hits, host, broker, archive, child), pause_s=1.0)
+                )
+
     await wanted.wait()
-    async with Background() as child, asyncio.TaskGroup() as tasks:
-        for broker in brokers:
-            tasks.create_task(keep_trying(partial(_take_hits, host, broker, child), pause_s=1.0))
+    with closing(PixelReader(host)) as archive:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(min(-(-slots // SLOTS_A_CHILD), MAX_CHILDREN)):
+                tasks.create_task(with_a_child())
 
 
-async def _take_hits(host: Host, broker: str, child: Background) -> NoReturn:
+async def _take_hits(host: Host, broker: str, archive: PixelReader, child: Background) -> NoReturn:
+    layout = None
     async with session(host, broker, OfferIntegration()) as connection:
         while True:
-            packet = await receive_within(connection, 3 * IDLE_JOB_EVERY_S)
-            expect(packet, IntegrateHits)
-            parts = await integrate_in(child, bytes(packet.payload)) if packet.payload else []
-            connection.send(IntegratedHits(), msgspec.msgpack.encode(parts))
+            job = expect(await receive_within(connection, 3 * IDLE_JOB_EVERY_S), IntegrateHits)
+            layout = job.layout or layout
+            reply, parts = await _do(job, layout, archive, child) if layout else (IntegratedHits(), [])
+            connection.send(reply, msgspec.msgpack.encode(parts))
+
+
+async def _do(
+    job: IntegrateHits, layout: EpochLayout, archive: PixelReader, child: Background
+) -> tuple[IntegratedHits, list[bytes]]:
+    hits: list[Hit] = []
+    parts, trouble = [], ""
+
+    async def read(stored: StoredHits) -> None:
+        nonlocal trouble
+        try:
+            hits.extend(await archive.hits(stored))
+        except Unreachable as error:
+            trouble = str(error)
+
+    await asyncio.gather(*map(read, job.stored))
+    try:
+        if hits:
+            parts = await integrate_in(child, msgspec.msgpack.encode(Job(layout, job.run, hits)))
+    except Refused as error:
+        hits, trouble = [], str(error)
+    untried = {frame for stored in job.stored for frame in stored.frames} - {hit.frame for hit in hits}
+    return IntegratedHits(sorted(untried), trouble), parts
 
 
 async def integrate_in(child: Background, encoded: bytes) -> list[bytes]:
     """The `Intensities` of each hit of a `Job`, without those that break the integrator.
 
-    Raises `Refused` if the child cannot integrate at all, so that the job goes to another worker.
+    Raises `Refused` if the child cannot integrate at all.
     """
     try:
         return await child.run(integrate, encoded)

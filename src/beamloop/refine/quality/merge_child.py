@@ -26,8 +26,11 @@ class MergeChild:
         lacking: Table = await self._call("lacking", epoch, window, listed)
         return lacking
 
-    async def add(self, epoch: EpochVersion, window: int, listed: Table, parts: list[bytes]) -> None:
+    async def add(self, epoch: EpochVersion, window: int, listed: Table, parts: bytes) -> None:
         await self._call("add", epoch, window, listed, parts)
+
+    async def catch_up(self) -> bool:
+        return bool(await self._call("catch_up"))
 
     async def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
         figures: Figures = await self._call("figures", epochs, cell, question)

@@ -1,18 +1,19 @@
 """A broker's part: it keeps the data sets that the ledger gives it merged, and sends back their figures.
 
-The backlog is the windows whose indexed frames the ledger counts differently from what has been merged. So nothing is
+The backlog is the windows that have changed in the ledger since they were merged. So nothing is
 queued or stored, and whatever fails is simply found to be lacking again.
 """
 
 import asyncio
+import heapq
 import logging
-from collections.abc import Iterator
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NoReturn
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import Corrupt, Refused, Unreachable
@@ -23,7 +24,7 @@ from beamloop.net.calls import Caller, Done, expect, keep_trying
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
 from beamloop.refine.quality import protocol
-from beamloop.refine.quality.archive_reader import ArchiveReader, in_jobs
+from beamloop.refine.quality.archive_reader import ArchiveIndex, in_jobs
 from beamloop.refine.quality.merge_child import MergeChild
 from beamloop.refine.quality.protocol import ASK_EVERY_S, CALL_TIMEOUT_S, EpochLayout, EpochVersion, Plan
 from beamloop.refine.quality.worker_pool import WorkerPool
@@ -31,10 +32,11 @@ from beamloop.refine.quality.worker_pool import WorkerPool
 log = logging.getLogger(__name__)
 
 MAX_WINDOWS = 8  # Of one data set, at once.
-LONGEST_RETRY_S = (
-    5.0  # A window that the archive lacks is tried again after twice as long each time, up to this.
-)
-PAUSE_FACTOR = 2  # After working out figures, the child takes only intensities for so many times as long.
+# A window that the archive lacks a part of keeps its turn so long, which bounds the lists that are made in vain.
+FIRST_RETRY_S = 0.5
+RETRY_GROWTH, LONGEST_RETRY_S = 1.3, 5.0
+PAUSE_FACTOR = 2  # After working out figures, the child only merges for so many times as long.
+TROUBLE_SHOWN_AFTER_S = 15.0  # In which workers have reported nothing else.
 RESTART_AFTER_S = 5.0
 _PASSING = (Unreachable, Refused, Corrupt)
 
@@ -83,10 +85,8 @@ class Merger:
         while True:
             try:
                 async with Background() as child:
-                    with closing(ArchiveReader(self._host, self._cluster.nodes("archive"))) as archive:
-                        await _DataSet(
-                            self._host, order, MergeChild(child, folder), archive, self.workers
-                        ).run()
+                    archive = ArchiveIndex(self._host, self._cluster.nodes("archive"))
+                    await _DataSet(self._host, order, MergeChild(child, folder), archive, self.workers).run()
             except* BackgroundFailed as errors:
                 log.warning("a merge failed, and begins again: %s", errors.exceptions[0])
             except* Exception:
@@ -97,97 +97,116 @@ class Merger:
 @dataclass
 class _Epoch:
     layout: EpochLayout
-    counts: Table = field(
-        default_factory=lambda: np.zeros(0, np.int32)
-    )  # By window, as the ledger gave them.
-    merged: Table = field(default_factory=lambda: np.zeros(0, np.int32))  # -1: only a part of its frames.
-    counted_at: int = -1  # The epoch's total in the plan when `counts` was asked for.
+    # WINDOWs: as the ledger gave them, and as they were merged. A count of -1 means only a part of its frames.
+    listed: Table = field(default_factory=lambda: np.zeros(0, protocol.WINDOW))
+    merged: Table = field(default_factory=lambda: np.zeros(0, protocol.WINDOW))
+    stamp: int = -1  # The epoch's in the plan, when `listed` was asked for.
     retries: dict[int, tuple[float, float]] = field(
         default_factory=dict
-    )  # By window: when, and after how long.
+    )  # By window: the pause, and its end.
+
+    def is_whole(self, total: int) -> bool:
+        counts = self.listed["count"]
+        return bool(counts.sum() == total and (counts == self.merged["count"]).all())
+
+    def changed(self) -> list[int]:
+        has_frames = (self.listed["count"] != 0) | (self.merged["count"] != 0)
+        return [*np.flatnonzero(has_frames & (self.listed != self.merged)).tolist()]
 
 
 class _DataSet:
     """At most one task works on a window. `merged` holds only what the child has taken."""
 
     def __init__(
-        self, host: Host, order: _Order, merge: MergeChild, archive: ArchiveReader, workers: WorkerPool
+        self, host: Host, order: _Order, merge: MergeChild, archive: ArchiveIndex, workers: WorkerPool
     ) -> None:
         self._host, self._order, self._merge = host, order, merge
         self._archive, self._workers = archive, workers
         self._epochs: dict[EpochVersion, _Epoch] = {}
         self._busy: set[tuple[EpochVersion, int]] = set()
         self._has_room = asyncio.Event()
+        self._trouble: tuple[float, str] | None = None  # Since when every job has met some, and the first.
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(keep_trying(self._answer, ASK_EVERY_S))
             tasks.create_task(keep_trying(self._count, ASK_EVERY_S / 2))
+            tasks.create_task(keep_trying(self._archive.probe, 2 * ASK_EVERY_S))
             while True:
                 self._has_room.clear()
-                for epoch, window in self._backlog():
-                    if len(self._busy) >= MAX_WINDOWS:
-                        break
+                for epoch, window in self._backlog()[: MAX_WINDOWS - len(self._busy)]:
                     self._busy.add((epoch, window))
                     tasks.create_task(self._catch_up(epoch, self._epochs[epoch], window))
                 with suppress(TimeoutError):
                     async with asyncio.timeout(ASK_EVERY_S / 2):
                         await self._has_room.wait()
 
-    def _backlog(self) -> Iterator[tuple[EpochVersion, int]]:
-        """Oldest first, since the reference rests on the earliest frames."""
-        now = self._host.now()
+    def _backlog(self) -> list[tuple[EpochVersion, int]]:
+        """Oldest first, since the reference rests on the earliest frames. Those that were tried in vain come last."""
+        now, fresh, again = self._host.now(), [], []
         known = ((epoch, own) for epoch, _ in self._order.plan.epochs if (own := self._epochs.get(epoch)))
         for epoch, own in known:
-            for window in np.flatnonzero(own.counts != own.merged).tolist():
-                if (epoch, window) not in self._busy and own.retries.get(window, (now,))[0] <= now:
-                    yield epoch, window
+            busy = {window for each, window in self._busy if each == epoch}
+            for window in (it for it in own.changed() if it not in busy):
+                if (retry := own.retries.get(window)) is None:
+                    fresh.append((epoch, window))
+                    if len(fresh) == MAX_WINDOWS:
+                        return fresh
+                elif retry[1] <= now:
+                    again.append((retry, (epoch, window)))
+        return fresh + [it for _, it in heapq.nsmallest(MAX_WINDOWS, again, key=lambda it: it[0])]
 
     async def _count(self) -> None:
-        for epoch, total in self._order.plan.epochs:
+        plan = self._order.plan
+        for (epoch, total), stamp in zip(plan.epochs, plan.stamps, strict=True):
             if epoch not in self._epochs:
                 ask = protocol.AskEpochLayout(epoch)
                 layout = await self._order.ledger.call(ask, EpochLayout, timeout_s=CALL_TIMEOUT_S)
                 self._epochs[epoch] = _Epoch(layout)
             own = self._epochs[epoch]
-            if own.counted_at != total or own.counts.sum() != total:
-                counts = np.frombuffer(await self._ask(protocol.AskIndexedCounts(epoch)), "<i4")
-                size = max(len(counts), len(own.merged))  # A ledger that has taken over may know fewer.
-                own.counts, own.merged = (np.pad(it, (0, size - len(it))) for it in (counts, own.merged))
-                own.counted_at = total
+            if own.stamp != stamp or own.listed["count"].sum() != total:
+                listed = np.frombuffer(await self._ask(protocol.AskIndexedCounts(epoch)), protocol.WINDOW)
+                size = max(len(listed), len(own.merged))  # A ledger that has taken over may know fewer.
+                own.listed, own.merged = (
+                    np.append(it, np.zeros(size - len(it), protocol.WINDOW)) for it in (listed, own.merged)
+                )
+                own.stamp = stamp
+                self._has_room.set()
 
     async def _catch_up(self, epoch: EpochVersion, own: _Epoch, window: int) -> None:
-        own.merged[window] = -1
+        (count, stamp), is_done = own.listed[window].item(), False
         with suppress(*_PASSING):
             listed = np.frombuffer(await self._ask(protocol.AskIndexedFrames(epoch, window)), protocol.LISTED)
-            if await self._integrate(
-                epoch, own.layout, window, await self._merge.lacking(epoch, window, listed)
-            ):
-                own.merged[window] = len(listed)
-                own.retries.pop(window, None)
-        pause_s = min(2 * own.retries.get(window, (0, ASK_EVERY_S / 4))[1], LONGEST_RETRY_S)
-        if own.merged[window] != own.counts[window]:
-            own.retries[window] = self._host.now() + pause_s, pause_s
+            if len(lacking := await self._merge.lacking(epoch, window, listed)):
+                own.merged["count"][window] = -1
+            if not len(lacking) or await self._integrate(epoch, own.layout, window, lacking):
+                own.merged[window], is_done = (len(listed), stamp), True
+        if not is_done or len(listed) != count:
+            await asyncio.sleep(FIRST_RETRY_S)
+        pause_s = min(RETRY_GROWTH * own.retries.pop(window, (FIRST_RETRY_S, 0))[0], LONGEST_RETRY_S)
+        if not is_done:
+            own.retries[window] = pause_s, self._host.now() + pause_s - FIRST_RETRY_S
         self._busy.remove((epoch, window))
         self._has_room.set()
 
     async def _integrate(self, epoch: EpochVersion, layout: EpochLayout, window: int, listed: Table) -> bool:
         """Whether all of these LISTED frames have been dealt with."""
-        if not len(listed):
-            return True
-        crystals = await self._archive.crystals(epoch, listed)
 
-        async def one_job(own: Table) -> int:
+        async def one_job(stored: list[protocol.StoredHits]) -> int:
             async with self._workers.room:
+                reply, parts = await self._workers.integrate(
+                    protocol.IntegrateHits(epoch.run, stored, layout)
+                )
+                tried = sorted({frame for it in stored for frame in it.frames}.difference(reply.untried))
+                self._trouble = None if tried else self._trouble or (self._host.now(), reply.trouble)
                 with suppress(*_PASSING):
-                    job = protocol.Job(layout, epoch.run, await self._archive.hits(own, crystals))
-                    await self._merge.add(epoch, window, own, await self._workers.integrate(job))
-                    return len(own)
+                    await self._merge.add(epoch, window, listed[np.searchsorted(frames, tried)], parts)
+                    return len(tried)
             return 0
 
+        frames, found = listed["frame"].copy(), await self._archive.find(epoch, listed)
         async with asyncio.TaskGroup() as tasks:
-            found = listed[np.isin(listed["frame"], [*crystals])]
-            jobs = [tasks.create_task(one_job(own)) for own in in_jobs(found)]
+            jobs = [tasks.create_task(one_job(stored)) for stored in in_jobs(found)]
         return sum(job.result() for job in jobs) == len(listed)
 
     async def _answer(self) -> None:
@@ -197,17 +216,22 @@ class _DataSet:
             # Together with the child, which drops the same epochs.
             self._epochs = {epoch: self._epochs[epoch] for epoch in epochs if epoch in self._epochs}
             is_whole = all(
-                (own := self._epochs.get(epoch))
-                and own.counts.sum() == total
-                and (own.counts == own.merged).all()
-                for epoch, total in plan.epochs
+                (own := self._epochs.get(epoch)) and own.is_whole(total) for epoch, total in plan.epochs
             )
             figures = await self._merge.figures(epochs, plan.cell, question)
+            if is_whole:
+                self._trouble = None
+            elif self._trouble and began > self._trouble[0] + TROUBLE_SHOWN_AFTER_S and not figures.reason:
+                figures = replace(figures, reason=f"Workers cannot integrate the rest. {self._trouble[1]}")
+            is_whole &= figures.is_settled
             answer = protocol.MergedFigures(
                 self._host.name, plan.key, plan.epochs, plan.at_s, is_whole, question, figures
             )
             await ledger.call(answer, Done, timeout_s=CALL_TIMEOUT_S)
-        await asyncio.sleep(min(PAUSE_FACTOR * (self._host.now() - began), LONGEST_RETRY_S))
+        until = self._host.now() + min(PAUSE_FACTOR * (self._host.now() - began), LONGEST_RETRY_S)
+        while await self._merge.catch_up() and self._host.now() < until + 2 * ASK_EVERY_S:
+            pass
+        await asyncio.sleep(max(until - self._host.now() - ASK_EVERY_S, 0))
 
     async def _ask(self, question: Message) -> memoryview:
         expect(packet := await self._order.ledger.exchange(question, timeout_s=CALL_TIMEOUT_S), Done)

@@ -5,8 +5,10 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from beamloop.config.members import MemberList
 from beamloop.model.completeness import Aim
 from beamloop.model.quality import Quality
+from beamloop.model.records import BatchId
 from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
 
@@ -15,11 +17,13 @@ CALL_TIMEOUT_S = 5.0
 MAX_DATA_SETS = 8  # That are merged at once. The one that was asked about longest ago is given up.
 MAX_MTZ_BYTES = 15 << 20  # It travels in the body of a message.
 IDLE_JOB_EVERY_S = 5.0  # An idle worker is sent an empty job so often, which shows that both ends are alive.
-JOB_TIMEOUT_S = 60.0  # Then the job goes to another worker. The first on a machine compiles the integrator.
+JOB_TIMEOUT_S = 60.0  # Then the worker's session ends. The first job on a machine compiles the integrator.
 
 # The fields of an ENTRY that decide a frame's intensities. If one changes, the frame is integrated again.
 IDENTITY = np.dtype([("frame", "<i8"), ("checksum", "<u4"), ("outcome_checksum", "<u4"), ("tag", "u1")])
 LISTED = np.dtype([*IDENTITY.descr, ("stream", "<i8"), ("sequence", "<u4"), ("row", "<u4")])
+# Its indexed frames that have pixels, and a number that changes whenever one of its entries may have.
+WINDOW = np.dtype([("count", "<i4"), ("stamp", "<i8")])
 
 _Number = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -45,6 +49,7 @@ class Plan(msgspec.Struct, frozen=True):
     key: str
     cell: str
     epochs: list[tuple[EpochVersion, int]]  # Each with its number of indexed frames that have pixels.
+    stamps: list[int]  # For each epoch. It changes whenever one of its entries may have.
     questions: list[Question]
     at_s: float  # By the ledger's clock.
 
@@ -55,6 +60,7 @@ class Figures(msgspec.Struct, frozen=True):
     quality: Quality | None = None
     reason: str = ""  # Why there is no `quality` or no `mtz`, or why no more is merged.
     mtz: bytes = b""
+    is_settled: bool = True  # All frames held are merged, against the reference that follows from them.
 
 
 class AskMergePlans(Message, frozen=True):
@@ -73,6 +79,7 @@ class MergePlans(Message, frozen=True):
     least_rank = Trust.CENTRE
 
     plans: list[Plan]
+    members: MemberList
 
 
 class AskEpochLayout(Message, frozen=True):
@@ -93,7 +100,7 @@ class EpochLayout(Message, frozen=True):
 
 
 class AskIndexedCounts(Message, frozen=True):
-    """The answer is `Done`, with an int32 for each one-second window: its indexed frames that have pixels."""
+    """The answer is `Done`, with a WINDOW for each one-second window."""
 
     least_rank = Trust.CENTRE
 
@@ -129,16 +136,34 @@ class OfferIntegration(Message, frozen=True):
     least_rank = Trust.WORKER
 
 
+class StoredHits(msgspec.Struct, frozen=True, array_like=True):
+    """Indexed frames of one batch. The last four lists have an item for each."""
+
+    batch: BatchId
+    holders: list[str]  # The addresses of archive nodes.
+    rows: list[int]
+    frames: list[int]
+    tags: list[int]
+    crystals: list[bytes]  # CRYSTAL.
+
+
 class IntegrateHits(Message, frozen=True):
-    """The payload is a `Job` in MessagePack, or empty."""
+    """The worker reads the peaks and pixels from the archive itself."""
 
     least_rank = Trust.WORKER
+
+    run: int = 0
+    stored: list[StoredHits] = []
+    layout: EpochLayout | None = None  # None: the last one of this session.
 
 
 class IntegratedHits(Message, frozen=True):
-    """The payload is a MessagePack list with the `Intensities` of each hit that did not break the integrator."""
+    """The payload is a MessagePack list with the `Intensities` of each hit that was tried and did not break."""
 
     least_rank = Trust.WORKER
+
+    untried: list[int] = []  # Frames.
+    trouble: str = ""  # Why.
 
 
 class Hit(msgspec.Struct, frozen=True):
@@ -151,6 +176,8 @@ class Hit(msgspec.Struct, frozen=True):
 
 
 class Job(msgspec.Struct, frozen=True):
+    """What a worker gives its child."""
+
     layout: EpochLayout
     run: int
     hits: list[Hit]

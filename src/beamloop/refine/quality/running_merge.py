@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.errors import Corrupt, InputError, Refused
 from beamloop.model.records import Table
@@ -15,11 +16,13 @@ from beamloop.refine.quality.protocol import IDENTITY, MAX_MTZ_BYTES, EpochVersi
 from beamloop.science.cell import parse_cell
 from beamloop.science.integration import Intensities
 from beamloop.science.merging import Merge, choose_seed, mtz_bytes, quality, reference_from
+from beamloop.science.merging.seed import seed_span
 
 MAX_SPACE_GROUPS = 3  # Each has a merge of its own. The one that was asked about longest ago is given up.
 # The file stops growing when less than both is free, since the disk may be an archive node's too.
 LEAST_FREE_SHARE, LEAST_FREE_BYTES = 0.1, 20 << 30
-_FRAMES_AN_ADD = 256
+STEP_BYTES = 32 << 20  # Of intensities. No call merges much more into one merge, so none takes long.
+_BYTES_AN_ADD = 1 << 20
 
 _HELD = np.dtype([*IDENTITY.descr, ("run", "<u8"), ("offset", "<i8"), ("size", "<i8")])  # Size 0: broken.
 
@@ -29,20 +32,28 @@ class _Kept:
     seed: bytes  # The _HELD of its reference's frames.
     cell: str
     merge: Merge
-    end: int = 0  # It has all frames that lie before this offset.
+    parts: int = 0  # It has so many of the first `RunningMerge._parts`.
+    frames: int = 0
 
 
 @dataclass
 class RunningMerge:
-    """Its figures are a function of the frames that it holds, whatever their order and whatever it held before.
+    """Its settled figures are a function of the frames that it holds, whatever their order and whatever it held before.
 
     Each frame's intensities go into a file without a name, since a new reference needs them all again.
-    A merge holds no frame that has been dropped.
+    That takes many steps, and the merge with the old reference answers meanwhile.
+    No merge holds a frame that has been dropped.
     """
 
     folder: Path
     _windows: dict[tuple[EpochVersion, int], Table] = field(default_factory=dict)  # _HELD.
-    _merges: dict[str, _Kept] = field(default_factory=dict)  # By space group.
+    _parts: list[Table] = field(default_factory=list)  # The same frames, but for broken ones, as they came.
+    _frames: int = 0  # In `_parts`.
+    _merges: dict[str, list[_Kept]] = field(
+        default_factory=dict
+    )  # By space group: the one that answers, the newest.
+    # The seed's _HELD, the number of frames that it was chosen among, and the run and frame of the last of those.
+    _seed: tuple[Table, int, tuple[int, int]] | None = None
 
     def __post_init__(self) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -59,50 +70,71 @@ class RunningMerge:
         if trouble := self._lack_of_room():
             raise Refused(trouble)
         held = self._windows.get((epoch, window), np.empty(0, _HELD))
-        ours, theirs = _identities(held), _identities(listed)
-        if not (stay := np.isin(ours, theirs)).all():
-            self._merges.clear()
-        self._windows[epoch, window] = held[stay]
-        return np.asarray(listed[~np.isin(theirs, ours)])
+        _, ours, theirs = np.intersect1d(held["frame"], listed["frame"], True, return_indices=True)
+        same = np.all([held[name][ours] == listed[name][theirs] for name in IDENTITY.names or ()], axis=0)
+        if len(stay := ours[same]) < len(held):
+            self._windows[epoch, window] = held[stay]
+            self._begin_again()
+        return np.delete(listed, theirs[same])
 
-    def add(self, epoch: EpochVersion, window: int, listed: Table, parts: list[bytes]) -> None:
-        """Takes a worker's answer for these LISTED frames. Raises `Corrupt`, and takes nothing, if it does not fit."""
+    def add(self, epoch: EpochVersion, window: int, listed: Table, answer: bytes) -> None:
+        """Takes a worker's answer for LISTED frames that it lacks. Raises `Corrupt`, and takes none, if it is unfit."""
         held, places = np.zeros(len(listed), _HELD), {n: at for at, n in enumerate(listed["frame"].tolist())}
         for name in IDENTITY.names or ():
             held[name] = listed[name]
         held["run"] = epoch.run
+        try:
+            parts = msgspec.msgpack.decode(answer, type=list[memoryview])
+        except msgspec.DecodeError as error:
+            raise Corrupt(f"A worker's intensities are damaged: {error}") from None
         for part in parts:
-            crystals = Intensities.from_bytes(part).crystals
-            frames = set(crystals["frame"].tolist())
+            frames = set(Intensities.from_bytes(part).crystals["frame"].tolist())
             if len(frames) != 1 or (place := places.pop(min(frames), None)) is None:
                 raise Corrupt("A worker answered for other frames than it was given.")
             held["offset"][place], held["size"][place] = self._file.tell(), len(part)
             self._file.write(part)
         self._file.flush()
-        before = self._windows.get((epoch, window), held[:0])
-        self._windows[epoch, window] = np.concatenate(
-            [before, held[~np.isin(held["frame"], before["frame"])]]
-        )
+        self._windows[epoch, window] = _joined([self._windows.get((epoch, window), held[:0]), held])
+        self._append(held)
+
+    def _append(self, held: Table) -> None:
+        held = held[held["size"] > 0]
+        self._frames += len(held)
+        self._parts += [held[first : first + 64] for first in range(0, len(held), 64)]
+        if len(held) and self._seed and (int(held["run"][0]), int(held["frame"].min())) < self._seed[2]:
+            self._seed = None
+
+    def _begin_again(self) -> None:
+        self._merges, self._parts, self._frames, self._seed = {}, [], 0, None
+        for held in self._windows.values():
+            self._append(held)
+
+    def catch_up(self) -> bool:
+        """Takes a step in each merge that lacks frames. Returns whether any still does."""
+        return not all([self._step(kept) for both in self._merges.values() for kept in both])  # noqa: C419
 
     def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
         """Of the frames of these epochs. All others are dropped."""
         wanted = set(epochs)
-        for key in [key for key in self._windows if key[0] not in wanted]:
-            if len(self._windows.pop(key)):
-                self._merges.clear()
-        every = np.frombuffer(b"".join(it.tobytes() for it in self._windows.values()), _HELD)
-        held = every[every["size"] > 0]
-        figures = Figures(len(held), len(every) - len(held), reason=self._lack_of_room())
-        if not len(held):
+        if sum(len(self._windows.pop(key)) for key in [*self._windows] if key[0] not in wanted):
+            self._begin_again()
+        broken = sum(map(len, self._windows.values())) - self._frames
+        figures = Figures(self._frames, broken, reason=self._lack_of_room())
+        if not self._frames:
             return figures
         try:
-            merge = self._merge_of(held, cell, question.aim.space_group)
-            figures = msgspec.structs.replace(figures, quality=quality(merge, question.aim, question.tag))
-            if len(mtz := mtz_bytes(merge, question.tag) if question.mtz else b"") > MAX_MTZ_BYTES:
+            kept, *newer = self._merges_of(cell, question.aim.space_group)
+            figures = replace(
+                figures,
+                integrated=kept.frames,
+                quality=quality(kept.merge, question.aim, question.tag),
+                is_settled=not newer and kept.frames == self._frames,
+            )
+            if len(mtz := mtz_bytes(kept.merge, question.tag) if question.mtz else b"") > MAX_MTZ_BYTES:
                 raise InputError(f"The MTZ file has {len(mtz) >> 20} MiB, which is too large to be fetched.")
         except InputError as error:
-            return msgspec.structs.replace(figures, reason=str(error))
-        return msgspec.structs.replace(figures, mtz=mtz)
+            return replace(figures, reason=str(error))
+        return replace(figures, mtz=mtz)
 
     def _lack_of_room(self) -> str:
         total, _, free = shutil.disk_usage(self.folder)
@@ -110,18 +142,34 @@ class RunningMerge:
             return ""
         return f"No more is merged, since the disk of {self.folder} is nearly full. Make room there."
 
-    def _merge_of(self, held: Table, cell: str, space_group: str) -> Merge:
-        seed = np.sort(held[choose_seed(held["run"], held["frame"])], order=["run", "frame"])
-        kept = self._merges.pop(space_group, None)
-        if kept is None or (kept.seed, kept.cell) != (seed.tobytes(), cell):
+    def _merges_of(self, cell: str, space_group: str) -> list[_Kept]:
+        if self._seed is None or self._seed[1] != seed_span(self._frames):
+            held, span = _joined(self._parts), seed_span(self._frames)
+            held = held.take(np.lexsort((held["frame"], held["run"]))[:span])
+            last = int(held["run"][-1]), int(held["frame"][-1])
+            self._seed = held[choose_seed(held["run"], held["frame"])], span, last
+        seed, merges = self._seed[0], [it for it in self._merges.pop(space_group, []) if it.cell == cell]
+        if not merges or merges[-1].seed != seed.tobytes():
             reference = reference_from(self._read(seed), parse_cell(cell), space_group)
-            kept = _Kept(seed.tobytes(), cell, Merge(reference))
-        new = held[held["offset"] >= kept.end]
-        for first in range(0, len(new), _FRAMES_AN_ADD):
-            kept.merge.add(self._read(new[first : first + _FRAMES_AN_ADD]))
-        kept.end = self._file.tell()
-        self._merges = dict([*self._merges.items(), (space_group, kept)][-MAX_SPACE_GROUPS:])
-        return kept.merge
+            merges[1:] = [_Kept(seed.tobytes(), cell, Merge(reference))]
+        for kept in merges:
+            self._step(kept)
+        if merges[-1].frames >= merges[0].frames:
+            del merges[:-1]
+        self._merges = dict([*self._merges.items(), (space_group, merges)][-MAX_SPACE_GROUPS:])
+        return merges
+
+    def _step(self, kept: _Kept) -> bool:
+        """Merges up to `STEP_BYTES`. Returns whether it then has all frames."""
+        for _ in range(0, STEP_BYTES, _BYTES_AN_ADD):
+            first, size = kept.parts, 0
+            while kept.parts < len(self._parts) and size < _BYTES_AN_ADD:
+                size += self._parts[kept.parts]["size"].sum()
+                kept.parts += 1
+            if size:
+                kept.merge.add(self._read(held := _joined(self._parts[first : kept.parts])))
+                kept.frames += len(held)
+        return kept.parts == len(self._parts)
 
     def _read(self, held: Table) -> Intensities:
         return Intensities.joined(
@@ -130,8 +178,5 @@ class RunningMerge:
         )
 
 
-def _identities(table: Table) -> Table:
-    identities = np.empty(len(table), IDENTITY)
-    for name in IDENTITY.names or ():
-        identities[name] = table[name]
-    return identities.view(f"V{IDENTITY.itemsize}")
+def _joined(held: list[Table]) -> Table:
+    return np.frombuffer(b"".join(it.tobytes() for it in held), _HELD)

@@ -1,11 +1,10 @@
-"""A broker's queue of hits to integrate. Each worker takes one job at a time, so a busy one takes few."""
+"""A broker's queue of hits to integrate. A worker's session takes one job at a time, so a busy one takes few."""
 
 import asyncio
 from contextlib import suppress
 
-import msgspec
+from msgspec.structs import replace
 
-from beamloop.errors import Corrupt
 from beamloop.net.calls import expect, receive_within
 from beamloop.net.host import Connection
 from beamloop.refine.quality.protocol import (
@@ -13,11 +12,14 @@ from beamloop.refine.quality.protocol import (
     JOB_TIMEOUT_S,
     IntegratedHits,
     IntegrateHits,
-    Job,
     OfferIntegration,
 )
 
-MAX_JOBS = 64  # With their pixels in memory. Further hits wait in the archive.
+MAX_JOBS = 512  # Whose intensities may be in memory. Further hits wait in the archive.
+HEDGE_AFTER_S = 2.0  # A job that a worker has held so long is offered to another too.
+REST_AFTER_TROUBLE_S = 1.0  # Or a worker that fails at once would take most jobs.
+
+_Answer = tuple[IntegratedHits, bytes]
 
 
 class WorkerPool:
@@ -25,28 +27,29 @@ class WorkerPool:
 
     def __init__(self) -> None:
         self.room = asyncio.Semaphore(MAX_JOBS)
-        self._jobs = asyncio.Queue[tuple[bytes, asyncio.Future[list[bytes]]]]()
+        self._jobs = asyncio.Queue[tuple[IntegrateHits, asyncio.Future[_Answer]]]()
 
-    async def integrate(self, job: Job) -> list[bytes]:
-        self._jobs.put_nowait((msgspec.msgpack.encode(job), answer := asyncio.Future[list[bytes]]()))
+    async def integrate(self, job: IntegrateHits) -> _Answer:
+        """The first answer, with its payload."""
+        self._jobs.put_nowait((job, answer := asyncio.Future[_Answer]()))
         return await answer
 
     async def serve(self, _: OfferIntegration, worker: Connection) -> None:
+        layout = None
         while True:
-            encoded, answer = b"", asyncio.Future[list[bytes]]()
+            job, answer, hedge = IntegrateHits(), asyncio.Future[_Answer](), None
             with suppress(TimeoutError):
                 async with asyncio.timeout(IDLE_JOB_EVERY_S):
-                    encoded, answer = await self._jobs.get()
-            if answer.done():
-                continue
-            try:
-                worker.send(IntegrateHits(), encoded)
-                expect(packet := await receive_within(worker, JOB_TIMEOUT_S), IntegratedHits)
-                parts = msgspec.msgpack.decode(packet.payload, type=list[bytes])
-                if not answer.done():
-                    answer.set_result(parts)
-            except msgspec.DecodeError as error:
-                raise Corrupt(f"A worker's intensities are damaged: {error}") from None
-            finally:
-                if encoded and not answer.done():
-                    self._jobs.put_nowait((encoded, answer))
+                    while (taken := await self._jobs.get())[1].done():
+                        pass
+                job, answer = taken
+                hedge = asyncio.get_running_loop().call_later(HEDGE_AFTER_S, self._jobs.put_nowait, taken)
+            worker.send(replace(job, layout=None) if job.layout is layout else job)
+            layout = job.layout or layout
+            reply = expect(packet := await receive_within(worker, JOB_TIMEOUT_S), IntegratedHits)
+            if hedge:
+                hedge.cancel()
+            if not answer.done():
+                answer.set_result((reply, bytes(packet.payload)))
+            if reply.trouble:
+                await asyncio.sleep(REST_AFTER_TROUBLE_S)

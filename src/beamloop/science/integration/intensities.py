@@ -56,10 +56,10 @@ class Intensities:
 
     @classmethod
     def joined(cls, parts: Iterable["Intensities"]) -> "Intensities":
-        every = [cls(np.empty(0, INTEGRATED), np.empty(0, REFLECTION)), *parts]
+        every = list(parts)  # As bytes, since numpy copies records field by field.
         return cls(
-            np.concatenate([part.crystals for part in every]),
-            np.concatenate([part.reflections for part in every]),
+            np.frombuffer(bytearray().join(part.crystals.tobytes() for part in every), INTEGRATED),
+            np.frombuffer(bytearray().join(part.reflections.tobytes() for part in every), REFLECTION),
         )
 
     @property
@@ -81,12 +81,13 @@ class Intensities:
     @classmethod
     def from_bytes(cls, data: bytes | memoryview) -> "Intensities":
         """Raises `Corrupt` if the version or a length is wrong. Checksums are the carrier's job."""
+        own = bytearray(data)
         try:
             version, count = _HEADER.unpack_from(data)
             if version != _VERSION:
                 raise Corrupt(f"These intensities are in format {version}, which this release cannot read.")
-            crystals = np.frombuffer(data, INTEGRATED, count, _HEADER.size)
-            reflections = np.frombuffer(data, REFLECTION, offset=_HEADER.size + crystals.nbytes)
+            crystals = np.frombuffer(own, INTEGRATED, count, _HEADER.size)
+            reflections = np.frombuffer(own, REFLECTION, offset=_HEADER.size + crystals.nbytes)
         except (struct.error, ValueError) as error:
             raise Corrupt(f"Stored intensities are damaged: {error}") from None
-        return cls(crystals.copy(), reflections.copy())
+        return cls(crystals, reflections)

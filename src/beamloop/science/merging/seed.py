@@ -30,6 +30,14 @@ _OFFSET_STEP, _OFFSET_STEPS = 0.1, 40
 _LEAST_ERROR = 0.15
 
 
+def seed_span(frames: int) -> int:
+    """Among how many of the earliest of so many frames the seed is chosen."""
+    earliest = SEED_FRAMES
+    while earliest * SEED_GROWTH <= frames:
+        earliest *= SEED_GROWTH
+    return min(earliest, frames)
+
+
 def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike) -> Integers:
     """The places of the seed among all indexed frames of a data set, which may be given in any order.
 
@@ -37,10 +45,7 @@ def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike) -> Integers:
     there are. So it stays the same while the data set grows eightfold, and always stands for an eighth or more.
     """
     runs, frames = np.asarray(runs), np.asarray(frames)
-    earliest = SEED_FRAMES
-    while earliest * SEED_GROWTH <= len(frames):
-        earliest *= SEED_GROWTH
-    places = np.lexsort((frames, runs))[:earliest]
+    places = np.lexsort((frames, runs))[: seed_span(len(frames))]
     return np.sort(places[np.argsort(hashes(runs[places], frames[places]), kind="stable")[:SEED_FRAMES]])
 
 
