@@ -151,9 +151,9 @@ class Surge:
                 stats.sort_stats(order).print_stats(50)
 
 
-def main():
+def option_parser(description):
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     whole = {"slots": 25_600, "workers": 32, "brokers": 2, "edges": 16, "peaks": 100, "seed": 1}
     times = {
@@ -168,10 +168,14 @@ def main():
     }
     for name, default in (whole | times).items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
-    parser.add_argument("--fault", choices=["edge", "ledger", "broker", "worker", "link"])
+    parser.add_argument("--fault", choices=["edge", "ledger", "broker", "worker", "archive", "link"])
     parser.add_argument("--profile", choices=["ledger", "broker"])
+    return parser
+
+
+def main():
     logging.getLogger("beamloop.refine").setLevel(logging.ERROR)
-    surge = Surge(parser.parse_args())
+    surge = Surge(option_parser(__doc__).parse_args())
     surge.world.run(surge.play())
 
 

@@ -28,6 +28,7 @@ class EdgeLogs:
 
     def __init__(self, world, nodes, read_s):
         self._read_s = read_s
+        self.saved = lambda name, records: None
         self.fetch_calls = self.fetched_hits = 0
         self._nodes = nodes
         self._stored, self._hits = {}, {}
@@ -47,6 +48,7 @@ class EdgeLogs:
         for holder in (place, (place + 1) % len(self._nodes)):
             self._held[holder].add(name)
             self._order[holder].append(name)
+        self.saved(name, records)
         return name
 
     async def serve(self, host, place):
@@ -102,7 +104,7 @@ class SleepingIndexer:
 
     def __init__(self, truth, mean_cost_s, frames, seed):
         self.busy = self.tries = 0
-        self._indexed = truth.draw(np.arange(frames)) < 0.7
+        self.indexed = truth.draw(np.arange(frames)) < 0.7
         spread = np.random.default_rng(seed).lognormal(-(0.7**2) / 2, 0.7, frames)
         self._cost_s = mean_cost_s / 1.3 * spread * (2 - self._indexed)
         self._crystal = np.array([(np.diag([79.1, 79.1, 38.0]), 2.0, 20)], CRYSTAL)
@@ -116,7 +118,7 @@ class SleepingIndexer:
             await asyncio.sleep(float(self._cost_s[hit.frame]))
         finally:
             self.busy -= 1
-        return self._crystal[: int(self._indexed[hit.frame])]
+        return self._crystal[: int(self.indexed[hit.frame])]
 
 
 class CpuClock:
@@ -167,6 +169,11 @@ class CpuClock:
         finally:
             gc.callbacks.remove(collecting)
             asyncio.Handle._run, VirtualHost.offload = run, offload
+
+    def charge_to(self, name, took_s):
+        """For work within this callback that another process would do."""
+        self.cpu_s[name] += took_s
+        self._uncharged_s += took_s
 
     def _charge(self, name, process, took_s):
         self.cpu_s[name] += took_s

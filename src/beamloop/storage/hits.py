@@ -9,8 +9,9 @@ from beamloop.errors import Refused
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Answer
 from beamloop.net.trust.ranks import Trust
-from beamloop.net.wire import MAX_PAYLOAD_BYTES, Message
-from beamloop.storage.batch import Batch, select_rows
+from beamloop.net.wire import Message
+from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, select_rows
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.protocol import Fetched
 from beamloop.storage.streams import stream_kind
 
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from beamloop.storage.service import Storage
 
 READS_AT_ONCE = 2  # However many workers ask, so that they leave the disk's threads to others.
+BUSY_WAIT_S = 0.1  # Before each read, while saving is behind.
 
 
 class FetchHits(Message, frozen=True):
@@ -36,9 +38,12 @@ def serve_hits(storage: "Storage") -> None:
         if stream_kind(request.batch.stream) != Kind.FRAMES:
             raise Refused("That is no batch of frames.")
         async with turn:
-            if storage.writer.late or not storage.opened.is_set():
-                raise Refused("It is busy with saving, or is still starting.")
-            batches = await storage.log.read([request.batch], pixels=True, max_bytes=MAX_PAYLOAD_BYTES)
+            await storage.opened.wait()
+            if storage.writer.late or storage.log.precedence.short:
+                await asyncio.sleep(BUSY_WAIT_S)
+            batches = await storage.log.read(
+                BatchSet.of([request.batch]), pixels=True, max_bytes=MAX_BATCH_BYTES
+            )
         chosen = (Batch.of(it.header.id, [select_rows(it.records(), request.rows)]) for it in batches)
         return Fetched(), [part for batch in chosen for part in batch.parts()]
 
