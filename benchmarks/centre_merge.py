@@ -3,9 +3,9 @@
     python -m benchmarks.centre_merge
     python -m benchmarks.centre_merge --fault archive --d-min-a 1.6
 
-It is `centre_load` with an archive and a merge. Ledgers, brokers, the workers' sessions and the merge are real. Ledgers,
+It is `centre_load` with a merge. Ledgers, brokers, the workers' sessions and the merge are real. Ledgers,
 brokers and the merge's child are held up for as long as their work really takes. Stand-ins: the archive, which has each
-batch `ARCHIVE_LAG_S` after the edge, without pixels; and the integrator, which takes 10 ms and gives made-up intensities
+batch `ARCHIVE_LAG_S` after the edge, without pixels; the integrator, which takes 10 ms and gives made-up intensities
 to `--d-min-a`. Sockets and pipes cost nothing here. The merge writes 30 bytes a reflection to a temporary file.
 """
 

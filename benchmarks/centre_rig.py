@@ -106,7 +106,7 @@ class SleepingIndexer:
         self.busy = self.tries = 0
         self.indexed = truth.draw(np.arange(frames)) < 0.7
         spread = np.random.default_rng(seed).lognormal(-(0.7**2) / 2, 0.7, frames)
-        self._cost_s = mean_cost_s / 1.3 * spread * (2 - self._indexed)
+        self._cost_s = mean_cost_s / 1.3 * spread * (2 - self.indexed)
         self._crystal = np.array([(np.diag([79.1, 79.1, 38.0]), 2.0, 20)], CRYSTAL)
 
     async def prepare(self):

@@ -62,5 +62,3 @@ standard deviation 0.93.
 
 ## Not yet in the product
 
-`experiments/live-merging.patch` connects these libraries to workers, brokers, `beamloop quality`, `enough` and the page. Apply it with `git am -3`. It adds
-`journal/live-merging.md`, with its design and gaps. It is kept apart because nobody but its author has tried it, and one broker relays all of a data set's pixels.
