@@ -134,11 +134,14 @@ class MergingSurge(Surge):
         return parts, INTEGRATE_S * len(parts)
 
     def merge(self, request):
-        began = time.thread_time()
+        clocks = time.thread_time, time.process_time, time.perf_counter
+        began = np.array([clock() for clock in clocks])
         function, arguments = pickle.loads(request)
-        answer, took_s = function(*arguments), time.thread_time() - began
-        self.cpu.charge_to("merge", took_s)
-        return answer, took_s * self.options.slowdown
+        answer = function(*arguments)
+        own_s, all_s, took_s = [clock() for clock in clocks] - began
+        self.cpu.charge_to("merge", own_s)
+        self.cpu.cpu_s["merge"] += all_s - own_s
+        return answer, float(took_s) * self.options.slowdown
 
     async def ask(self, host):
         while True:

@@ -130,6 +130,7 @@ class _DataSet:
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(keep_trying(self._answer, ASK_EVERY_S))
+            tasks.create_task(keep_trying(self._merge_all, ASK_EVERY_S))
             tasks.create_task(keep_trying(self._count, ASK_EVERY_S / 2))
             tasks.create_task(keep_trying(self._archive.probe, 2 * ASK_EVERY_S))
             while True:
@@ -228,10 +229,12 @@ class _DataSet:
                 self._host.name, plan.key, plan.epochs, plan.at_s, is_whole, question, figures
             )
             await ledger.call(answer, Done, timeout_s=CALL_TIMEOUT_S)
-        until = self._host.now() + min(PAUSE_FACTOR * (self._host.now() - began), LONGEST_RETRY_S)
-        while await self._merge.catch_up() and self._host.now() < until + 2 * ASK_EVERY_S:
+        pause_s = min(PAUSE_FACTOR * (self._host.now() - began), LONGEST_RETRY_S)
+        await asyncio.sleep(max(pause_s - ASK_EVERY_S, 0))
+
+    async def _merge_all(self) -> None:
+        while await self._merge.catch_up():
             pass
-        await asyncio.sleep(max(until - self._host.now() - ASK_EVERY_S, 0))
 
     async def _ask(self, question: Message) -> memoryview:
         expect(packet := await self._order.ledger.exchange(question, timeout_s=CALL_TIMEOUT_S), Done)

@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -21,8 +22,9 @@ from beamloop.science.merging.seed import seed_span
 MAX_SPACE_GROUPS = 3  # Each has a merge of its own. The one that was asked about longest ago is given up.
 # The file stops growing when less than both is free, since the disk may be an archive node's too.
 LEAST_FREE_SHARE, LEAST_FREE_BYTES = 0.1, 20 << 30
-STEP_BYTES = 32 << 20  # Of intensities. No call merges much more into one merge, so none takes long.
-_BYTES_AN_ADD = 1 << 20
+THREADS = 4  # Each has sums of its own. A further one is used only when a step is too large for the others.
+STEP_BYTES = 16 << 20  # Of intensities, for each thread and merge. So no call takes long.
+_BYTES_AN_ADD = 4 << 20
 
 _HELD = np.dtype([*IDENTITY.descr, ("run", "<u8"), ("offset", "<i8"), ("size", "<i8")])  # Size 0: broken.
 
@@ -31,7 +33,7 @@ _HELD = np.dtype([*IDENTITY.descr, ("run", "<u8"), ("offset", "<i8"), ("size", "
 class _Kept:
     seed: bytes  # The _HELD of its reference's frames.
     cell: str
-    merge: Merge
+    shares: list[Merge]  # One for each thread.
     parts: int = 0  # It has so many of the first `RunningMerge._parts`.
     frames: int = 0
 
@@ -124,13 +126,16 @@ class RunningMerge:
             return figures
         try:
             kept, *newer = self._merges_of(cell, question.aim.space_group)
+            merge = Merge(kept.shares[0].reference)
+            for share in kept.shares:
+                merge.absorb(share)
             figures = replace(
                 figures,
                 integrated=kept.frames,
-                quality=quality(kept.merge, question.aim, question.tag),
+                quality=quality(merge, question.aim, question.tag),
                 is_settled=not newer and kept.frames == self._frames,
             )
-            if len(mtz := mtz_bytes(kept.merge, question.tag) if question.mtz else b"") > MAX_MTZ_BYTES:
+            if len(mtz := mtz_bytes(merge, question.tag) if question.mtz else b"") > MAX_MTZ_BYTES:
                 raise InputError(f"The MTZ file has {len(mtz) >> 20} MiB, which is too large to be fetched.")
         except InputError as error:
             return replace(figures, reason=str(error))
@@ -151,7 +156,7 @@ class RunningMerge:
         seed, merges = self._seed[0], [it for it in self._merges.pop(space_group, []) if it.cell == cell]
         if not merges or merges[-1].seed != seed.tobytes():
             reference = reference_from(self._read(seed), parse_cell(cell), space_group)
-            merges[1:] = [_Kept(seed.tobytes(), cell, Merge(reference))]
+            merges[1:] = [_Kept(seed.tobytes(), cell, [Merge(reference) for _ in range(THREADS)])]
         for kept in merges:
             self._step(kept)
         if merges[-1].frames >= merges[0].frames:
@@ -160,20 +165,28 @@ class RunningMerge:
         return merges
 
     def _step(self, kept: _Kept) -> bool:
-        """Merges up to `STEP_BYTES`. Returns whether it then has all frames."""
-        for _ in range(0, STEP_BYTES, _BYTES_AN_ADD):
+        """Merges some of the frames that it lacks. Returns whether it then has all."""
+
+        def next_frames() -> Table:
             first, size = kept.parts, 0
-            while kept.parts < len(self._parts) and size < _BYTES_AN_ADD:
+            while kept.parts < len(self._parts) and size < STEP_BYTES:
                 size += self._parts[kept.parts]["size"].sum()
                 kept.parts += 1
-            if size:
-                kept.merge.add(self._read(held := _joined(self._parts[first : kept.parts])))
-                kept.frames += len(held)
+            return _joined(self._parts[first : kept.parts])
+
+        def add(share: Merge, held: Table) -> int:
+            for some in np.array_split(held, held["size"].sum() // _BYTES_AN_ADD + 1) if len(held) else ():
+                share.add(self._read(some))
+            return len(held)
+
+        if kept.parts < len(self._parts):
+            with ThreadPoolExecutor(THREADS) as threads:
+                kept.frames += sum(threads.map(add, kept.shares, [next_frames() for _ in kept.shares]))
         return kept.parts == len(self._parts)
 
     def _read(self, held: Table) -> Intensities:
-        return Intensities.joined(
-            Intensities.from_bytes(os.pread(self._file.fileno(), size, offset))
+        return Intensities.from_checked_bytes(
+            os.pread(self._file.fileno(), size, offset)
             for offset, size in zip(held["offset"].tolist(), held["size"].tolist(), strict=True)
         )
 

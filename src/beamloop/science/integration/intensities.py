@@ -91,3 +91,14 @@ class Intensities:
         except (struct.error, ValueError) as error:
             raise Corrupt(f"Stored intensities are damaged: {error}") from None
         return cls(crystals, reflections)
+
+    @classmethod
+    def from_checked_bytes(cls, parts: Iterable[bytes]) -> "Intensities":
+        """Many parts joined, each of which `from_bytes` has accepted before."""
+        cut = [
+            (memoryview(it), _HEADER.size + _HEADER.unpack_from(it)[1] * INTEGRATED.itemsize) for it in parts
+        ]
+        return cls(
+            np.frombuffer(bytearray().join(it[_HEADER.size : at] for it, at in cut), INTEGRATED),
+            np.frombuffer(bytearray().join(it[at:] for it, at in cut), REFLECTION),
+        )
