@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from beamloop.api.wording.completeness_wording import worded
 from beamloop.errors import Corrupt, Refused
+from beamloop.ledger.quality.queries import NO_ARCHIVE
 from beamloop.model.completeness import Aim, Completeness, Prediction, Shell
 from beamloop.model.quality import MergeReport
 from beamloop.model.records import FRAME_INFO
@@ -190,3 +191,24 @@ def test_complete_data_with_unrelated_intensities_are_not_enough():
         figures = at_once((sample := Sample("P4")).stills(947, unrelated=unrelated)[0], sample.cell)
         report = MergeReport(0, None, {}, Aim(), (), "current", "", 0.0, 947, 947, 0, 0, figures)
         assert worded(complete, report).headline.startswith(answer)
+    for state, reason, answer in (
+        ("working", "", "Not known"),
+        ("centre_silent", "", "Not known"),
+        ("failed", "The disk is full.", "Not known"),
+        ("failed", NO_ARCHIVE, "Enough."),
+    ):
+        report = MergeReport(0, None, {}, Aim(), (), state, reason, None, 947, 0, 0, 0, None)
+        assert worded(complete, report).headline.startswith(answer)
+
+
+def test_the_old_reference_answers_while_all_is_merged_again_in_steps(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 100)
+    monkeypatch.setattr("beamloop.refine.quality.running_merge.STEP_BYTES", 1)
+    stills, answers = (sample := Sample("P4")).stills(820)[0], []
+    with closing(RunningMerge(tmp_path)) as merge:
+        for count in 790, 820:
+            give(merge, some := stills.take(np.arange(count)))
+            while not (figures := merge.figures([EPOCH], sample.cell.text(), QUESTION)).is_settled:
+                answers.append(figures.integrated)
+            assert figures.integrated == count and figures.quality == at_once(some, sample.cell)
+    assert answers == sorted(answers) and answers[0] < 790 and answers[-1] == 820

@@ -37,8 +37,9 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
     recent = Recent()
 
     async def encoded(epoch: int, aim: Aim) -> bytes:
-        answer = await services.ask_ledger(CompletenessQuery(epoch, aim), CompletenessAnswer)
+        # First, so that a broker hears of the merge before it is busy with the prediction.
         merged = await services.ask_ledger(QualityQuery(epoch, aim), QualityAnswer)
+        answer = await services.ask_ledger(CompletenessQuery(epoch, aim), CompletenessAnswer)
         return msgspec.json.encode(worded(answer.completeness, merged.report))
 
     @routes.get("/epochs/{n}/completeness", Worded)

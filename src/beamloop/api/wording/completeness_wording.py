@@ -4,8 +4,9 @@ from msgspec.structs import asdict
 
 from beamloop.api.wording.quality_wording import WordedMerge, worded_merge
 from beamloop.api.wording.wording import setting_text
+from beamloop.ledger.quality.queries import NO_ARCHIVE
 from beamloop.model.completeness import Completeness, Prediction, State
-from beamloop.model.quality import USEFUL_CC_HALF, MergeReport, Quality
+from beamloop.model.quality import USEFUL_CC_HALF, MergeReport
 
 _STATES: dict[State, str] = {
     "current": "",
@@ -34,7 +35,7 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
     figures = merged.figures if merged else None
     aim, overall = it.aim, predicted.overall
     headline = (
-        (_merged_answer(it, predicted, figures) if figures else _answer(it, predicted))
+        _merged_answer(_answer(it, predicted), report)
         + f" {merged.headline if merged else ''}" * bool(figures)
         + f" Predicted: {overall.completeness:.1%} complete to {overall.high_a:.2f} Å, "
         f"multiplicity {overall.multiplicity:,.1f}."
@@ -64,12 +65,15 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
     return Worded(**asdict(it), headline=headline, notes=[note for note in notes if note], merged=merged)
 
 
-def _merged_answer(it: Completeness, predicted: Prediction, figures: Quality) -> str:
-    if figures.is_enough:
+def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
+    """Orientations alone are enough only in a cluster that cannot merge."""
+    if report and report.figures and report.figures.is_enough:
         return "Enough."
-    if (by_orientations := _answer(it, predicted)).startswith("Enough"):
+    if not report or report.reason == NO_ARCHIVE or not by_orientations.startswith("Enough"):
+        return by_orientations
+    if report.figures:
         return "Not enough: the orientations would do, but the merged intensities do not meet the aim yet."
-    return by_orientations
+    return "Not known yet: the orientations would do, but no intensities are merged."
 
 
 def _answer(it: Completeness, predicted: Prediction) -> str:

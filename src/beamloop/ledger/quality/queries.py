@@ -4,6 +4,10 @@ from beamloop.model.completeness import Aim
 from beamloop.model.quality import MergeReport
 from beamloop.net.wire import Message
 
+NO_ARCHIVE = (
+    'Crystals are integrated from the archive, and this cluster has none. Add nodes with role = "archive".'
+)
+
 
 class QualityQuery(Message, frozen=True):
     """About the data set of this epoch."""

@@ -16,7 +16,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.data_sets import DataSet, data_set_of
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.quality.listing import Listing
-from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery
+from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
 from beamloop.ledger.queries.guard import guarded
 from beamloop.model.quality import MergeReport, MergeState
 from beamloop.net.calls import Done, Router
@@ -29,9 +29,6 @@ WANTED_FOR_S = 10.0  # After a question was last asked.
 CENTRE_SILENT_AFTER_S = 3.0
 # A data set then goes to another broker, which must integrate it all again. So this outlasts a short break of the link.
 BROKER_GONE_AFTER_S = 10.0
-NO_ARCHIVE = (
-    'Crystals are integrated from the archive, and this cluster has none. Add nodes with role = "archive".'
-)
 
 
 @dataclass

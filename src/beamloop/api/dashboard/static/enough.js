@@ -31,7 +31,7 @@ export function setUpEnough(newestEpoch, cards) {
     if (!predicted) clear(headline);
     if (merged) showMerge(merged);
     if (!predicted) return;
-    const outlook = merged?.figures?.is_enough ? "enough" : merged?.figures && predicted.outlook === "enough" ? "rising" : predicted.outlook;
+    const outlook = headline.startsWith("Enough") ? "enough" : predicted.outlook === "enough" ? "rising" : predicted.outlook;
     setText("enough-answer", headline, TONES[outlook]);
     byId("enough-notes").replaceChildren(...notes.map((note) => element("div", {}, note)));
     showShells(predicted);

@@ -1,0 +1,64 @@
+"""Ledgers, brokers and workers keep a data set merged, in virtual time, with a stand-in archive and integrator."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from beamloop.errors import Unreachable
+from beamloop.refine.quality.archive_reader import PixelReader
+from benchmarks import centre_load
+from benchmarks.centre_merge import MergingSurge, merge_parser
+
+
+@pytest.fixture
+def surge(monkeypatch):
+    """`surge.read` has the crystals with which each frame was last read. Those in `surge.unreadable` cannot be."""
+    monkeypatch.setattr(centre_load, "RATE_HZ", 40)
+    options = (
+        "--slots 2 --workers 2 --edges 2 --archives 2 --settle-s 12 --measure-s 100 --slowdown 0 --d-min-a 4"
+    )
+    it, read = MergingSurge(merge_parser().parse_args(options.split())), PixelReader.hits
+    it.read, it.unreadable = {}, range(0)
+
+    async def hits(reader, stored):
+        if any(frame in it.unreadable for frame in stored.frames):
+            raise Unreachable("No route to the archive.")
+        it.read.update(zip(stored.frames, stored.crystals, strict=True))
+        return await read(reader, stored)
+
+    def tell(story):
+        it.measure = story
+        it.world.run(it.play())
+
+    monkeypatch.setattr(PixelReader, "hits", hits)
+    it.tell = tell
+    return it
+
+
+def test_a_frame_is_integrated_again_when_another_outcome_wins(surge):
+    async def story():
+        other = surge.truth.outcomes(
+            np.array([frame := next(n for n in surge.read if surge.truth.draw([n])[0] < 0.7)])
+        )
+        other.rows["checksum"] = 0
+        assert surge.read[frame] != other.details.tobytes()
+        surge.logs.save(0, other)
+        await asyncio.sleep(5)
+        assert surge.read[frame] == other.details.tobytes()
+
+    surge.tell(story)
+
+
+def test_workers_that_cannot_read_the_archive_say_so_and_blame_no_hit(surge):
+    async def story():
+        surge.unreadable = range(10**9)
+        await asyncio.sleep(20)
+        _, cut = surge.reports[-1]
+        assert cut.state == "failed" and "No route to the archive" in cut.reason and cut.figures
+        surge.unreadable = range(0)
+        await asyncio.sleep(8)
+        _, report = surge.reports[-1]
+        assert report.integrated > cut.indexed and (report.reason, report.broken) == ("", 0)
+
+    surge.tell(story)
