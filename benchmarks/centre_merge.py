@@ -53,6 +53,8 @@ class Archive:
         self._records, self._by_thousand = {}, {}
 
     def pull(self, name, records):
+        if "frame" not in (records.rows.dtype.names or ()):
+            return
         self._records[name] = records
         for thousand in {frame // 1000 for frame in records.rows["frame"].tolist()}:
             self._by_thousand.setdefault(thousand, []).append((self._world.now() + ARCHIVE_LAG_S, name))
@@ -138,10 +140,10 @@ class MergingSurge(Surge):
         began = np.array([clock() for clock in clocks])
         function, arguments = pickle.loads(request)
         answer = function(*arguments)
-        own_s, all_s, took_s = [clock() for clock in clocks] - began
+        own_s, all_s, took_s = ([clock() for clock in clocks] - began).tolist()
         self.cpu.charge_to("merge", own_s)
         self.cpu.cpu_s["merge"] += all_s - own_s
-        return answer, float(took_s) * self.options.slowdown
+        return answer, took_s * self.options.slowdown
 
     async def ask(self, host):
         while True:
