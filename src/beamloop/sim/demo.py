@@ -26,7 +26,7 @@ BEAM_UM, JET_WIDTH_UM = 12.0, 7.0
 SPEEDS = {"distance_mm": 40.0, "dilution": 30.0, "jet_um": 100.0}  # A second.
 DURATION_S = 7 * 24 * 3600.0
 POOL_BYTES = 32 << 20
-MAX_RATE_HZ = 4000  # The demo keeps every hit four times, so the disk sets this limit.
+MAX_RATE_HZ = 4000  # The demo keeps every hit twice and has no archive, so the disk sets this limit.
 
 TOUR: list[tuple[Knobs, str]] = [
     ({"jet_um": BEAM_UM}, "move the jet into the beam."),
@@ -77,7 +77,7 @@ def demo_scenario(cores: int | None = None) -> Scenario:
             gain_spread=0.03,
             masked_frac=0.003,
         ),
-        nodes=Nodes(edge=2 if cores < 12 else 4, remote=min(max(cores // 3, 1), 8), archive=2),
+        nodes=Nodes(edge=2 if cores < 12 else 4, remote=min(max(cores // 3, 1), 8), archive=0),
         instrument=instrument,
         sample=sample_at(dict(instrument.knobs())),
     )
