@@ -42,7 +42,7 @@ class OnePixelReducer:
 class GeometryReducer(OnePixelReducer):
     """Has what an edge node stores of a real reducer. Each geometry comes with a mask of its own."""
 
-    calibration = saturation = None
+    calibration = saturation = rate_hz = None
     thresholds = Thresholds()
 
     def __init__(self, random: Random, geometry: Geometry) -> None:
