@@ -123,6 +123,8 @@ def test_a_folder_that_is_exported_again_as_nxmx_gets_masters_and_keeps_them(fol
     out = folder / "export"
     run(folder, "export")
     assert list(out.glob("data_sets/*/crystfel.sh")) and not list(out.rglob("*.nxs"))
+    (out / "epoch_0000.geom").unlink()  # That must not hinder the export of another epoch.
+    run(folder, "export", "--epoch=2")
     run(folder, "export", "--format=nxmx", "--sensor=CdTe:0.75")
     min(out.glob("*.cxi")).unlink()
     assert f"Wrote {len(expected['hits'])} hits" in run(folder, "export")

@@ -62,7 +62,8 @@ def write_data_sets(
         streams = defaultdict[int, list[Path]](list)
         for path in sorted([*folder.glob("epoch_*.stream"), *folder.glob(f"{TRANSITIONS}/*.stream")]):
             match = re.fullmatch(r"(?:epoch|transition)_(\d+)(_\d+)?", path.stem)
-            if match and int(match[1]) < len(epochs) and (cxi := path.with_suffix(".cxi")).exists():
+            cxi = path.with_suffix(".cxi")
+            if match and int(match[1]) < len(epochs) and cxi.exists() and _geometry_of(cxi).exists():
                 streams[int(match[1])].append(path)
                 if sensor:
                     events = range(len(frames_in(cxi)))
@@ -144,12 +145,17 @@ def _write_one(
 def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor) -> bool:
     """Write a master, unless the file was exported without flags. Returns whether it did."""
     if flagged := has_flags(cxi):
-        geometry = parse_geometry(cxi.with_name("_".join(cxi.stem.split("_")[:2]) + ".geom").read_text())
+        geometry = parse_geometry(_geometry_of(cxi).read_text())
         path.parent.mkdir(parents=True, exist_ok=True)
         write_master(
             path, cxi, np.array(events), geometry, str(epoch.setting.get("sample", "unknown")), sensor
         )
     return flagged
+
+
+def _geometry_of(cxi: Path) -> Path:
+    """The geometry file, which all parts of an epoch share."""
+    return cxi.with_name("_".join(cxi.stem.split("_")[:2]) + ".geom")
 
 
 def _hits_in(stream: Path) -> Iterator[_Hit]:
