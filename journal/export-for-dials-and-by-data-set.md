@@ -30,8 +30,12 @@ The thaumatin frames that both indexed have equal numbers of spots, but DIALS's 
 is half a turn about the beam from the one that DIALS makes of a CBF, which is the likely cause and was not tested. The frame that it
 did not index from the export has only 42% of its spots on a lattice.
 
+`benchmarks.dials_comparison commands --stills 100` ran `dials.sh` unchanged on 93 simulated hits on four panels. It gave
+merged files of 4,576 and 4,295 reflections for the two tags. They were not compared with the truth.
+
 ## Failures
 
+- conda-forge's DIALS has no `dials.python`, so the script looks for Python beside `dials.import`.
 - The first comparison matched crystals by orientation and gave CC 0.63. The thaumatin frames are a grid over one crystal, so all matched the first.
 - `dials.cosym` 3.26 fails with pandas 3, on a read-only array. The environment needs `pandas<3`.
 - CrystFEL is in neither Debian nor conda-forge, so `crystfel.sh` has not been run. Its list of orientations was checked against CrystFEL's parser by reading.

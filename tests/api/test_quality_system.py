@@ -162,3 +162,14 @@ def test_all_is_integrated_again_with_a_corrected_geometry(site):
         answers.append(until(site, lambda it: it.state == "current"))
     assert answers[0].figures != before.figures and answers[0].integrated == answers[0].indexed
     assert answers[1].figures == before.figures
+
+
+def test_a_stretch_that_is_left_out_leaves_the_merge_until_it_is_taken_back(site):
+    until(site, lambda it: it.integrated > 100)
+    site.do(site.stage.stop_lanes())
+    whole = at_rest(site)
+    number = site.client.leave_out([0], "nozzle clogged", (1, 4)).number
+    less = until(site, lambda it: it.state == "current" and it.indexed < whole.indexed)
+    assert less.integrated == less.indexed and less.crystals < whole.crystals
+    site.client.take_back(number)
+    assert at_rest(site).shells == whole.shells

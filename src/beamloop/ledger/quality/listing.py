@@ -8,6 +8,7 @@ from beamloop.errors import Refused
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
+from beamloop.ledger.data_sets import are_kept, mergeable_by_slice
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.guard import guarded
 from beamloop.model.records import Status
@@ -27,7 +28,8 @@ class Listing:
 
     def _book_of(self, epoch: protocol.EpochVersion) -> EpochEntries:
         book = self._book(epoch.number)
-        if book.sparse or (book.epoch.run, book.epoch.indexing.version) != (epoch.run, epoch.version):
+        now = book.epoch.run, book.epoch.indexing.version, book.left_out
+        if book.sparse or now != (epoch.run, epoch.version, epoch.left_out):
             raise Refused("That epoch has changed.")
         return book
 
@@ -40,7 +42,7 @@ class Listing:
 
     async def _counts(self, ask: protocol.AskIndexedCounts, _: memoryview) -> Answer:
         book = self._book_of(ask.epoch)
-        counts = (slices := book.slices)["indexed"] - slices["indexed_without_pixels"]
+        counts = mergeable_by_slice(book)
         firsts = np.arange(0, len(counts), book.grid.window_slices)
         windows = np.empty(len(firsts), protocol.WINDOW)
         windows["count"] = np.add.reduceat(counts, firsts)
@@ -54,6 +56,7 @@ class Listing:
         page = await book.loaded_page(ask.window)
         self._book_of(ask.epoch)  # It may have been revised meanwhile.
         own = np.flatnonzero(counts_as_hit(page) & ~lacks_pixels(page) & (page["status"] == Status.INDEXED))
+        own = own[are_kept(own + book.first_frame_of_window(ask.window), book.left_out)]
         listed = np.empty(len(own), protocol.LISTED)
         for name in "checksum", "outcome_checksum", "stream", "sequence", "row":
             listed[name] = page[name][own]

@@ -116,7 +116,7 @@ class QualityService:
             state,
             reason,
             round(0.0 if state == "current" else max(now - answer.at_s, 0.0), 1) if answer else None,
-            sum(it.totals["indexed"] for it in books),
+            sum(progress(it)[1] + it.totals["indexed_without_pixels"] for it in books),
             figures.integrated,
             figures.broken,
             sum(it.totals["indexed_without_pixels"] for it in books),
@@ -187,5 +187,5 @@ def _epochs_of(books: list[EpochEntries]) -> list[tuple[EpochVersion, int]]:
     for book in books:
         epoch, (version, indexed) = book.epoch, progress(book)
         numbers = tuple(map(tags.index, epoch.tagging.labels or ("",)))
-        epochs.append((EpochVersion(epoch.number, epoch.run, version, numbers), indexed))
+        epochs.append((EpochVersion(epoch.number, epoch.run, version, numbers, book.left_out), indexed))
     return epochs

@@ -7,6 +7,7 @@ import numpy as np
 
 from beamloop.config.members import MemberList
 from beamloop.model.completeness import Aim
+from beamloop.model.exclusions import Spans
 from beamloop.model.quality import Quality
 from beamloop.model.records import BatchId
 from beamloop.net.trust.ranks import Trust
@@ -35,6 +36,7 @@ class EpochVersion(msgspec.Struct, frozen=True):
     run: int
     version: int
     tags: tuple[int, ...]  # The data set's number for each of the epoch's tags.
+    left_out: Spans = ()  # With other stretches left out, the epoch is merged anew.
 
 
 class Question(msgspec.Struct, frozen=True):
