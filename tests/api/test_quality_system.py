@@ -153,17 +153,6 @@ def test_the_page_shows_the_merge(site, page):
     expect(page.locator("#quality-notes")).to_contain_text("are integrated")
 
 
-def test_all_is_integrated_again_with_a_corrected_geometry(site):
-    before, geometry = at_rest(site), Camera(Truth(SCENARIO), 1).sensor.geometry
-    answers = []
-    for version, text in enumerate([shifted(0.4, geometry), geometry.text()], 1):
-        assert site.client.reindex(geometry=text).status == "accepted"
-        wait_until(lambda version=version: site.client.epoch(0).indexing.version == version, 200)
-        answers.append(until(site, lambda it: it.state == "current"))
-    assert answers[0].figures != before.figures and answers[0].integrated == answers[0].indexed
-    assert answers[1].figures == before.figures
-
-
 def test_a_stretch_that_is_left_out_leaves_the_merge_until_it_is_taken_back(site):
     until(site, lambda it: it.integrated > 100)
     site.do(site.stage.stop_lanes())
@@ -173,3 +162,14 @@ def test_a_stretch_that_is_left_out_leaves_the_merge_until_it_is_taken_back(site
     assert less.integrated == less.indexed and less.crystals < whole.crystals
     site.client.take_back(number)
     assert at_rest(site).shells == whole.shells
+
+
+def test_all_is_integrated_again_with_a_corrected_geometry(site):
+    before, geometry = at_rest(site), Camera(Truth(SCENARIO), 1).sensor.geometry
+    answers = []
+    for version, text in enumerate([shifted(0.4, geometry), geometry.text()], 1):
+        assert site.client.reindex(geometry=text).status == "accepted"
+        wait_until(lambda version=version: site.client.epoch(0).indexing.version == version, 200)
+        answers.append(until(site, lambda it: it.state == "current"))
+    assert answers[0].figures != before.figures and answers[0].integrated == answers[0].indexed
+    assert answers[1].figures == before.figures
