@@ -17,6 +17,7 @@ from audit.patterns import Patterns
 from audit.session import record_run
 from audit.shortages import enter_own_network
 from audit.strangers import read_other_experiment, run_earlier_experiment
+from audit.upgrades import Upgrades
 
 
 def parse_options():
@@ -33,6 +34,9 @@ def parse_options():
     )
     parser.add_argument("--strangers", action="store_true", help="another experiment shares the ports")
     parser.add_argument("--changes", help="add and retire nodes: WAIT_S:VERB:NODE/...,...")
+    parser.add_argument(
+        "--upgrade", action="store_true", help="in place of faults, install a second build, and go back"
+    )
     parser.add_argument("--apart", action="store_true", help="no node or lane sees another's folder")
     parser.add_argument("--clocks", action="store_true", help="wall clocks are far apart, and jump")
     parser.add_argument("--silent-export", action="store_true", help="export again, with an edge node dead")
@@ -59,7 +63,7 @@ def run(options):
         earlier = asyncio.run(run_earlier_experiment(cluster, options)) if options.strangers else []
         for name in cluster.roles:
             cluster.start(name)
-        record = asyncio.run(record_run(cluster, Faults, options))
+        record = asyncio.run(record_run(cluster, Upgrades if options.upgrade else Faults, options))
         record["foreign"] += earlier
     finally:
         cluster.close()

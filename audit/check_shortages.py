@@ -42,7 +42,7 @@ def a_shortage_costs_only_pixels(record):
 
 def copies_are_told_truly(record):
     """No result shows a copy that was not there, nor a loss that was none. A first copy gets its second."""
-    disks, harmed = record["disks"], _kinds(record) - {"kill", "pause", *SHORTAGES}
+    disks, harmed = record["disks"], _kinds(record) - {"kill", "pause", "upgrade", *SHORTAGES}
     twice_t = {}  # No hit of an acknowledged block had two copies long before this.
     for block in record["blocks"]:
         for key in _keys(block):

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from audit import shortages
 from audit.site import BEAMLOOP, Site, write_site
+from audit.upgrades import second_build
 
 # Workers import the audit's indexer from here.
 CHECKOUT = Path(__file__).parents[1]
@@ -34,12 +35,15 @@ class Cluster(Site):
             node["rack"] = f"rack{place % options.racks}"
         for node in nodes if options.apart else []:
             node["machine"] = node["name"]
+        for node in nodes if options.upgrade else []:
+            node["machine"] = f"machine{node['name'][-1]}"
         settings = {"credentials": "credentials", "data": "data", "store": {"kind": options.store}}
         subprocess.run([*BEAMLOOP, "init", str(folder)], check=True, capture_output=True)
         write_site(folder, settings | {"node": nodes}, f"127.0.0.1:{options.port}", options)
         (folder / "logs").mkdir()
         super().__init__(folder)
         self.processes, self.retired, self._options = {}, set(), options
+        self.builds, self.second_build = {}, second_build(folder) if options.upgrade else None
 
     def enlist(self, name):
         """Gives a node that is in no file an address. Returns the options that `cluster add` needs for it."""
@@ -65,7 +69,9 @@ class Cluster(Site):
         program = [sys.executable, "-m", "audit.wrong_clock"] if self._options.clocks else BEAMLOOP
         if role == "edge" and ":slow:" in (self._options.plan or ""):
             program = [sys.executable, "-m", "audit.shortages"]
-        path = os.pathsep.join(filter(None, [str(CHECKOUT), os.environ.get("PYTHONPATH")]))
+        path = os.pathsep.join(
+            filter(None, [str(self.builds.get(name) or ""), str(CHECKOUT), os.environ.get("PYTHONPATH")])
+        )
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
                 [

@@ -17,6 +17,7 @@ from audit import (
     check_storage,
     check_strangers,
     check_trials,
+    check_upgrades,
     check_versions,
     formats,
     records,
@@ -96,6 +97,12 @@ def _stop_the_timer(record):
 def _linger(record):
     record["calm"] = True
     _steady(record)["kind"] = "transition"
+
+
+def _drop_a_later_field(record):
+    away, after = ({"agent0": {"gauges": {check_upgrades.NOTE: term}}} for term in (2, 5))
+    restart = {"kind": "upgrade", "names": [], "away": away, "after": after}
+    record["faults"].append(restart | dict.fromkeys(["paused", "safe", "raised"], True))
 
 
 def _ignore_the_mask(record):
@@ -391,6 +398,7 @@ PLANTS = {
     check_epochs.manual_knobs_wait_for_a_person: lambda record: _steady(record)["setting"].update(
         {MANUAL: 99}
     ),
+    check_upgrades.upgrades_cost_nothing: _drop_a_later_field,
     check_epochs.rows_follow_the_mask: _ignore_the_mask,
     check_indexing.only_poison_fails_an_indexer: lambda record: record["disks"]["hung"].update(
         {(1, 1): {"edge0"}}

@@ -15,6 +15,7 @@ from audit import (
     check_storage,
     check_strangers,
     check_trials,
+    check_upgrades,
     check_versions,
     formats,
 )
@@ -36,6 +37,7 @@ CHECKS = [
         check_strangers,
         check_trials,
         check_changes,
+        check_upgrades,
         check_versions,
         formats,
     )
@@ -73,6 +75,7 @@ def describe(record):
         f"Hits hung: {len(disks['hung'])}, crashed: {len(disks['crashed'])}",
         f"Hits without pixels: {len(disks['without pixels'])}. Disputed numbers: {len(disks['disputed'])}",
         *check_shortages.summary(record),
+        *check_upgrades.summary(record),
         f"Last transitions of unknown length: {len(of_unknown_length(record))}. "
         f"Store formats: {record['formats']}",
         f"Results seen: {len(record['views'])}. The Python client gave {len(stale)}, {sum(stale)} of them stale",

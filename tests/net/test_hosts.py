@@ -6,6 +6,7 @@ import socket
 import time
 from contextlib import closing
 
+import msgspec
 import numpy as np
 import pytest
 import uvloop
@@ -90,6 +91,28 @@ def test_refused_unknown_and_absent_are_kept_apart(run):
                 with pytest.raises(Unreachable, match="did not answer"):
                     await caller.call(EchoForTest(1, 30), EchoForTest, timeout_s=0.05)
                 assert await caller.call(EchoForTest(2), EchoForTest, timeout_s=60) == EchoForTest(2)
+
+    run(story)
+
+
+@pytest.mark.parametrize("way", ["plain", "bulk", "digested"])
+def test_a_later_builds_message_is_passed_over_or_refused_and_the_connection_stays(run, way):
+    if (run.kind, way) == ("tls", "digested"):
+        pytest.skip("frames never cross the link")
+    later = msgspec.defstruct("OfALaterBuild", [])()
+
+    async def story(server, client, address):
+        async with server.listen(
+            address, echo_router(), digest=(lambda it: it) if way == "digested" else None
+        ):
+            with closing(await client.connect(address, bulk=way == "bulk")) as connection:
+                for _ in range(2000):
+                    connection.send(later, b"news")
+                connection.send(later, call=1)
+                with pytest.raises(Refused, match="does not answer OfALaterBuild"):
+                    expect(await connection.receive(), Done)
+                connection.send(EchoForTest(5), call=2)
+                assert (await connection.receive()).message == EchoForTest(5)
 
     run(story)
 

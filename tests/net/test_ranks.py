@@ -81,10 +81,12 @@ def test_only_the_files_of_the_hutch_can_steer(tmp_path, dialler, listener, coun
 
 
 FROM_WORKERS = """
+UnknownMessage
 Abandon AskJobPiece AskPredictionJob Health HealthRequest OfferSlots Predicted PredictionJob Rerank Work
 WorkCredit WorkCreditSeen WorkDone IntegrateHits IntegratedHits OfferIntegration FetchHits
 """
 FROM_THE_CENTRE = """
+PauseArchiveRepair
 AskEarlier AskEarlierLists AskHoldings AskKept AskMembers AskPulse AskRange AskSizes BatchSaved BatchSizes
 CopyFromArchive EarlierBatches EarlierHeld EarlierStock EarlierTaken FetchBatches FetchTables Fetched
 FollowLog Followed Holdings InRange JoinedTables OpenEarlierArchive Probe PullBatches Pulled Pulse StoreRead

@@ -48,7 +48,7 @@ def test_every_flipped_bit_is_noticed():
 def test_a_damaged_body_with_a_good_checksum_is_a_message_or_corrupt(position, noise):
     body = bytearray(wire.msgspec.msgpack.encode(("Refusal", {"reason": "x"})))
     body[position : position + len(noise)] = noise
-    fields = wire._FIELDS.pack(b"BL", wire.VERSION, 0, len(body), 0)
+    fields = wire._FIELDS.pack(b"BL", wire.VERSION, 7, len(body), 0)
     rest = bytes(body) + bytes(-len(body) % 8)
     try:
         packet = unpacked(fields + wire.xxhash.xxh3_64_digest(fields + rest) + rest)

@@ -41,6 +41,10 @@ class NodeReport(msgspec.Struct, frozen=True):
     waits_for: str = ""  # What a node that is joining or draining waits for.
     keep_disk: bool = False  # The disk of this retired node may hold the only copies of some records.
     handed_over: tuple[str, ...] = ()  # Otherwise: the folders whose records other nodes now hold.
+    build: str = (
+        ""  # The release and a digest of its source. Several, with commas, if `count` workers differ.
+    )
+    machine: str = ""  # As `beamloop cluster pause` takes it.
 
 
 class Instrument(msgspec.Struct, frozen=True):

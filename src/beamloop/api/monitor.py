@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.documents import NodeReport, NodeState
 from beamloop.api.workers import worker_reports
-from beamloop.config.cluster import Cluster
+from beamloop.config.cluster import Cluster, machine_of
 from beamloop.config.members import Member, Stage
 from beamloop.control.earlier.folders import handed_over_folders
 from beamloop.errors import BeamloopError
@@ -71,6 +71,8 @@ class Monitor:
                 *left,
                 *worker_reports(self._listed_workers, workers),
             ]
+            machines = {it.name: machine_of(it) for it in self._members.known.with_all(self._cluster).node}
+            self._reports = [replace(it, machine=machines.get(it.name, "")) for it in self._reports]
             if has_moved:
                 self._reports = [_replaced(it) for it in self._reports]
             self._asked_s = began
@@ -162,4 +164,4 @@ def _report(named: tuple[str, str], health: Health | tuple[str, ...]) -> NodeRep
         return NodeReport(*named, "silent", alarms=health)
     name, role = named
     state: NodeState = "starting" if not health.ready else "ready" if health.active else "standby"
-    return NodeReport(name, role, state, health.gauges, health.alarms, health.restarts)
+    return NodeReport(name, role, state, health.gauges, health.alarms, health.restarts, build=health.build)

@@ -19,7 +19,7 @@ def worker_reports(listed: Iterable[str], seen: Iterable[WorkerHealth]) -> list[
         if worker.state != "left":
             gauges = {"slots": worker.slots, "unanswered_s": worker.for_s}
             reports[worker.name] = NodeReport(
-                worker.name, "worker", worker.state, gauges, (), worker.restarts
+                worker.name, "worker", worker.state, gauges, (), worker.restarts, build=worker.build
             )
         elif worker.name not in silent:
             reports[worker.name] = NodeReport(worker.name, "worker", "left", {"gone_s": worker.for_s})
@@ -42,8 +42,11 @@ def summarised(reports: Sequence[NodeReport]) -> list[NodeReport]:
         restarts = sorted((restart for it in rest for restart in it.restarts), key=lambda it: it.ago_s)
         name = f"{len(rest):,} {'more ' * bool(named)}workers"
         gauges = {"slots": sum(it.gauges.get("slots", 0) for it in rest)}
+        builds = ", ".join(sorted({it.build for it in rest} - {""}))
         rows += [
             *named,
-            NodeReport(name, "worker", state, gauges, (), tuple(restarts[:MAX_RESTARTS]), len(rest)),
+            NodeReport(
+                name, "worker", state, gauges, (), tuple(restarts[:MAX_RESTARTS]), len(rest), build=builds
+            ),
         ]
     return rows

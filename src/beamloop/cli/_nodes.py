@@ -6,6 +6,7 @@ from rich.console import Group, RenderableType
 from rich.text import Text
 
 from beamloop.api.documents import NodeReport
+from beamloop.api.next_machine import lacking_spares, waits_for
 from beamloop.cli._render import plain
 
 _TROUBLES = {"silent": "silent", "stuck": "stuck (holding hits and answering none)", "starting": "starting"}
@@ -20,7 +21,7 @@ def node_view(nodes: Sequence[NodeReport]) -> RenderableType:
         if names := [node.name for node in nodes if node.state == state]:
             lines.append(plain(f"! {words}: {', '.join(names)}", "bold red"))
     lines += [plain(f"! {node.name}: {alarm}", "bold yellow") for node in nodes for alarm in node.alarms]
-    return Group(*lines, *_change_lines(nodes), *_restart_lines(nodes))
+    return Group(*lines, *_change_lines(nodes), *_restart_lines(nodes), *_build_lines(nodes))
 
 
 def _count(nodes: Sequence[NodeReport]) -> int:
@@ -74,6 +75,21 @@ def _restart_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
             stopped.append(f"{node.name} ({_ago(node.restarts[0].ago_s)})")
     if stopped:
         yield plain(f"Restarted after an orderly stop: {', '.join(stopped)}.")
+
+
+def _build_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
+    builds = sorted({node.build for node in nodes} - {""})
+    for build in builds:
+        names = ", ".join(node.name for node in nodes if node.build == build)
+        yield plain(f"Build {build}: {names if len(builds) > 1 else 'every node that answers'}.")
+    if len({node.machine for node in nodes} - {""}) < 2:
+        return
+    if waiting := waits_for(nodes):
+        yield plain(f"Stop no further machine. Wait for {waiting}.", "yellow")
+    elif lacking := " ".join(lacking_spares(nodes)):
+        yield plain(f"It is safe to restart one machine, with exceptions. {lacking}")
+    else:
+        yield plain("It is safe to restart one machine.")
 
 
 def _ago(seconds: float) -> str:

@@ -6,9 +6,11 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
+    from beamloop.config.cluster import Cluster
     from beamloop.control.members.protocol import AddNode, ChangeBegun, RetireNode
+    from beamloop.net.host import Host
 
-cluster = typer.Typer(help="Add or retire an edge or archive node while frames flow.", no_args_is_help=True)
+cluster = typer.Typer(help="Add, retire or upgrade nodes while frames flow.", no_args_is_help=True)
 
 ClusterFile = Annotated[Path, typer.Argument(metavar="CLUSTER.toml")]
 Wait = Annotated[bool, typer.Option(help="Wait until it is done. The change goes on either way.")]
@@ -102,20 +104,61 @@ def save(cluster_file: ClusterFile = _USUAL) -> None:
     print(f"The edge and archive nodes of {cluster_file} are {names}.")
 
 
+@cluster.command()
+def pause(
+    machine: str,
+    cluster_file: ClusterFile = _USUAL,
+    seconds: Annotated[int, typer.Option(min=0, help="When it ends by itself. 0 ends it now.")] = 120,
+) -> None:
+    """Say that a machine is about to restart, so that its absence starts no repair."""
+    from beamloop.config.file import read_cluster
+    from beamloop.control.members.upgrading import pause_repair
+    from beamloop.deploy.process import run_to_end
+    from beamloop.errors import Unreachable
+
+    host = _hutch_host(listed := read_cluster(cluster_file))
+    if deaf := run_to_end("cluster", lambda: pause_repair(host, listed, machine, seconds)):
+        raise Unreachable(
+            f"{', '.join(deaf)} did not answer. Look at `beamloop status` before you stop {machine}."
+        )
+    print(
+        f"For {seconds} s, the absence of {machine} starts no repair." if seconds else "The pause has ended."
+    )
+
+
+@cluster.command()
+def raise_format(cluster_file: ClusterFile = _USUAL) -> None:
+    """Let the nodes store their build's newest format. Builds that lack it can then no longer run this experiment."""
+    from beamloop.config.file import read_cluster
+    from beamloop.control.members.client import ask_an_agent
+    from beamloop.control.members.protocol import FormatRaised, RaiseFormat
+    from beamloop.deploy.process import run_to_end
+
+    host = _hutch_host(listed := read_cluster(cluster_file))
+    raised = run_to_end("cluster", lambda: ask_an_agent(host, listed, RaiseFormat(), FormatRaised))
+    print(f"The stored format is {'now' if raised.now > raised.before else 'already'} {raised.now}.")
+
+
+def _hutch_host(listed: "Cluster") -> "Host":
+    from beamloop.errors import InputError
+    from beamloop.net.access import host_in
+    from beamloop.net.trust.ranks import Trust
+
+    host = host_in(listed, "cluster")
+    if host.credentials and host.credentials.rank < Trust.HUTCH:
+        raise InputError("Changing the nodes takes the hutch's secret. Run this on a machine of the hutch.")
+    return host
+
+
 def _change(cluster_file: Path, request: "AddNode | RetireNode", wait: bool) -> "ChangeBegun":
     from beamloop.config.cluster import machine_of
     from beamloop.config.file import read_cluster
     from beamloop.config.members import Stage
     from beamloop.control.members.client import begin, finish
     from beamloop.deploy.process import run_to_end
-    from beamloop.errors import InputError
-    from beamloop.net.access import host_in
-    from beamloop.net.trust.ranks import Trust
 
     listed = read_cluster(cluster_file)
-    host, said = host_in(listed, "cluster"), ("", -_SAY_EVERY_S)
-    if host.credentials and host.credentials.rank < Trust.HUTCH:
-        raise InputError("Changing the nodes takes the hutch's secret. Run this on a machine of the hutch.")
+    host, said = _hutch_host(listed), ("", -_SAY_EVERY_S)
 
     def say(reason: str) -> None:
         nonlocal said

@@ -1,4 +1,4 @@
-"""The changes to a cluster's edge and archive nodes since its file was written. No I/O.
+"""The changes to a cluster's edge and archive nodes since its file was written, and its stored format. No I/O.
 
 A node's entry only ever moves forwards. So any two lists can be merged, in any order and any number of times, and a
 list that is old or comes from a rolled-back disk undoes nothing.
@@ -11,6 +11,10 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.errors import InputError
+
+# Raise it with any change that earlier builds must not meet. Use that only once `stored_format` has come so far.
+NEWEST_FORMAT = 1
 
 
 class Stage(IntEnum):
@@ -56,6 +60,21 @@ class MemberList(msgspec.Struct, frozen=True):
     """A node of the cluster file that has no entry is active."""
 
     entries: tuple[Member, ...] = ()  # In the order of their names.
+    stored_format: int = (
+        1  # What every node may write, and must be able to read. Only the operator raises it.
+    )
+
+    def joined(self, other: "MemberList") -> "MemberList":
+        """With the later of each entry, and the higher format."""
+        return replace(self.merged(other.entries), stored_format=max(self.stored_format, other.stored_format))
+
+    def require_known_format(self) -> None:
+        """Raises `InputError` if this build is too old for the experiment."""
+        if self.stored_format > NEWEST_FORMAT:
+            raise InputError(
+                f"This experiment was raised to stored format {self.stored_format}, and this build knows formats up "
+                f"to {NEWEST_FORMAT}. Install the build that the other machines have."
+            )
 
     def merged(self, entries: Iterable[Member]) -> "MemberList":
         by_name = {entry.node.name: entry for entry in self.entries}
@@ -63,7 +82,7 @@ class MemberList(msgspec.Struct, frozen=True):
             known = by_name.setdefault(entry.node.name, entry)
             if entry != known and entry.rank > known.rank:
                 by_name[entry.node.name] = entry
-        return MemberList(tuple(by_name[name] for name in sorted(by_name)))
+        return replace(self, entries=tuple(by_name[name] for name in sorted(by_name)))
 
     def includes(self, *entries: Member) -> bool:
         """Whether it has come at least as far as these."""

@@ -186,6 +186,8 @@ class EpochMap:
             elif key.startswith(_REVISION_PREFIX):
                 for revision in msgspec.json.decode(value, type=list[Revision]):
                     changed.update(self._revise(revision))
+            elif not key.startswith(EPOCH_PREFIX):
+                continue  # It is a later build's.
             elif (epoch := self._decoded(value)).number == len(self.epochs):
                 self.epochs.append(epoch)
                 changed.add(epoch.number)

@@ -35,6 +35,8 @@ _TERMS_A_SECOND = 1000  # More than any past uses, on average.
 _HIGHEST_LEAP = 8 * 10**9  # The versions of results follow from terms, and must stay exact in a browser.
 _COMMITS_TO_TAKE_OVER = 2  # At least: one takes the lease, and one confirms it.
 _COMMITS_TIMED = 3
+_RELEASE_WITHIN_S = 0.5
+_NOBODY = ""  # In place of a successor's name: any standby.
 FLOOR_KEY = PREFIX + "/floor"
 
 
@@ -172,7 +174,7 @@ async def acquire(
             looked, seen = looked and entry == seen, entry
             holder = holder_in(entry) if entry else None
             expired = silent_s >= (patience_s if host.now() < patient_until else EXPIRY_S)
-            free = holder is None or holder.node == host.name or expired
+            free = holder is None or holder.node in (host.name, _NOBODY) or expired
             if holder and not free and is_failing:
                 free = await is_failing(holder)
             if holder and not free and silent_s >= SUSPECT_S and not looked:
@@ -198,6 +200,20 @@ async def _has_ended(host: Host, node: Node) -> bool:
     return False
 
 
+async def _hold(lease: Lease, work: Callable[[Lease], Awaitable[None]]) -> None:
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            keeping = tasks.create_task(lease.keep())
+            await work(lease)
+            keeping.cancel()
+    except asyncio.CancelledError:
+        with suppress(BeamloopError, TimeoutError):
+            async with asyncio.timeout(_RELEASE_WITHIN_S):
+                await lease.release(_NOBODY)
+                log.info("gave up the lease of term %d", lease.term)
+        raise
+
+
 async def lead(
     host: Host,
     store: Store,
@@ -211,6 +227,7 @@ async def lead(
 
     Each of `rivals` must listen on its address for as long as it holds the lease.
     If `work` returns or lets `Unreachable` escape, it starts again under a new term.
+    If this is cancelled, as at an orderly stop, the lease is given up as soon as `work` has ended.
 
     Taking over may itself keep a node silent for too long, and then two would depose each other for ever. So one that
     is deposed as soon as it has taken over gives the other twice the time, up to `most_patience_s`.
@@ -220,10 +237,7 @@ async def lead(
         lease = await acquire(host, store, name, rivals, patience_s, is_failing)
         log.info("active as %s, term %d", name, lease.term)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                keeping = tasks.create_task(lease.keep())
-                await work(lease)
-                keeping.cancel()
+            await _hold(lease, work)
         except* (Deposed, Unreachable) as errors:
             cause: BaseException = errors
             while isinstance(cause, BaseExceptionGroup):

@@ -4,11 +4,10 @@ import asyncio
 import hashlib
 from contextlib import suppress
 
-import msgspec
-
 from beamloop.config.cluster import Cluster
 from beamloop.control.old_reasons import coded_decision
 from beamloop.control.store import Store
+from beamloop.control.unknown_fields import decode_stored
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.net.calls import Caller
@@ -47,7 +46,7 @@ def command_key(command_id: str) -> str:
 
 async def read_decision(store: Store, command_id: str) -> Decision | None:
     entry = await store.get(command_key(command_id))
-    return coded_decision(msgspec.json.decode(entry, type=Decision)) if entry else None
+    return coded_decision(decode_stored(entry, Decision)) if entry else None
 
 
 class Steering:

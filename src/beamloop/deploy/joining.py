@@ -53,11 +53,14 @@ async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywo
             await host.offload(_note_start, host)
     saving = asyncio.create_task(keep_members_saved(host))
     stamping = asyncio.create_task(_keep_stamped(host))
+    running = asyncio.current_task()
+    saving.add_done_callback(lambda _: saving.cancelled() or (running and running.cancel()))
     try:
         await role(host, cluster, node, **keywords)
     finally:
-        saving.cancel()
         stamping.cancel()
+        if not saving.cancel():
+            saving.result()  # Raises why it has ended.
 
 
 def _note_start(host: Host) -> None:

@@ -21,6 +21,7 @@ import uvloop
 
 from beamloop.deploy.logs import log_as_json
 from beamloop.errors import InputError
+from beamloop.net.build import own_build
 from beamloop.net.restarts import noting_restarts
 from beamloop.net.stamps import DRAWN_SUFFIX, FOUNDED_SUFFIX, STAMP_SUFFIX
 from beamloop.storage.segments.parity import compile_parity
@@ -57,6 +58,7 @@ def run_process(
     """
     log_as_json(name, os.environ.get("BEAMLOOP_LOG", "INFO").upper())
     _end_with_supervisor()
+    own_build()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     if folder is not None:

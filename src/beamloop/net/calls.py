@@ -10,7 +10,7 @@ from typing import Any, NoReturn, TypeVar
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable, WrongRequest
 from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Connection, Host, has_free_path
-from beamloop.net.wire import Buffer, Message, Packet
+from beamloop.net.wire import Buffer, Message, Packet, UnknownMessage
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +32,8 @@ class Refusal(Message, frozen=True):
 def expect(packet: Packet, kind: type[M]) -> M:
     if isinstance(packet.message, Refusal):
         raise (WrongRequest if packet.message.is_wrong else Refused)(packet.message.reason)
+    if isinstance(packet.message, UnknownMessage):
+        raise Refused(f"The peer answered with {packet.message.name}, which this build does not know.")
     if not isinstance(packet.message, kind):
         raise Corrupt(f"Expected {kind.__name__}, but the peer sent {type(packet.message).__name__}.")
     return packet.message
@@ -84,9 +86,9 @@ class Router:
     async def _answer(self, packet: Packet, connection: Connection) -> None:
         try:
             if (answer := self._calls.get(type(packet.message))) is None:
-                raise Refused(
-                    f"This node does not answer {type(packet.message).__name__}. Check the address."
-                )
+                asked = packet.message
+                name = asked.name if isinstance(asked, UnknownMessage) else type(asked).__name__
+                raise Refused(f"This node does not answer {name}. Check the address, and the node's build.")
             reply = await answer(packet.message, packet.payload)
         except BeamloopError as error:
             note_corruption(error)

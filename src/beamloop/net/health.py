@@ -5,7 +5,8 @@ from typing import Literal
 
 import msgspec
 
-from beamloop.config.members import MemberList
+from beamloop.config.members import NEWEST_FORMAT, MemberList
+from beamloop.net.build import own_build
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.corruption import corruption_alarms
 from beamloop.net.restarts import Restart, recent_restarts
@@ -33,6 +34,7 @@ class WorkerHealth(msgspec.Struct, frozen=True):
     slots: int
     for_s: float  # How long it has held hits without answering one, or how long ago it left.
     restarts: tuple[Restart, ...] = ()
+    build: str = ""
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -55,12 +57,16 @@ class Health(Message, frozen=True):
     progress: dict[
         str, Progress
     ] = {}  # From an agent, by the name of each node that is being added or retired.
+    build: str = ""  # `answer_health` fills in these two.
+    newest_format: int = 1  # Of the stored formats that the build knows.
 
 
 def with_process_news(health: Health) -> Health:
-    """A role's health, with the restarts and alarms that belong to the whole process."""
+    """A role's health, with the build, restarts and alarms that belong to the whole process."""
     alarms = (*health.alarms, *corruption_alarms())
-    return msgspec.structs.replace(health, alarms=alarms, restarts=recent_restarts())
+    return msgspec.structs.replace(
+        health, alarms=alarms, restarts=recent_restarts(), build=own_build(), newest_format=NEWEST_FORMAT
+    )
 
 
 def answer_health(router: Router, report: Callable[[], Health]) -> None:

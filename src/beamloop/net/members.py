@@ -68,7 +68,7 @@ class Members:
         self._waiting: list[asyncio.Future[None]] = []
 
     def learn(self, heard: MemberList | None) -> None:
-        if heard and heard != self.known and (merged := self.known.merged(heard.entries)) != self.known:
+        if heard and heard != self.known and (merged := self.known.joined(heard)) != self.known:
             self.known = merged
             for waiter in self._waiting:
                 if not waiter.done():

@@ -15,8 +15,12 @@ RETRY_S = 0.5
 
 
 def decode_members(data: bytes) -> MemberList:
-    """A damaged file reads as an empty list. The other nodes make up for it."""
-    return decode_file(data, MemberList())
+    """A damaged file reads as an empty list. The other nodes make up for it.
+
+    Raises `InputError` if this build is too old for the folder.
+    """
+    (members := decode_file(data, MemberList())).require_known_format()
+    return members
 
 
 def encode_members(members: MemberList) -> bytes:
@@ -27,12 +31,12 @@ def members_in(folders: Iterable[Path]) -> MemberList:
     known = MemberList()
     for folder in folders:
         with suppress(OSError):
-            known = known.merged(decode_members((folder / FILE).read_bytes()).entries)
+            known = known.joined(decode_members((folder / FILE).read_bytes()))
     return known
 
 
 async def keep_members_saved(host: Host) -> NoReturn:
-    """A cluster that has never changed gets no file."""
+    """A cluster that has never changed gets no file. Raises `InputError` once this build is too old for it."""
     members = host.membership.members
     while True:
         if (known := members.known) != members.saved:
@@ -41,5 +45,7 @@ async def keep_members_saved(host: Host) -> NoReturn:
             except OSError:
                 await asyncio.sleep(RETRY_S)
                 continue
+            finally:
+                known.require_known_format()
             members.saved = known
         await members.changed_from(known)

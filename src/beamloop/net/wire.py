@@ -13,7 +13,9 @@ import xxhash
 
 from beamloop.errors import Corrupt
 
-VERSION = 6  # Raise both whenever a release changes what a message holds or means.
+VERSION = (
+    6  # Raise both only if a message changes its meaning. New messages, and fields with defaults, need not.
+)
 SELF_CHECKED = 7  # The same, but the checksum leaves out the payload. See `SelfChecking`.
 MAX_BODY_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = 256 << 20
@@ -47,6 +49,12 @@ class SelfChecking(Message, frozen=True):
     def check(self, payload: memoryview) -> None:
         """Raises `Corrupt` unless every byte is right."""
         raise NotImplementedError
+
+
+class UnknownMessage(Message, frozen=True):
+    """Stands in for an intact request or reply that only another build or role understands."""
+
+    name: str
 
 
 class Packet(NamedTuple):
@@ -111,8 +119,8 @@ def bytes_after(header: Buffer) -> int:
     return int(body_bytes + -body_bytes % 8 + payload_bytes)
 
 
-def decode(header: Buffer, rest: memoryview) -> Packet:
-    """The payload points into `rest`."""
+def decode(header: Buffer, rest: memoryview) -> Packet | None:
+    """The payload points into `rest`. None for an unknown message outside a call, which is passed over."""
     _, version, call, body_bytes, _ = _FIELDS.unpack_from(header)
     payload_start = body_bytes + -body_bytes % 8
     checksum = xxhash.xxh3_64(header[:FIELD_BYTES])
@@ -121,13 +129,23 @@ def decode(header: Buffer, rest: memoryview) -> Packet:
         raise Corrupt("A packet failed its checksum.")
     try:
         name, fields = _ENVELOPE.decode(rest[:body_bytes])
-        if name not in _TYPES:
-            raise Corrupt(f"This node takes no message called {name!r}.")
-        message = msgspec.msgpack.decode(fields, type=_TYPES[name])
+        message = _if_known(name, fields)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Corrupt(f"A message is malformed: {error}") from None
+    if message is None:
+        return Packet(UnknownMessage(name[:100]), call=call) if call else None
     if version == SELF_CHECKED:
         if not isinstance(message, SelfChecking):
             raise Corrupt(f"The payload of {name} came without a checksum.")
         message.check(rest[payload_start:])
     return Packet(message, rest[payload_start:], call)
+
+
+def _if_known(name: str, fields: msgspec.Raw) -> Message | None:
+    """Unknown fields are left out, except those of a command, which must not be obeyed in part."""
+    try:
+        return msgspec.msgpack.decode(fields, type=_TYPES[name]) if name in _TYPES else None
+    except msgspec.ValidationError as error:
+        if str(error).startswith("Object contains unknown field"):
+            return None
+        raise

@@ -11,6 +11,7 @@ from itertools import count
 from typing import Protocol
 
 from beamloop.errors import Corrupt, Refused
+from beamloop.net.build import own_build
 from beamloop.net.calls import Refusal, receive_within, session
 from beamloop.net.host import Connection, Host
 from beamloop.net.restarts import recent_restarts
@@ -68,7 +69,9 @@ class Intake:
 
     async def take_from(self, address: str) -> None:
         """One session. It ends only by an error."""
-        async with session(self._host, address, OfferSlots(self._host.name, recent_restarts())) as giver:
+        async with session(
+            self._host, address, OfferSlots(self._host.name, recent_restarts(), own_build())
+        ) as giver:
             self._round_trips_s[giver] = 0.0
             try:
                 async with asyncio.TaskGroup() as tasks:

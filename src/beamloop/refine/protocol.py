@@ -66,6 +66,7 @@ class OfferSlots(Message, frozen=True):
 
     name: str
     restarts: tuple[Restart, ...] = ()
+    build: str = ""
 
 
 class WorkCredit(Message, frozen=True):

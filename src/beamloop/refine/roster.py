@@ -66,6 +66,7 @@ class Roster:
                 member.slots,
                 round(member.unanswered_s, 1),
                 tuple(restart for restart in aged if restart.ago_s < RECENT_S),
+                member.offer.build,
             )
         for name, (left_at, slots) in self._left.items():
             if now < left_at + LEFT_SHOWN_S:

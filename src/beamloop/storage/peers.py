@@ -43,6 +43,7 @@ class Peer:
         self.asked_at = host.now()  # When that was asked for.
         self.reachable = False
         self.gone = False  # Known not to be serving its log, which silence does not prove.
+        self.excused_until = -math.inf  # The operator has said that it may be away until then.
         self.shunned_until = 0.0
         self.stopped_at = -math.inf  # When it was last found to take no copies.
         self.copied_at = 0.0  # When it last confirmed a second copy.
@@ -189,6 +190,16 @@ class Peers:
         known = {peer.node.name: peer.holdings.batches for peer in recent if peer.holdings}
         return known if len(known) == len(recent) else None
 
+    def excuse(self, names: Sequence[str], for_s: float) -> None:
+        """Let these nodes, and no others, be away for so long without a repair."""
+        for name, peer in self.by_name.items():
+            peer.excused_until = self._host.now() + for_s if name in names else -math.inf
+
+    def expected_back(self) -> BatchSet:
+        """What the excused nodes that are away held when they last answered. One that answers speaks for itself."""
+        away = (it for it in self.keepers() if not it.reachable and self._host.now() < it.excused_until)
+        return BatchSet.union(peer.holdings.batches for peer in away if peer.holdings)
+
     def shun(self, name: str, for_s: float = SHUN_S) -> None:
         self.by_name[name].shunned_until = self._host.now() + for_s
 
@@ -231,6 +242,8 @@ class Peers:
             peer.wrong_address = str(error) if isinstance(error, OtherNode) else ""
             # One that has never answered may be starting together with this node.
             peer.gone = bool(peer.holdings) and isinstance(error, NotListening | Refused | OtherNode)
+            if isinstance(error, Refused | OtherNode):  # That is no restart.
+                peer.excused_until = -math.inf
             if peer.reachable:
                 peer.copies.close()
                 peer.prompt.close()

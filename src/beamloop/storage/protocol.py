@@ -19,6 +19,7 @@ from beamloop.storage.batch import parse_all
 from beamloop.storage.batchset import BatchSet
 
 HEARTBEAT_S = 0.1
+LONGEST_PAUSE_S = 1800
 MAX_BATCHES_A_FETCH = 256
 
 
@@ -61,6 +62,19 @@ class CopyFromArchive(_WithBatches, frozen=True):
     least_rank = Trust.CENTRE
 
     to: str | None = None
+
+
+class PauseRepair(Message, frozen=True):
+    """These nodes are about to restart. For so long, their absence starts no repair. It replaces an earlier pause."""
+
+    names: tuple[str, ...]
+    for_s: Annotated[float, msgspec.Meta(ge=0, le=LONGEST_PAUSE_S)]
+
+
+class PauseArchiveRepair(PauseRepair, frozen=True):
+    """The centre's secret is enough for this one, which only archive nodes answer."""
+
+    least_rank = Trust.CENTRE
 
 
 class FetchBatches(Message, frozen=True):

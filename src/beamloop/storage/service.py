@@ -32,6 +32,8 @@ from beamloop.storage.protocol import (
     Fetched,
     FollowLog,
     Holdings,
+    PauseArchiveRepair,
+    PauseRepair,
     Probe,
     PullBatches,
     Pulled,
@@ -101,6 +103,7 @@ class Storage:
         self.router.call(FetchTables, self._fetch_tables)
         self.router.call(PullBatches, self._pull)
         self.router.call(AskHoldings, self._holdings)
+        self.router.call(PauseArchiveRepair if node.role == "archive" else PauseRepair, self._pause)
         self.router.session(FollowLog, self._follow)
 
     async def run(self, *, tend: bool = True) -> None:
@@ -164,6 +167,7 @@ class Storage:
         if self.repair.alone:
             alarms.append(
                 f"copies: {len(self.repair.alone)} batches have one copy, until repair has made another."
+                + " Repair is paused for a restart." * bool(self.repair.paused)
             )
         alarms += self.earlier.alarms() if self.earlier else []
         alarms += self._endorser.alarms() if self._endorser else []
@@ -223,6 +227,10 @@ class Storage:
 
     async def _pulse(self, _: AskPulse, __: memoryview) -> Answer:
         return Pulse(self.log.waited_s)
+
+    async def _pause(self, request: PauseRepair, _: memoryview) -> Answer:
+        self.peers.excuse(request.names, request.for_s)
+        return Done()
 
     async def _probe(self, _: Probe, __: memoryview) -> Answer:
         return Done()

@@ -16,6 +16,7 @@ import xxhash
 from beamloop.control.old_reasons import rejection_code
 from beamloop.control.reasons import Rejected
 from beamloop.control.store import Store
+from beamloop.control.unknown_fields import UnknownFields, decode_stored
 from beamloop.errors import Unreachable
 from beamloop.model.commands import RejectionCode
 from beamloop.model.trials import Ending, Trial, TrialRequest
@@ -149,23 +150,33 @@ class TrialStore:
         if (last := _decoded(entry)) and last.state == "running":
             return None
         expected = {_NEWEST: entry, _key(trial.request.id): None, _refusal_key(trial.request): None}
-        writes = {_OWNER: owner, **_writes(trial), **({_END + last.request.id: None} if last else {})}
+        writes = {
+            _OWNER: owner,
+            **_writes(trial, self._copy.get(_NEWEST)),
+            **({_END + last.request.id: None} if last else {}),
+        }
         return owner if await self._store.commit(expected, writes) else None
 
     async def take_over(self, trial: Trial) -> bytes | None:
         """Returns the new owner's name, or None if the old owner has shown life, or another process was first."""
         owner = self._new_word()
         expected = {key: self._copy.get(key) for key in (_OWNER, _NEWEST)}
-        return owner if await self._store.commit(expected, {_OWNER: owner, **_writes(trial)}) else None
+        return (
+            owner
+            if await self._store.commit(expected, {_OWNER: owner, **_writes(trial, self._copy.get(_NEWEST))})
+            else None
+        )
 
     async def save(self, owner: bytes, trial: Trial) -> bool:
         """False if the trial has another owner now."""
-        return await self._store.commit({_OWNER: owner}, _writes(trial))
+        return await self._store.commit({_OWNER: owner}, _writes(trial, self._copy.get(_NEWEST)))
 
     async def save_move(self, owner: bytes, trial: Trial) -> bool:
         """False also if an end was asked for which `end_request` does not show yet."""
         end = _END + trial.request.id
-        return await self._store.commit({_OWNER: owner, end: self._copy.get(end)}, _writes(trial))
+        return await self._store.commit(
+            {_OWNER: owner, end: self._copy.get(end)}, _writes(trial, self._copy.get(_NEWEST))
+        )
 
     async def hold(self) -> None:
         await self._store.commit({}, {_HELD: self._new_word()})
@@ -193,9 +204,13 @@ def _refusal_key(request: TrialRequest) -> str:
     return f"trial/refused/{request.id}/{digest}"
 
 
-def _writes(trial: Trial) -> dict[str, bytes]:
-    return dict.fromkeys((_NEWEST, _key(trial.request.id)), msgspec.json.encode(trial))
+def _writes(trial: Trial, newest: bytes | None) -> dict[str, bytes]:
+    unknown = UnknownFields()
+    if (stored := _decoded(newest)) and stored.request.id == trial.request.id:
+        unknown.note(_NEWEST, newest, Trial)
+    entry = unknown.kept_in({_NEWEST: msgspec.json.encode(trial)})[_NEWEST]
+    return dict.fromkeys((_NEWEST, _key(trial.request.id)), entry)
 
 
 def _decoded(entry: bytes | None) -> Trial | None:
-    return msgspec.json.decode(entry, type=Trial) if entry else None
+    return decode_stored(entry, Trial) if entry else None

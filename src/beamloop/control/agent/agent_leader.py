@@ -10,9 +10,12 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from typing import NamedTuple, NoReturn
 
+import msgspec
+
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control import epoch_map
+from beamloop.config.members import MemberList
+from beamloop.control import epoch_map, reduction
 from beamloop.control.agent import rules
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
@@ -30,12 +33,14 @@ from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.agent.timeline import Timeline, beat_before
-from beamloop.control.log.contents import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
+from beamloop.control.log.contents import MEMBERS_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.reasons import with_failure
-from beamloop.control.steering import SubmitCommand, read_decision
+from beamloop.control.steering import SubmitCommand, command_key, read_decision
 from beamloop.control.store import Store
+from beamloop.control.unknown_fields import decode_stored
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
-from beamloop.model.commands import Command, Reply
+from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.epochs import Epoch
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -56,7 +61,8 @@ async def resume(
 ) -> tuple[Sequencer, Stored]:
     """Returns a sequencer that goes on from the store, and from those of the predecessors' `offers` that fit it."""
     numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
-    entries = await store.read(keys=[HEAD_KEY, *numbers], prefixes=[epoch_map.PREFIX])
+    entries = await store.read(keys=[HEAD_KEY, MEMBERS_KEY, *numbers], prefixes=[epoch_map.PREFIX])
+    decode_stored(entries.pop(MEMBERS_KEY, b"{}"), MemberList).require_known_format()
     sequence, opened, run_floor = (int(entries.pop(key, 0)) for key in numbers)
     stored = Stored(sequence, opened, entries.pop(HEAD_KEY, None))
     known = epoch_map.EpochMap(cluster.detector.rate_hz)
@@ -77,7 +83,21 @@ async def resume(
     timeline.run_floor = run_floor
     sequencer = Sequencer(cluster, head, timeline, catalogue, host.name, host.now())
     sequencer.changes.put_first(changes)
+    rewritten = _rewritten_entries(head, known.current)
+    entries = await store.read(keys=list(rewritten))
+    for change in changes:
+        entries |= change.writes
+    for key, kind in rewritten.items():
+        sequencer.unknown_fields.note(key, entries.get(key), kind)
     return sequencer, stored
+
+
+def _rewritten_entries(head: AgentState, epoch: Epoch | None) -> dict[str, type[msgspec.Struct]]:
+    """The keys of a predecessor that its successor may write again, with their types."""
+    kinds: dict[str, type[msgspec.Struct]] = {HEAD_KEY: AgentState, reduction.KEY: reduction.Reduction}
+    if epoch:
+        kinds[epoch_map.epoch_key(epoch.number)] = Epoch
+    return kinds | {command_key(it.command.id): Decision for it in (head.move, head.stopped_move) if it}
 
 
 def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float) -> None:

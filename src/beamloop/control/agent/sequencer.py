@@ -35,6 +35,7 @@ from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, rev
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import GEOMETRY_KNOBS
 from beamloop.control.reduction import StoredSetup
+from beamloop.control.unknown_fields import UnknownFields
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.indexing import Indexer, Reindex
@@ -68,6 +69,7 @@ class Sequencer:
         self.timeline = timeline
         self.catalogue = catalogue
         self.changes = Changes()
+        self.unknown_fields = UnknownFields()
         self.other_past = corrections.OtherPast(timeline.run_floor)
         self.surveyed = reduction.Surveyed()
         self.energy = KnobEnergy(cluster.instrument, head, steady=self.steady)
@@ -471,5 +473,5 @@ class Sequencer:
         """Queue one change for the store: all that is new since the last, and the entries in `more`."""
         mark = self.watermark(now)
         writes = self.catalogue.with_geometries(map_writes(self.timeline.take_unwritten(), mark))
-        writes |= self._log.take_writes() | (more or {})
-        self.changes.add(Change(writes | {HEAD_KEY: msgspec.json.encode(self.head)}, mark, now))
+        writes |= self._log.take_writes() | (more or {}) | {HEAD_KEY: msgspec.json.encode(self.head)}
+        self.changes.add(Change(self.unknown_fields.kept_in(writes), mark, now))

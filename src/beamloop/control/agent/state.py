@@ -20,6 +20,7 @@ from beamloop.control.agent.trial_permit import Permit
 from beamloop.control.instrument import Setting
 from beamloop.control.readable import readable_cell, short_values, shortened
 from beamloop.control.reduction import Reduction
+from beamloop.control.unknown_fields import decode_stored
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Watermark
@@ -140,7 +141,7 @@ class AgentState(msgspec.Struct):
 
 def decode_head(entry: bytes | None) -> AgentState:
     """The head that an agent of any release has stored, or that of a new experiment if there is no entry."""
-    head = msgspec.json.decode(entry or b"{}", type=AgentState)
+    head = decode_stored(entry or b"{}", AgentState)
     head.move = head.move and old_reasons.coded_decision(head.move)
     if old_reasons.tells_of_a_stop(head.permit.interruption):
         head.permit = replace(head.permit, stopped=True)

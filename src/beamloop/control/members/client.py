@@ -8,9 +8,10 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import Member, Stage
 from beamloop.control.members.protocol import AddNode, ChangeBegun, RetireNode
 from beamloop.errors import BeamloopError, Refused, Unreachable
-from beamloop.net.calls import Caller
+from beamloop.net.calls import Caller, M
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
+from beamloop.net.wire import Message
 
 DECIDED_WITHIN_S = 10.0
 ANSWER_WITHIN_S = 2.0
@@ -19,9 +20,14 @@ LOOK_EVERY_S = 0.3
 
 async def begin(host: Host, cluster: Cluster, request: AddNode | RetireNode) -> ChangeBegun:
     """Safe to repeat. Raises `Refused` with the agent's reason."""
+    return await ask_an_agent(host, cluster, request, ChangeBegun)
+
+
+async def ask_an_agent(host: Host, cluster: Cluster, request: Message, reply: type[M]) -> M:
+    """The reply of the first agent that answers. Raises `Unreachable` if none does."""
     for agent in cluster.nodes("agent"):
         with closing(Caller(host, agent.address)) as caller, suppress(Unreachable):
-            return await caller.call(request, ChangeBegun, timeout_s=DECIDED_WITHIN_S)
+            return await caller.call(request, reply, timeout_s=DECIDED_WITHIN_S)
     raise Unreachable(
         "No agent answers, so the change may or may not have begun. Run this on a machine of the hutch while the "
         "cluster is up. It is safe to repeat."
@@ -57,8 +63,13 @@ async def discover(host: Host, cluster: Cluster) -> None:
 
 
 async def _ask(host: Host, node: Node) -> Health | None:
-    with closing(Caller(host, node.address)) as caller, suppress(BeamloopError):
-        health = await caller.call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
+    if health := await ask_health(host, node.address):
         host.membership.members.learn(health.members)
-        return health
+    return health
+
+
+async def ask_health(host: Host, address: str) -> Health | None:
+    """None if it does not answer."""
+    with closing(Caller(host, address)) as caller, suppress(BeamloopError):
+        return await caller.call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
     return None

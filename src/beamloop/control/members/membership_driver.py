@@ -28,12 +28,16 @@ from beamloop.control.members.protocol import (
     AddNode,
     AskMembers,
     ChangeBegun,
+    FormatRaised,
     MembersTold,
+    RaiseFormat,
     RetireNode,
     TellMembers,
 )
+from beamloop.control.members.upgrading import common_format
 from beamloop.control.members.witnessed import keep_witnessed, reconciled
 from beamloop.control.store import open_store
+from beamloop.control.unknown_fields import UnknownFields, decode_stored
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Progress
@@ -67,6 +71,7 @@ class MembershipDriver:
     def register(self, router: Router) -> None:
         router.call(AddNode, self._add)
         router.call(RetireNode, self._retire)
+        router.call(RaiseFormat, self._raise_format)
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
@@ -148,6 +153,16 @@ class MembershipDriver:
         entry = await self._decide(lambda it: rules.retired(self._cluster, it, request, answers))
         return ChangeBegun(entry)
 
+    async def _raise_format(self, _: RaiseFormat, __: memoryview) -> FormatRaised:
+        await self._tell_all()
+        while True:
+            stored, known = await self._read_store(), self._members.known
+            nodes = [it for it in known.with_all(self._cluster).node if known.stage(it.name) != Stage.RETIRED]
+            newest = max(await common_format(self._host, nodes), known.stored_format)
+            if await self._write_store(stored, raised := replace(known, stored_format=newest)):
+                self._members.learn(raised)
+                return FormatRaised(known.stored_format, newest)
+
     async def _decide(self, choose: Callable[[MemberList], Member]) -> Member:
         """Commit the entry that `choose` gives for the newest list. Nobody hears of it before that."""
         while True:
@@ -161,12 +176,15 @@ class MembershipDriver:
 
     async def _read_store(self) -> bytes | None:
         if stored := await self._store.get(MEMBERS_KEY):
-            self._members.learn(msgspec.json.decode(stored, type=MemberList))
+            self._members.learn(decode_stored(stored, MemberList))
         return stored
 
     async def _write_store(self, stored: bytes | None, members: MemberList) -> bool:
-        text = msgspec.json.encode(members)
-        return text == stored or await self._store.commit({MEMBERS_KEY: stored}, {MEMBERS_KEY: text})
+        if stored and decode_stored(stored, MemberList) == members:
+            return True
+        (unknown := UnknownFields()).note(MEMBERS_KEY, stored, MemberList)
+        writes = unknown.kept_in({MEMBERS_KEY: msgspec.json.encode(members)})
+        return await self._store.commit({MEMBERS_KEY: stored}, writes)
 
     async def _recall(self) -> None:
         """What the witness has beyond both the edge nodes and the store is of a past that the hutch has forgotten."""
@@ -186,7 +204,7 @@ class MembershipDriver:
         answers = await self._tell_all() if changing else {}
         self.progress = {it.node.name: await self._waiting(it, known, answers) for it in changing}
         stored = await self._read_store()
-        if self._members.known.entries:
+        if self._members.known != MemberList():
             await self._write_store(stored, self._members.known)
         for entry in changing:
             if not self.progress[entry.node.name].waits_for:
@@ -293,7 +311,7 @@ class MembershipDriver:
         """For nodes that come back, retired ones included. An agent that has lost the list hears it this way too."""
         while True:
             known = self._members.known
-            roles = ("edge", "ledger", "agent") if known.entries else ("edge",)
+            roles = ("edge", "ledger", "agent") if known != MemberList() else ("edge",)
             await self._tell([node for node in known.with_all(self._cluster).node if node.role in roles])
             with suppress(TimeoutError):
                 async with asyncio.timeout(IDLE_EVERY_S):

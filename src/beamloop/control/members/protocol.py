@@ -39,6 +39,15 @@ class ChangeBegun(Message, frozen=True):
         return self.entry.earlier_experiments
 
 
+class RaiseFormat(Message, frozen=True):
+    """To the newest stored format, if every node knows it."""
+
+
+class FormatRaised(Message, frozen=True):
+    before: int
+    now: int
+
+
 class TellMembers(Message, frozen=True):
     members: MemberList
 

@@ -145,7 +145,8 @@ class BulkConnection:
         while True:
             self._channel.fill(header)
             self._channel.fill(rest := np.empty(wire.bytes_after(header), np.uint8).data)
-            packet = wire.decode(header, rest)
+            if (packet := wire.decode(header, rest)) is None:
+                continue
             with self._taken:
                 self._untaken_packets += 1
                 self._untaken_bytes += len(packet.payload)

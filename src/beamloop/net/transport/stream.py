@@ -105,7 +105,8 @@ class StreamConnection(asyncio.BufferedProtocol):
         self._filled += nbytes
         if self._filled == len(rest):
             self._rest = None
-            self._inbox.put(wire.decode(self._header, rest))
+            if packet := wire.decode(self._header, rest):
+                self._inbox.put(packet)
 
     def _full(self) -> bool:
         return len(self._inbox) > MAX_WAITING_PACKETS or self._inbox.payload_bytes > MAX_WAITING_BYTES

@@ -110,8 +110,12 @@ class DigestingConnection:
             self._fill(header)
             with _buffer(wire.bytes_after(header)) as buffer:
                 self._fill(buffer.data)  # In one call, since the GIL must be won back after each.
-                digested = self._digest(wire.decode(header, buffer.data))
-            self._loop.call_soon_threadsafe(self._inbox.put, digested)
+                packet = wire.decode(header, buffer.data)
+                packet = packet and self._digest(packet)
+            if packet:
+                self._loop.call_soon_threadsafe(self._inbox.put, packet)
+            else:
+                self._room.release()
 
     def _fill(self, left: memoryview) -> None:
         while left:

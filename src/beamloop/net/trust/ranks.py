@@ -7,7 +7,7 @@ from enum import IntEnum
 
 from beamloop.errors import Refused
 from beamloop.net.host import Connection
-from beamloop.net.wire import Buffer, Message, Packet
+from beamloop.net.wire import Buffer, Message, Packet, UnknownMessage
 
 
 class Trust(IntEnum):
@@ -21,7 +21,7 @@ class Trust(IntEnum):
 def least_rank(kind: type[Message]) -> Trust:
     """Who may send this message: the hutch, unless its own class sets `least_rank`. That is not inherited."""
     rank: Trust = vars(kind).get("least_rank", Trust.HUTCH)
-    return rank
+    return Trust.WORKER if kind is UnknownMessage else rank  # That one is only ever refused.
 
 
 class Restricted:

@@ -69,6 +69,9 @@ class Faults:
         """Stops them at one instant, once no other fault keeps any down, and starts them again afterwards."""
         while self._stopped.intersection(names := [node.name for node in nodes]):
             await asyncio.sleep(0.05)
+        if kind == "orderly_stop":
+            self._stopped.update(names)
+            await asyncio.gather(*map(self._world.stop, names))
         lines = [{"t": self._world.now(), "until_t": None, "kind": kind, "target": name} for name in names]
         self.log += lines
         with self._stop(kind, nodes[0], names, {}):

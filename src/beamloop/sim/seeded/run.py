@@ -42,6 +42,7 @@ from beamloop.sim.seeded.outages import Outages
 from beamloop.sim.seeded.sources import BadSources
 from beamloop.sim.seeded.standins import CELL, ChancyIndexer
 from beamloop.sim.seeded.strangers import Stranger, run_stamped
+from beamloop.sim.seeded.upgrades import Upgrades
 from beamloop.sim.store import VirtualFile
 from beamloop.sim.virtual import World
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
@@ -140,6 +141,7 @@ class _Run:
         self._outages = Outages(world, cluster, self._detector, self._program, self._faults.log)
         self._control_outages = ControlOutages(world, cluster, self._detector, self._faults)
         self._machines = MachineDeaths(world, cluster, self._detector, self._faults)
+        self._upgrades = Upgrades(world, cluster, self._faults)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -193,6 +195,7 @@ class _Run:
                 self._control_outages.breaches,
             ),
             breaches("The death of a machine costs no frame", self._machines.breaches),
+            breaches("A later build's stored fields are kept", self._upgrades.breaches),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -236,6 +239,7 @@ class _Run:
                 trouble.create_task(self._outages.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._control_outages.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._machines.amid_other_faults(TROUBLE_S))
+                trouble.create_task(self._upgrades.amid_other_faults(TROUBLE_S))
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
         except TimeoutError:
@@ -247,6 +251,10 @@ class _Run:
         if not self._stuck and world.seed < CHANGES_FROM:  # It goes by the nodes of the cluster file.
             await self._control_outages.alone(clients.final)
             await self._machines.alone(self._change_leaders)
+        if not self._stuck:
+            await self._upgrades.alone(
+                partial(self._within, RECOVERY_S, "results stayed stale after an upgrade", self._fresh)
+            )
         detector.stop()
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)

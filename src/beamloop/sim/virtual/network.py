@@ -126,7 +126,8 @@ class VirtualConnection:
             if self.peer._inbox.ended and not self.peer._travelling:
                 self.reset()
             view = memoryview(data)
-            self.peer._inbox.put(wire.decode(view[: wire.HEADER_BYTES], view[wire.HEADER_BYTES :]))
+            if packet := wire.decode(view[: wire.HEADER_BYTES], view[wire.HEADER_BYTES :]):
+                self.peer._inbox.put(packet)
         if travelling:
             network.loop.call_at(travelling[0][0], self.deliver, context=network.outside)
 

@@ -17,6 +17,8 @@ from beamloop.sim.virtual.disk import Snapshot, VirtualDisk
 from beamloop.sim.virtual.loop import CURRENT, Process, VirtualLoop
 from beamloop.sim.virtual.network import Network, VirtualConnection
 
+_ORDERLY_EXIT_S = 3.0
+
 T = TypeVar("T")
 Program = Callable[["VirtualHost"], Coroutine[Any, Any, object]]
 
@@ -159,6 +161,7 @@ class World:
         self.listeners: dict[str, _Listener] = {}
         self.owners: dict[str, str] = {}  # The host that last listened on each address.
         self._programs: dict[str, Program] = {}
+        self._running: dict[str, asyncio.Task[object]] = {}
         self._unpowered: dict[str, list[VirtualConnection]] = {}
         self._failure: asyncio.Future[None] = self.loop.create_future()
         self.loop.set_exception_handler(
@@ -199,8 +202,14 @@ class World:
             raise ValueError(f"{name} is running already")
         self._programs[name] = program or self._programs[name]
         host = self.host(name)
-        host.spawn(self._programs[name](host))
+        self._running[name] = host.spawn(self._programs[name](host))
         return host
+
+    async def stop(self, name: str) -> None:
+        """As SIGTERM does: its program is cancelled, and has a moment to end by itself."""
+        self._running[name].cancel()
+        await asyncio.wait([self._running[name]], timeout=_ORDERLY_EXIT_S)
+        self.kill(name)
 
     def kill(self, name: str) -> None:
         """Peers see its connections close. Unsynced writes survive."""

@@ -5,6 +5,8 @@ for good, or whether it knows. A copy in the same rack or machine counts only wh
 
 What the archive lacks is copied first, newest first, and as fast as it can be: copying never stops for the next
 comparison. What the archive has lately said it holds twice comes after live frames.
+
+A pause puts off only the copying. The batches still count as having one copy.
 """
 
 import asyncio
@@ -38,6 +40,7 @@ class Repair:
         self._log, self._peers, self._upkeep, self._writer = log, peers, upkeep, writer
         self._host = log.host
         self.alone = BatchSet()  # Known to have no second copy.
+        self.paused = BatchSet()  # Those of them whose second copy is on a node that is expected back.
         self.repaired_batches = 0
         self._census, self._answered, self._tier = Census(), Census(), Census()
         self._settled: BatchSet | None = None  # What it held when the last comparison began.
@@ -85,7 +88,8 @@ class Repair:
             self.alone = (
                 held - self._census.take(elsewhere).once - self._copied - coming
             ) & self._log.batches
-            if self.alone:
+            self.paused = self.alone & self._peers.expected_back()
+            if self.alone - self.paused:
                 self._compared.set()
                 self._compared.clear()
             if self._count_inherited():
@@ -129,7 +133,7 @@ class Repair:
                 while (
                     peer is self._taker()
                     and not self._urgent()
-                    and (wanted := self.alone & self._log.batches)
+                    and (wanted := (self.alone - self.paused) & self._log.batches)
                 ):
                     began = self._host.now()
                     batches = await self._log.read(wanted, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
@@ -142,7 +146,7 @@ class Repair:
                     await asyncio.sleep(max(next_at - self._host.now(), 0))
 
     def _urgent(self) -> BatchSet:
-        return (self.alone - self._upkeep.archived) & self._log.batches
+        return (self.alone - self.paused - self._upkeep.archived) & self._log.batches
 
     def _taker(self) -> Peer | None:
         lately = self._host.now() - SHUN_S
