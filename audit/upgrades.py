@@ -4,6 +4,7 @@ The second build is a patched copy of the package. It sends messages and stores 
 """
 
 import asyncio
+import hashlib
 import importlib.util
 import shutil
 import signal
@@ -24,7 +25,6 @@ PATCHES = [
     ("config/members.py", "\nNEWEST_FORMAT = ", "{}1 + "),
     ("model/epochs.py", "class Epoch(msgspec.Struct,", _LATER + "class Epoch(_Later,"),
     ("model/epochs.py", "class Watermark(msgspec.Struct,", "class Watermark(_Later,"),
-    ("model/results.py", "class Snapshot(msgspec.Struct,", _LATER + "class Snapshot(_Later,"),
     ("control/agent/state.py", "class AgentState(msgspec.Struct):\n", "{}    later_note: int = 0\n"),
     (
         "control/agent/agent_leader.py",
@@ -59,6 +59,14 @@ def second_build(folder):
     """Returns the folder to put on Python's path."""
     package = Path(importlib.util.find_spec("beamloop").origin).parent
     copy = shutil.copytree(package, folder / "second-build" / "beamloop")
+    for kernels in list(
+        copy.glob("**/__pycache__/*/*_" + "?" * 40)
+    ):  # numba names them after the source's path.
+        source = kernels.parents[2].absolute()
+        if not (
+            renamed := kernels.with_name(f"{source.name}_{hashlib.sha1(bytes(source)).hexdigest()}")
+        ).exists():
+            kernels.rename(renamed)
     for name, text, replacement in PATCHES:
         source = (copy / name).read_text()
         if source.count(text) != 1:
@@ -86,9 +94,11 @@ class Upgrades(Faults):
         before = await self._nodes()
         self._busy.update(names)
         stop_t = time.monotonic()
-        for name in names:
-            cluster.processes[name].send_signal(signal.SIGTERM)
-        codes = {name: await asyncio.to_thread(cluster.processes[name].wait) for name in names}
+        codes, stores = {}, {*names} & {*cluster.named("store")}
+        for group in {*names} - stores, stores:  # As `beamloop up` does.
+            for name in group:
+                cluster.processes[name].send_signal(signal.SIGTERM)
+            codes |= {name: await asyncio.to_thread(cluster.processes[name].wait) for name in group}
         entry = {"kind": "upgrade", "names": names, "stop_t": stop_t, "t": time.monotonic()}
         self.log.append(entry)
         await asyncio.sleep(2)

@@ -63,6 +63,8 @@ class Supervisor:
                 await finishing.let_agent_finish(self._host, self.cluster)
                 await asyncio.gather(*map(self.stop, agents))
                 await finishing.let_ledger_finish(self._host, self.cluster)
+            stores = {node.name for node in self.cluster.nodes("store")}  # Last: leases are given up there.
+            await asyncio.gather(*map(self.stop, self.processes.keys() - stores))
         finally:
             await asyncio.gather(*(self.stop(name) for name in list(self.processes)))
 

@@ -113,14 +113,24 @@ class OwnMember:
             self._stalls_s.append(self._host.now() - began - LOOK_EVERY_S)
             faster = faster_than(self.standing(), self._others)
             self._database.slow = bool(faster)
-            for member in self._members if faster else ():
-                if self._urls[faster[0].name] in member.peer_urls and not member.learner:
-                    # Only the leader obeys this.
-                    with suppress(BeamloopError):
-                        request = {"targetID": str(member.id)}
-                        await self._gateway.call(
-                            "maintenance/transfer-leadership", request, object, LOOK_EVERY_S
-                        )
+            if faster:
+                await self._give_way(faster[0].name)
+
+    async def give_way_at_stop(self) -> None:
+        """Waits until it is cancelled. The others then need not wait for an election."""
+        try:
+            await asyncio.Event().wait()
+        finally:
+            for other in (it for it in self._others if it.voters):
+                await self._give_way(other.name)
+
+    async def _give_way(self, name: str) -> None:
+        """Only the leader obeys this."""
+        for member in self._members:
+            if self._urls[name] in member.peer_urls and not member.learner:
+                with suppress(BeamloopError):
+                    request = {"targetID": str(member.id)}
+                    await self._gateway.call("maintenance/transfer-leadership", request, object, LOOK_EVERY_S)
 
     async def keep_promoting(self) -> NoReturn:
         """etcd refuses to promote a member that is not current, so it is simply asked again and again."""

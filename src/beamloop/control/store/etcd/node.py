@@ -68,6 +68,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
                 tasks.create_task(member.keep_running())
                 tasks.create_task(member.keep_promoting())
                 tasks.create_task(member.keep_giving_way())
+                tasks.create_task(member.give_way_at_stop())
             else:
                 tasks.create_task(housekeeper.keep_compacting())
             await database.run()
