@@ -6,6 +6,7 @@ The second build is a patched copy of the package. It sends messages and stores 
 import asyncio
 import hashlib
 import importlib.util
+import os
 import shutil
 import signal
 import subprocess
@@ -86,6 +87,8 @@ class Upgrades(Faults):
                 if machine != machines[-1]:
                     entry["raised_early"] = not (await self._order("raise-format")).returncode
         entry["raised"] = "is now" in (await self._order("raise-format")).stdout
+        # The first build now refuses this experiment, so the closing recount and export are the second's.
+        os.environ["PYTHONPATH"] = str(self._cluster.second_build)
 
     async def _install(self, build, machine):
         cluster = self._cluster

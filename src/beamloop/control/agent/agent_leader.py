@@ -82,13 +82,15 @@ async def resume(
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
     timeline.run_floor = run_floor
     sequencer = Sequencer(cluster, head, timeline, catalogue, host.name, host.now())
-    sequencer.changes.put_first(changes)
     rewritten = _rewritten_entries(head, known.current)
     entries = await store.read(keys=list(rewritten))
     for change in changes:
         entries |= change.writes
     for key, kind in rewritten.items():
         sequencer.unknown_fields.note(key, entries.get(key), kind)
+    for change in sequencer.changes.uncommitted:  # A new sequencer has made one already.
+        change.writes.update(sequencer.unknown_fields.kept_in(change.writes))
+    sequencer.changes.put_first(changes)
     return sequencer, stored
 
 
