@@ -44,7 +44,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     build: str = (
         ""  # The release and a digest of its source. Several, with commas, if `count` workers differ.
     )
-    machine: str = ""  # As `beamloop cluster pause` takes it.
+    machine: str | msgspec.UnsetType = msgspec.UNSET  # Absent for a node that is in no cluster file.
 
 
 class Instrument(msgspec.Struct, frozen=True):

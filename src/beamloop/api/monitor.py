@@ -72,7 +72,7 @@ class Monitor:
                 *worker_reports(self._listed_workers, workers),
             ]
             machines = {it.name: machine_of(it) for it in self._members.known.with_all(self._cluster).node}
-            self._reports = [replace(it, machine=machines.get(it.name, "")) for it in self._reports]
+            self._reports = [replace(it, machine=machines.get(it.name, it.machine)) for it in self._reports]
             if has_moved:
                 self._reports = [_replaced(it) for it in self._reports]
             self._asked_s = began

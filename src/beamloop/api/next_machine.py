@@ -27,9 +27,9 @@ def waits_for(nodes: Sequence[NodeReport]) -> str:
 
 def lacking_spares(nodes: Sequence[NodeReport]) -> Iterator[str]:
     """A sentence for each machine whose stop the others cannot make up for."""
-    nodes = [node for node in nodes if node.machine and node.state != "retired"]
+    nodes = [node for node in nodes if node.state != "retired"]
     stores = sum(node.role == "store" for node in nodes)
-    for machine in sorted({node.machine for node in nodes}):
+    for machine in sorted({node.machine for node in nodes if isinstance(node.machine, str)}):
         here = {node.role for node in nodes if node.machine == machine}
         left = [node.role for node in nodes if node.machine != machine]
         if "edge" in here and left.count("edge") < 2:
