@@ -215,7 +215,7 @@ def test_a_term_is_not_repeated_when_the_store_is_lost_again_before_any_agent_ha
     world = bench.world
 
     async def story():
-        monkeypatch.setattr("beamloop.control.agent_node.lead", lambda *_: asyncio.Future())
+        monkeypatch.setattr("beamloop.control.agent_node.lead", lambda *_, **__: asyncio.Future())
         terms = []
         for name in ("first", "second"):
             for node in ("store0", "agent0", "agent1"):
