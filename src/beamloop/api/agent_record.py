@@ -43,6 +43,10 @@ class AgentRecord:
             entries.get(WATERMARK_KEY),
         )
 
+    def forget_earlier(self) -> None:
+        """Keeps only the current epoch."""
+        self._first, self.epochs = self.epochs[-1].number, self.epochs[-1:]
+
     @property
     def resting(self) -> Epoch | None:
         """The current epoch, if it is steady and no command has been accepted against it."""

@@ -21,6 +21,7 @@ GROUPS = {
         "watch",
         "steer",
         "try",
+        "tune",
         "advice",
         "reindex",
         "epochs",

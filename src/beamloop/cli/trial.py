@@ -58,7 +58,7 @@ def trial(
         nonlocal announced, reported
         if state.state == "ended":
             status.stop()
-            _print(state, as_json)
+            print_trial(state, as_json)
             reported = True
             return
         if not announced:
@@ -72,7 +72,7 @@ def trial(
             last: Trial | None = client.get("trials/newest", Trial | None)
             if last is None:
                 raise InputError("There has been no trial yet. Start one with: beamloop try KNOB=VALUE")
-            _print(last, as_json)
+            print_trial(last, as_json)
             return
         targets, steps = parse_moves(moves, named_knobs(instrument_of(client)))
         try:
@@ -94,7 +94,7 @@ def trial(
     raise typer.Exit(0 if ran_its_course and ended.kept in ("old", "new") else CUT_SHORT)
 
 
-def _print(state: Trial, as_json: bool) -> None:
+def print_trial(state: Trial, as_json: bool) -> None:
     from beamloop.cli._render import printable
 
     if as_json:

@@ -6,7 +6,7 @@ Nothing that is checked comes from the pipeline's own counters. `t` is seconds s
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
-from typing import IO, Any, NamedTuple, Self, TypeVar
+from typing import IO, Any, Literal, NamedTuple, Self, TypeVar
 
 import msgspec
 import numpy as np
@@ -29,6 +29,7 @@ TRUTH = np.dtype(
         ("indexable", "?"),
         ("lane", "<u2"),
         ("tag", "u1"),
+        ("overlap", "<f4"),  # Of jet and beam: 1 at the optimum.
     ]
 )
 
@@ -84,6 +85,17 @@ class Moved(msgspec.Struct, frozen=True):
     knobs: dict[str, float | str]  # All of them, afterwards.
 
 
+class Tuned(msgspec.Struct, frozen=True):
+    """tunes.jsonl: what the client of a tune did and saw."""
+
+    t: float
+    tune: int  # Its place in the scenario.
+    id: str
+    state: Literal["asked", "refused", "running", "ended"]
+    ending: str | None = None
+    words: str = ""  # Why it was refused, or has ended.
+
+
 class Faulted(msgspec.Struct, frozen=True):
     """faults.jsonl."""
 
@@ -110,9 +122,9 @@ class Reported(msgspec.Struct, frozen=True):
     health: Health | None
 
 
-Line = Seen | Tried | Actuation | Moved | Faulted | Crash | Reported
+Line = Seen | Tried | Actuation | Moved | Tuned | Faulted | Crash | Reported
 L = TypeVar("L", bound=Line)
-LINE_FILES = ("results", "history", "commands", "actuations", "moves", "faults", "crashes", "health")
+LINE_FILES = ("results", "history", "commands", "actuations", "moves", "tunes", "faults", "crashes", "health")
 
 
 class Journal:

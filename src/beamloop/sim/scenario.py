@@ -181,6 +181,10 @@ class Sample(Part, frozen=True):
     upset: Annotated[float, Meta(ge=-50, le=50)] = 0.0
     upset_tau_s: Positive = 1.0
     trace: str = ""  # A file's path. `parse_scenario` makes it absolute.
+    jet_width_um: Amount = 0.0  # With a width, hits and the solvent ring fall as `jet_um` leaves the optimum.
+    jet_at_um: Annotated[float, Meta(ge=-1e15, le=1e15)] = 0.0  # Where the optimum starts.
+    jet_walk_um: Amount = 0.0  # Its random walk in one second.
+    jet_jump_gap_s: Amount = 0.0  # The mean gap between its jumps of one to two widths. 0: never.
     centre_error_px: tuple[Offset, Offset] = (0.0, 0.0)  # The true x and y, less those in the geometry file.
     distance_error: Annotated[float, Meta(ge=-0.5, le=0.5)] = 0.0
     dropout_gap_s: Amount = 0.0
@@ -288,6 +292,14 @@ class ExtraCommand(Part, frozen=True):
     why: str = ""
 
 
+class Tune(Part, frozen=True):
+    at_s: Amount = 0.0
+    knob: Literal["distance_mm", "dilution", "jet_um"] = "jet_um"
+    range: tuple[float, float] = (-40.0, 40.0)
+    hold: bool = False
+    why: str = ""
+
+
 class Viewers(Part, frozen=True):
     subscribers: Count = 2
     slow_readers: Count = 0
@@ -391,6 +403,7 @@ class Scenario(Part, frozen=True):
     viewers: Viewers = Viewers()
     setting: tuple[Setting, ...] = ()  # The first is always the one in force at the start.
     command: tuple[ExtraCommand, ...] = ()
+    tune: tuple[Tune, ...] = ()
     event: tuple[Event, ...] = ()
     fault: tuple[Fault, ...] = ()
     checks: Checks = Checks()
@@ -404,6 +417,12 @@ class Scenario(Part, frozen=True):
         self._check_settings()
         self._check_numbers()
         self._check_tags()
+        for tune in self.tune:
+            low, high = getattr(self.instrument.limits, tune.knob)
+            _require(
+                low <= tune.range[0] < tune.range[1] <= high,
+                f"The range of a tune of {tune.knob} goes from low to high, within its limits [{low:g}, {high:g}]",
+            )
 
     def place(self, setting_id: str) -> int:
         """The index of a setting."""
@@ -480,7 +499,10 @@ class Scenario(Part, frozen=True):
 def parse_scenario(text: str, source: str = "The drill", folder: Path = Path()) -> Scenario:
     """The paths of traces start from `folder`."""
     try:
-        return _with_traces_found(msgspec.convert(tomllib.loads(text), Scenario), folder)
+        fields = tomllib.loads(text)
+        if isinstance(fields.get("tune"), dict):  # A lone one may be written [tune].
+            fields["tune"] = [fields["tune"]]
+        return _with_traces_found(msgspec.convert(fields, Scenario), folder)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise InputError(f"{source}: {error}. docs/drills.md lists the fields.") from None
 

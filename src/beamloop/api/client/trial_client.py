@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model.trials import Trial, TrialRequest
@@ -10,40 +11,45 @@ from beamloop.model.trials import Trial, TrialRequest
 PATIENCE_S = 30.0
 RETRY_PAUSE_S = 0.1
 ENDS_BY_ITSELF = "A trial ends by itself without its client: `beamloop try` shows where it left the knobs."
+GOES_ON = "A tune goes on without its client: `beamloop tune` shows it, and `beamloop steer --stop` ends it."
 
 Post = Callable[[str, object], Trial]
 
 
-def attend(post: Post, request: TrialRequest, show: Callable[[Trial], object]) -> Trial:
-    """Returns the trial once it has ended. `show` is given each state, the last one also after an interruption."""
+def attend(post: Post, request: TrialRequest, show: Callable[[Trial], object], *, wait: bool = True) -> Trial:
+    """Returns the trial once it has ended. `show` is given each state, the last one also after an interruption.
+
+    Without `wait`, it returns the first state.
+    """
+    patiently = partial(_patiently, post, GOES_ON if request.tune else ENDS_BY_ITSELF)
     path = f"trials/{request.id}"
     showing = False  # An error of beamloop's own is then the caller's, and says nothing of the API.
     try:
-        trial = _patiently(post, "trials", request)
-        while trial.state == "running":
+        trial = patiently("trials", request)
+        while wait and trial.state == "running":
             showing = True
             show(trial)
             showing = False
-            trial = _patiently(post, f"{path}/hold", {})
+            trial = patiently(f"{path}/hold", {})
     except BaseException as error:
         if showing or not isinstance(error, InputError | Unreachable):
             # It may never have begun. Otherwise it ends by itself, for want of a client.
             with suppress(BeamloopError):
-                trial = _patiently(post, f"{path}/cancel", {})
+                trial = patiently(f"{path}/cancel", {})
                 while trial.state == "running":
-                    trial = _patiently(post, f"{path}/hold", {})
+                    trial = patiently(f"{path}/hold", {})
                 show(trial)
         raise
     show(trial)
     return trial
 
 
-def _patiently(post: Post, path: str, body: object) -> Trial:
+def _patiently(post: Post, advice: str, path: str, body: object) -> Trial:
     deadline_s = time.monotonic() + PATIENCE_S
     while True:
         try:
             return post(path, body)
         except Unreachable as error:
             if time.monotonic() > deadline_s:
-                raise Unreachable(f"{error} {ENDS_BY_ITSELF}") from None
+                raise Unreachable(f"{error} {advice}") from None
             time.sleep(RETRY_PAUSE_S)

@@ -11,17 +11,27 @@ from beamloop.model.trials import Kept, Trial, has_won, trial_behind
 
 
 class Course(AgentRecord):
-    """From the epoch at which the trial began. Read it before asking anything."""
+    """From the epoch at which the trial began, or was last checked. Read it before asking anything."""
 
     def __init__(self, store: Store, trial: Trial, knobs: Mapping[str, KnobConfig]) -> None:
-        super().__init__(store, trial.request.epoch)
-        self._id, self._old, self._new, self._knobs = trial.request.id, trial.old, trial.new, knobs
+        first_epoch, self._earlier_moves = trial.checked or (trial.request.epoch, 0)
+        super().__init__(store, first_epoch)
+        self._id, self._is_tune, self._knobs = trial.request.id, bool(trial.request.tune), knobs
+
+    def forget_earlier(self) -> None:
+        """Call it only at rest, and without `interference`."""
+        self._earlier_moves = self.move_count
+        super().forget_earlier()
+
+    @property
+    def move_count(self) -> int:
+        return self._earlier_moves + len(self.moves)
 
     @property
     def moves(self) -> set[str]:
-        """The ids of the trial's accepted commands."""
+        """The ids of the trial's accepted commands, since the first of `epochs`."""
         causes = [epoch.cause for epoch in self.epochs] + [it.command.id for it in [self.head.move] if it]
-        return set(filter(self._is_own, causes))
+        return set(filter(self._is_own, causes)) - {epoch.cause for epoch in self.epochs[:1]}
 
     @property
     def has_won(self) -> bool:
@@ -45,33 +55,40 @@ class Course(AgentRecord):
         """Why the knobs are to be left alone, or nothing.
 
         An epoch that is said to be by hand is no reason by itself: silent knobs and a new agent open one too.
+        A tune outlasts those, and a move that never started, as when the agent died just then.
         """
         permit = self.head.permit
         if permit.trial_id != self._id or not self.epochs:
             return "Another trial has begun."
-        expected = self.epochs[0].setting
+        expected = rested = self.epochs[0].setting
+        may_stay = False
         for epoch in self.epochs[1:] if not permit.interruption else ():
             if epoch.kind == "transition" and self._is_own(epoch.cause):
                 expected = epoch.setting
-            elif epoch.kind == "steady" and not self._is_at(epoch, expected):
-                if self._is_own(epoch.cause):
+                may_stay = self._is_tune and epoch.cause.rpartition("-")[2].isdecimal()  # Not its last move.
+            elif epoch.kind == "steady":
+                is_right = self.is_at(epoch.setting, expected) or (may_stay and self.is_at(epoch.setting, rested))
+                if not is_right and self._is_own(epoch.cause):
                     notes = (it.partition(": ")[2] for it in epoch.warnings if it.startswith("readback: "))
                     return " ".join(["A move did not lead to the setting asked for.", *notes])
-                return "A knob was moved by hand."
+                if not is_right or (self._is_tune and epoch.by_hand):
+                    return "A knob was moved by hand."
+                expected = rested = expected if self.is_at(epoch.setting, expected) else rested
+                may_stay = False
         return permit.interruption
 
-    def kept(self, epoch: Epoch) -> Kept:
+    def kept(self, epoch: Epoch, trial: Trial) -> Kept:
         start = self.epochs[0].setting
-        if self._is_at(epoch, start | self._old):
-            return "old"
-        return "new" if self._is_at(epoch, start | self._new) else "other"
+        if trial.new and self.is_at(epoch.setting, start | trial.new):
+            return "new"
+        return "old" if self.is_at(epoch.setting, start | trial.old) else "other"
 
     def _is_own(self, cause: str) -> bool:
         return trial_behind(cause) == self._id
 
-    def _is_at(self, epoch: Epoch, setting: Setting) -> bool:
+    def is_at(self, actual: Setting, setting: Setting) -> bool:
         knobs = self._knobs
-        return setting.keys() == epoch.setting.keys() and all(
-            same_position(value, epoch.setting[name], knobs[name].tolerance if name in knobs else 0.0)
+        return setting.keys() == actual.keys() and all(
+            same_position(value, actual[name], knobs[name].tolerance if name in knobs else 0.0)
             for name, value in setting.items()
         )

@@ -110,6 +110,13 @@ class TrialRunner:
         except Ended as ended:
             first = "" if self.trial.reason in (ended.reason, UNVOUCHED) else f"{self.trial.reason} Then: "
             self.trial = replace(self.trial, ending=ended.ending, reason=first + ended.reason)
+        # A process that wakes from a long pause must not give back the permit of a tune that its successor runs.
+        while self._request.tune:
+            with suppress(Unreachable):
+                if not await self._save():
+                    return
+                break
+            await asyncio.sleep(POLL_S)
         await self._report()
 
     async def check(self) -> None:
@@ -133,35 +140,53 @@ class TrialRunner:
     async def _read(self) -> bool:
         with suppress(Unreachable):
             await self.course.read()
-            self.trial = replace(self.trial, moves=len(self.course.moves))
+            self.trial = replace(self.trial, moves=self.course.move_count)
             return True
         return False
 
     async def move_to(self, targets: Setting) -> tuple[Command, Epoch]:
         """Returns its command, and the epoch in which the knobs next rest. That may have another cause."""
-        command = self._command(self.trial.moves + 1, targets)
+        if self._request.tune:  # It goes on after a move that was rejected or withdrawn, whose id is used up.
+            self.trial = replace(self.trial, sent=max(self.trial.sent, self.trial.moves) + 1)
+        command = self._command(self._turn, targets)
         while (reply := await self._send(command)).status == "unknown":
             await self.check()
-        here = await self._at_rest()
+        here = await self.at_rest()
         if reply.status == "rejected" and here.number == command.epoch:
             raise Ended("failed", f"A move was rejected. {reply.reason}")
         return command, here
 
+    async def settle_earlier_move(self) -> None:
+        """A turn may be on its way, from this process or an earlier one. Afterwards it is accepted, or never will be."""
+        if self._turn:
+            await self._decided(replace(self._command(self._turn, {}), withdraw=True))
+
+    def note_rest(self) -> Epoch | None:
+        """The epoch in which the knobs rest, if they do. It follows a `check`, and lets the course forget its past."""
+        if here := self.course.resting:
+            self.course.forget_earlier()
+            self._here, self.trial = here.number, replace(self.trial, checked=(here.number, self.trial.moves))
+        return here
+
+    @property
+    def _turn(self) -> int:
+        return self.trial.sent if self._request.tune else self.trial.moves + 1
+
     async def _make_last_move(self) -> None:
         await self._look()
-        # That turn may be on its way, from this process or from one that ran the trial before.
-        await self._decided(replace(self._command(self.trial.moves + 1, {}), withdraw=True))
+        await self.settle_earlier_move()
         if (last := self._policy.last_move()) is None:
             return
         for attempt in itertools.count(1):
-            here = await self._at_rest()
+            here = await self.at_rest()
             if self.course.has_won or not self.course.may_move:
                 return
             if last.name != BACK and (asked := self._store.end_request(self._request.id)):
                 self.trial = replace(self.trial, ending=asked.ending, reason=asked.reason)
-                last = LastMove(BACK, "old")
+                if (last := self._policy.last_move()) is None:
+                    return
             # A move to the winner is sent even if the knobs are there: it tells the ledger which setting has lost.
-            if last.name != TO_THE_WINNER and self.course.kept(here) == last.side:
+            if last.name != TO_THE_WINNER and self.course.kept(here, self.trial) == last.side:
                 return
             name = f"{last.name}{attempt if attempt > 1 else ''}"
             reply = await self._decided(self._command(name, self.trial[last.side]))
@@ -169,7 +194,7 @@ class TrialRunner:
                 await asyncio.sleep(ASK_AGAIN_S)
 
     def _command(self, move: int | str, targets: Setting) -> Command:
-        by = f"{self._request.by} (trial)".lstrip()
+        by = f"{self._request.by} ({'tune' if self._request.tune else 'trial'})".lstrip()
         return Command(command_id(self._request.id, move), self._here, set=targets, by=by)
 
     async def _decided(self, command: Command) -> Reply:
@@ -195,7 +220,7 @@ class TrialRunner:
     async def _submit(self, command: Command) -> Reply:
         return await self._services.steering.submit(command, f"a trial via {self._host.name}")
 
-    async def _at_rest(self) -> Epoch:
+    async def at_rest(self) -> Epoch:
         overdue_s = self._host.now() + self._longest_move_s
         while True:
             await self._look()
@@ -209,7 +234,7 @@ class TrialRunner:
     async def _report(self) -> None:
         """If the cluster cannot tell in time where the knobs are, the report says so until it can."""
         rest_s = max(self._busy_s + LATEST_RETURN_S - self._host.now(), 0)
-        moving_s = self._longest_move_s * (self.trial.ending == "interrupted")
+        moving_s = self._longest_move_s * (self.trial.ending == "interrupted" or bool(self._request.tune))
         try:
             async with asyncio.timeout(max(rest_s, moving_s) + CLUSTER_PATIENCE_S):
                 here = await self._give_permit_back()
@@ -218,7 +243,7 @@ class TrialRunner:
             here = await self._give_permit_back()
         trial = self._progress()
         await self._wait_for_results(here.number)
-        kept = self.course.kept(here)
+        kept = self.course.kept(here, self.trial)
         self.trial = replace(trial, state="ended", kept=kept, setting=here.setting, epoch=here.number)
         while True:
             with suppress(Unreachable):

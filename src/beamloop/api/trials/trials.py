@@ -1,4 +1,4 @@
-"""Starts trials on request, winds up those whose process has died, and gives their routes."""
+"""Starts trials and tunes on request, takes over those whose process has died, and gives their routes."""
 
 import asyncio
 import logging
@@ -17,6 +17,7 @@ from beamloop.api.services import Services
 from beamloop.api.trials.trial_runner import TrialRunner
 from beamloop.api.trials.trial_store import EndRequest
 from beamloop.api.trials.trial_turns import Turns
+from beamloop.api.trials.tuner import Tuner
 from beamloop.api.wording.trial_wording import with_report
 from beamloop.api.wording.wording import setting_text
 from beamloop.config.cluster import Cluster
@@ -26,7 +27,7 @@ from beamloop.control.reasons import Rejected, code_of
 from beamloop.errors import InputError, Unreachable
 from beamloop.model.commands import Command
 from beamloop.model.results import Result, Verdict
-from beamloop.model.trials import BEGIN, ID_PATTERN, Trial, TrialRequest, command_id
+from beamloop.model.trials import BEGIN, ID_PATTERN, TUNE_PREFIX, Trial, TrialRequest, Tuning, command_id
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +36,8 @@ LOOK_EVERY_S = 0.5
 COUNTED_WITHIN_S = 2.0  # Results that gain no frame for so long show that no trial could be judged.
 HOLD_S = 0.25  # A client asks again at once, so it needs no timer, which a browser slows in a hidden tab.
 MAX_REASON_CHARS = 1000
+MAX_TUNED_KNOBS = 2
+LEAST_POSITIONS = 10  # That a knob can tell apart within the range of a tune.
 
 TrialId = Annotated[str, Path(pattern=ID_PATTERN)]
 
@@ -104,7 +107,7 @@ class Trials:
         trial = with_report(replace(trial, busy_unix_s=host.unix_time()))
         if not (owner := await self._store.begin(trial)):
             raise InputError("Another trial has just begun. Wait for it, or end it with Stop.")
-        self._begun.put_nowait(TrialRunner(services, owner, trial, host.now(), Turns))
+        self._begun.put_nowait(self._runner(owner, trial, host.now()))
         return trial
 
     async def _next_counted(self, first: Result) -> Result:
@@ -125,10 +128,14 @@ class Trials:
         lost = (
             "The control store lost it." if store.has_forgotten else "The API process that ran it was lost."
         )
-        trial = replace(trial, ending=trial.ending or "failed", reason=f"{trial.reason} {lost}".lstrip())
+        if store.has_forgotten or not trial.request.tune:  # A tune goes on, unless a request to end it may be lost.
+            trial = replace(trial, ending=trial.ending or "failed", reason=f"{trial.reason} {lost}".lstrip())
         busy_s = store.busy_s
         owner = await store.take_over(with_report(trial))
-        return TrialRunner(self._services, owner, trial, busy_s, Turns) if owner else None
+        return self._runner(owner, trial, busy_s) if owner else None
+
+    def _runner(self, owner: bytes, trial: Trial, busy_s: float) -> TrialRunner:
+        return TrialRunner(self._services, owner, trial, busy_s, Tuner if trial.request.tune else Turns)
 
 
 def _is_counting(earlier: Result, later: Result) -> bool:
@@ -140,8 +147,10 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster, *, countin
     """Raises `InputError`, before anything has moved, unless both settings can be reached and judged."""
     if request.experiment not in ("", current.experiment):
         raise Rejected("other_experiment", ANOTHER_EXPERIMENT)
-    if bool(request.set) == bool(request.step):
-        raise InputError("Give the setting to try, with exactly one of `set` and `step`.")
+    if sum(map(bool, (request.set, request.step, request.tune))) != 1:
+        raise InputError("Give the setting to try, with exactly one of `set` and `step`, or else ranges to `tune`.")
+    if request.quick if request.tune else request.hold:
+        raise InputError("`hold` goes only with `tune`, and `quick` only without it.")
     if current.kind != "steady":
         raise Rejected(
             "in_transition", f"Epoch {current.epoch} is a transition. Wait until the setting has settled."
@@ -156,16 +165,14 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster, *, countin
         raise InputError(
             "No fresh frames are being counted, so nothing could be judged. See `beamloop status`."
         )
+    if request.tune:
+        return _planned_tune(request, current, cluster)
     if not current.indexing.has_cell:
         raise InputError("A trial is judged by yield, which needs a cell. See `beamloop advice`.")
     command = Command(request.id, request.epoch, request.set, request.step)
     rules.check_size(command)
     knobs = cluster.instrument.knobs
-    for name in request.set | request.step:
-        if name in REDUCTION_KNOBS or (name in knobs and knobs[name].manual):
-            raise InputError(
-                f"A trial can only use knobs that have a motor, and {name} has none. Steer it instead."
-            )
+    _require_motors(request.set | request.step, cluster, "trial")
     targets = rules.targets_of(command, cluster, current.setting)
     if unknown := targets.keys() - current.setting.keys():
         raise InputError(f"{', '.join(sorted(unknown))} has no known position to go back to. Steer it first.")
@@ -174,11 +181,41 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster, *, countin
     }
     if not new:
         raise InputError(f"The setting already is {setting_text(targets)}. Give another to try against it.")
+    old = _way_back(new, current, cluster)
+    return Trial(request, old, new, verdict=Verdict(request.epoch, indexer=current.indexer))
+
+
+def _planned_tune(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
+    if not request.id.startswith(TUNE_PREFIX):
+        raise InputError(f"The id of a tune begins with {TUNE_PREFIX!r}.")
+    if len(request.tune) > MAX_TUNED_KNOBS:
+        raise InputError(f"A tune takes at most {MAX_TUNED_KNOBS} knobs at once.")
+    _require_motors(request.tune, cluster, "tune")
+    for end in 0, 1:
+        command = Command(request.id, request.epoch, {knob: it[end] for knob, it in request.tune.items()})
+        rules.check_size(command)
+        rules.targets_of(command, cluster, current.setting)
+    for name, (low, high) in request.tune.items():
+        least = max(LEAST_POSITIONS * cluster.instrument.knobs[name].tolerance, 1e-12)
+        if not least <= high - low <= 1e15:
+            raise InputError(f"Give the range of {name} from low to high, at least {least:g} and at most 1e15 wide.")
+        if not isinstance(current.setting.get(name), int | float):
+            raise InputError(f"{name} has no known position to go back to. Steer it first.")
+    return Trial(request, _way_back(request.tune, current, cluster), {}, tuning=Tuning())
+
+
+def _require_motors(names: Iterable[str], cluster: Cluster, kind: str) -> None:
+    knobs = cluster.instrument.knobs
+    for name in names:
+        if name in REDUCTION_KNOBS or (name in knobs and knobs[name].manual):
+            raise InputError(f"A {kind} can only use knobs that have a motor, and {name} has none. Steer it instead.")
+
+
+def _way_back(names: Iterable[str], current: Result, cluster: Cluster) -> dict[str, float | str]:
     try:
-        old = rules.targets_of(Command("", 0, {k: current.setting[k] for k in new}), cluster, current.setting)
+        return rules.targets_of(Command("", 0, {k: current.setting[k] for k in names}), cluster, current.setting)
     except InputError as error:
         raise InputError(f"A trial could not go back to the present setting: {error}") from None
-    return Trial(request, old, new, verdict=Verdict(request.epoch, indexer=current.indexer))
 
 
 def _require_cell(trial: Trial, newest_first: Iterable[Result]) -> None:
@@ -195,6 +232,8 @@ def _require_cell(trial: Trial, newest_first: Iterable[Result]) -> None:
 
 def _busy(running: Trial) -> str:
     who = running.request.by or "Somebody"
+    if running.request.tune:
+        return f"{who} is tuning {' and '.join(running.request.tune)}. Wait for that, or end it with Stop."
     return f"{who} is trying {setting_text(running.new)}. Wait for that trial, or end it with Stop."
 
 
@@ -219,7 +258,10 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
 
     @routes.post("/trials", TrialRequest, {200: Trial})
     async def start(request: Request) -> Response:
-        """Start a trial. It goes back to the old setting and ends unless it is held at least every 3 s."""
+        """Start a trial. It goes back to the old setting and ends unless it is held at least every 3 s.
+
+        With `tune` it is a tune, which needs no client.
+        """
         example = '{"id": "t1", "epoch": 6, "set": {"jet_um": 12}}'
         asked = await decoded_body(request, TrialRequest, "trial", example)
         log.info("%s asked for %.1000r", request.client.host if request.client else "", asked)
@@ -245,7 +287,7 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
 
     @routes.post("/trials/{id}/cancel", dict, {200: Trial})
     async def cancel(id: TrialId) -> Response:
-        """Ask the trial to go back to the old setting and end."""
+        """Ask the trial to go back to the old setting and end. A tune ends where it is."""
         if not (trial := await store.read(id)) or trial.state == "running":
             await store.ask_to_end(EndRequest(id, "cancelled", "It was cancelled."))
         return as_json(await known(id))

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from beamloop.api.wording.tune_wording import tune_headline, tune_mark, tune_report
 from beamloop.api.wording.wording import Headline, Tone, headline, is_of_a_trial, knob_value, setting_text
 from beamloop.model.results import Call, Interval, Result
 from beamloop.model.trials import Trial, trial_behind
@@ -19,6 +20,8 @@ def headline_in(trial: Trial | None, result: Result) -> Headline:
 
 
 def trial_headline(trial: Trial) -> Headline:
+    if trial.tuning:
+        return tune_headline(trial, trial.tuning)
     new, old, verdict = setting_text(trial.new), setting_text(trial.old), trial.verdict
     if trial.state == "running":
         return Headline("moving", f"Trying {new}", f"against {old}", of_trial=True)
@@ -50,6 +53,8 @@ def mark_of(trial: Trial | None) -> str:
     """An ended trial's label on the timeline, such as "jet_um 4 was worse; kept 12". Empty while it runs."""
     if trial is None or trial.state == "running":
         return ""
+    if trial.tuning:
+        return tune_mark(trial)
     new, old = ("/".join(knob_value(each[knob]) for knob in trial.new) for each in (trial.new, trial.old))
     tone = trial_headline(trial).tone
     kept = {"old": f"; kept {old}", "new": "; kept it"}.get(trial.kept or "", "")
@@ -61,6 +66,8 @@ def mark_of(trial: Trial | None) -> str:
 
 def with_report(trial: Trial, *, since_left: bool = False) -> Trial:
     """`since_left` says that the knobs have been moved after its end."""
+    if trial.tuning:
+        return replace(trial, report=tune_report(trial, trial.tuning, since_left))
     verdict, request, words = trial.verdict, trial.request, trial_headline(trial)
     spent = f"{trial.seconds:.0f} of {request.max_seconds:g} s and {trial.moves} of {request.max_moves} moves"
     if trial.state == "running":

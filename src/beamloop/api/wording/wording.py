@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from beamloop.model.results import Interval, JetStep, Result
-from beamloop.model.trials import has_won, trial_behind
+from beamloop.model.trials import has_won, trial_behind, tune_behind
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
@@ -48,6 +48,8 @@ def headline(result: Result) -> Headline:
     verdict = result.verdict
     if result.kind == "transition":
         return Headline("moving", "Changing", "these frames are saved, but are part of no verdict")
+    if is_of_a_trial(result) and tune_behind(result.cause):
+        return Headline("undecided", "Set by a tune", "its stays are not judged one by one", of_trial=True)
     if is_of_a_trial(result):
         title = "Kept by a trial" if has_won(result.cause) else "Set by a trial"
         return Headline("undecided", title, "the trial's report says why", of_trial=True)

@@ -19,6 +19,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedBook
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.page_cache import MAX_UNSAVED_BYTES, PLOTS_PAGE, PageCache
+from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.ledger.counting.strays import Strays
 from beamloop.ledger.indexing.vectors import RecentVectors
 from beamloop.model.entries import Grid
@@ -43,6 +44,7 @@ class EpochJoin:
         self.reader = reader
         self.pages = PageCache(grid)
         self.vectors = RecentVectors()
+        self.rings = RecentRings(grid.rate_hz)
         self.books: list[EpochEntries] = []  # `books[n].epoch.number == n`.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.pixels_expired = Place(-1, 0)  # No sender holds the pixels of a frame before this any more.
@@ -106,6 +108,8 @@ class EpochJoin:
         elif len(records.rows):
             self._arrived.setdefault((records.kind, records.run), []).append(lot)
             self.waiting_bytes += records.rows.nbytes + records.details.nbytes
+            if records.kind in FRAME_KINDS:
+                self.rings.note(records)
 
     def apply_map(self, epochs: Iterable[Epoch], watermark: Watermark | None) -> None:
         """Take in the epochs that are new or have changed, and the watermark of the same instant."""

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.errors import InputError, Refused
 from beamloop.ledger.counting import plots
@@ -146,7 +147,9 @@ class QueryServer:
         stay = stay_of(book.epoch.run, slices, partial(self._review.is_pending, query.epoch))
         if query.indexer == "hutch" and (hutch := self._judge.hutch):
             stay = with_outcomes(stay, hutch.tallies(query.epoch, query.first_slice, query.end_slice))
-        return StayAnswer(stay)
+        first_frame = book.first_frame_of(query.first_slice)
+        ring = self._tally.rings.of(book.epoch.run, first_frame, first_frame + stay.captured)
+        return StayAnswer(replace(stay, ring=ring))
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
         book = self._book(query.epoch, or_open=True)

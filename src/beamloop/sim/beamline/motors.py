@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeAlias
 
 from beamloop.control.instrument import KnobReading
 from beamloop.control.instrument import Setting as Knobs
+from beamloop.model.trials import tune_behind
 from beamloop.science.cell import Cell
 from beamloop.sim.physics.truth import MOVING, Phase, Truth
 from beamloop.sim.scenario import Sample, Scenario
@@ -112,25 +113,32 @@ class Motors:
 
     def _settle(self, move: Move) -> None:
         self._truth.label(move.settled_s, move.plan.setting)
-        self._truth.add(Phase(move.settled_s, move.plan.sample, float(move.after["distance_mm"])))
+        knobs = float(move.after["distance_mm"]), float(move.after["jet_um"])
+        self._truth.add(Phase(move.settled_s, move.plan.sample, *knobs))
 
 
 class Script:
     """The `Planner` of a drill. A move is the setting whose id it carries, or else the next one that it equals.
 
-    Any other move changes nothing in the sample, and its frames keep the number of the setting before.
+    Any other move changes nothing in the sample. Its frames keep the number of the setting before, unless it is a
+    tune's: each of those gets a further number.
     """
 
     def __init__(self, scenario: Scenario) -> None:
         self._settings, self._first = scenario.setting, scenario.sample
-        self._current = 0
+        self._current = self._label = 0
+        self._tuned: dict[str, int] = {}
 
     def __call__(self, command: str, targets: Knobs, knobs: Knobs, sample: Sample) -> Plan:
+        if tune_behind(command):
+            self._label = self._tuned.setdefault(command, len(self._settings) + len(self._tuned))
+            return Plan(self._label, sample.after_move({}, self._first))
         ids = [setting.id for setting in self._settings]
         name = command if command in ids else command.rpartition("/")[0]
         place = ids.index(name) if name in ids else self._current + 1
         setting = self._settings[place] if place < len(ids) else None
         if setting is None or (name not in ids and targets != {setting.knob: setting.value}):
-            return Plan(self._current, sample.after_move({}, self._first))
+            return Plan(self._label, sample.after_move({}, self._first))
         self._current, sample = place, sample.after_move(setting.truth, self._first)
+        self._label = place
         return Plan(place, sample, setting.move_s, setting.lag_s, setting.stalls_at)

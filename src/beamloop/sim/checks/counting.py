@@ -58,11 +58,18 @@ def _mixed(scenario: Scenario, record: Record) -> Iterator[str]:
     for result in record.final:
         if result["kind"] == "steady" and record.skipped(result):
             yield f"epoch {result['epoch']} holds a leap of the counter"
+    tuned = {move["setting"]: move["knobs"] for move in reversed(record.moves)}
     for epoch, place in record.setting_of.items():
         result = next(result for result in record.final if result["epoch"] == epoch)
         settings = record.truth["setting"][record.span(result)]
         if place < 0 or (settings != place).any():
             yield f"epoch {epoch} holds frames of settings {np.unique(settings).tolist()}"
+            continue
+        if place >= len(scenario.setting):  # A tune made this move.
+            for knob in KNOBS:
+                said, true = result["setting"].get(knob, math.nan), tuned[place][knob]
+                if not math.isclose(said, true, abs_tol=_POSITION_TOLERANCE):
+                    yield f"epoch {epoch} says {knob} = {said}, but it was {true}"
             continue
         setting = scenario.setting[place]
         position = setting.value if setting.stalls_at is None else setting.stalls_at

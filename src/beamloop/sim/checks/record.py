@@ -39,6 +39,8 @@ class Record:
     ends_seen: bool = False  # The counter said `ended` of every run before it listed the next.
     leaps: list[tuple[int, int, int]] = field(default_factory=list)  # Run, first and end of numbers left out.
     cell_withheld: bool = False  # The cluster was started without a cell.
+    tunes: list[Json] = field(default_factory=list)
+    moves: list[Json] = field(default_factory=list)  # Also those by hand.
 
     def __post_init__(self) -> None:
         keys = identity(self.truth["run"], self.truth["frame"])
@@ -63,6 +65,8 @@ class Record:
             lines("faults"),
             msgspec.json.decode((folder / "final.json").read_bytes()),
             lines("history") if (folder / "history.jsonl").exists() else [],
+            tunes=lines("tunes") if (folder / "tunes.jsonl").exists() else [],
+            moves=lines("moves") if (folder / "moves.jsonl").exists() else [],
         )
 
     @cached_property

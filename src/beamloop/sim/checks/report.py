@@ -17,6 +17,7 @@ from beamloop.sim.checks.page import render_page
 from beamloop.sim.checks.record import Record
 from beamloop.sim.checks.saving import check_saving
 from beamloop.sim.checks.steering import check_steering
+from beamloop.sim.checks.tunes import check_tunes, tuned_share
 from beamloop.sim.scenario import Scenario
 
 
@@ -45,6 +46,7 @@ def judge(scenario: Scenario, record: Record, more: Iterable[Check] = ()) -> Rep
         *check_coverage(record),
         *check_freshness(scenario, record),
         *check_steering(record),
+        *check_tunes(scenario, record),
         *check_expectations(scenario, record, timings, so_far),
         *more,
     ]
@@ -77,6 +79,7 @@ def _figures(scenario: Scenario, record: Record) -> dict[str, float]:
         "frames_saved": int(saved.sum()),
         "hits_saved": int((record.stored["hit"][saved] > 0).sum()),
         "saved_frames_per_s": float(saved.sum() / scenario.duration_s),
+        **tuned_share(scenario, record),
         **_percentiles("capture_to_acknowledgement", waits[~np.isnan(waits)]),
         **_percentiles("capture_to_viewer", np.concatenate([np.empty(0), *viewed])),
     }

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
 from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.model.trials import tune_behind
 from beamloop.sim.checks.check import Check, breaches, not_run
 from beamloop.sim.checks.record import Json, Record
 
@@ -58,11 +59,13 @@ def _two_answers(record: Record) -> Iterator[str]:
 def _wrong_moves(record: Record, accepted: dict[str, Json]) -> Iterator[str]:
     undecided = {line["request"]["id"] for line in record.commands if _status(line) == "unknown"}
     undecided -= {line["request"]["id"] for line in record.commands if _status(line) == "rejected"}
+    # A tune sends its own commands, which `check_tunes` judges. One that was refused may send none.
+    tunes = {it["id"] for it in record.tunes} - {it["id"] for it in record.tunes if it["state"] == "refused"}
     moves = Counter((move["command"], knob) for move in record.actuations for knob in move["set"] or ())
     for (name, knob), count in moves.items():
         if count > 1:
             yield f"{name} moved {knob} {count} times"
-        if name not in accepted and name not in undecided:
+        if name not in accepted and name not in undecided and tune_behind(name) not in tunes:
             yield f"{name} moved {knob}, but was not accepted"
     for move in record.actuations:
         asked = accepted[move["command"]]["request"].get("set", {}) if move["command"] in accepted else {}

@@ -10,6 +10,7 @@ import re
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from functools import partial
 from typing import Any, TypeAlias
 
 import msgspec
@@ -19,6 +20,7 @@ from beamloop.model.results import Result
 from beamloop.sim.beamline.motors import cell_text
 from beamloop.sim.drill.cue import Cue
 from beamloop.sim.drill.http import Api, Session
+from beamloop.sim.drill.tunes import run_tune
 from beamloop.sim.record import Tried
 from beamloop.sim.scenario import ExtraCommand
 
@@ -45,6 +47,9 @@ class Clients:
                 tasks.create_task(self._set(place))
             for place, command in enumerate(self._scenario.command):
                 tasks.create_task(self._disturb(place, command))
+            for place in range(len(self._scenario.tune)):
+                steady_epoch = partial(self._steady_epoch, asyncio.Event())
+                tasks.create_task(run_tune(self._cue, self._apis, place, steady_epoch))
 
     async def _set(self, place: int) -> None:
         cue, setting = self._cue, self._scenario.setting[place]

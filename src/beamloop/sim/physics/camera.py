@@ -18,7 +18,7 @@ from beamloop.sim.physics.background import Look, Pool
 from beamloop.sim.physics.diffraction import Crystals, Pattern
 from beamloop.sim.physics.sensor import Image, Sensor
 from beamloop.sim.physics.spots import scatter_photons
-from beamloop.sim.physics.truth import Phase, Truth
+from beamloop.sim.physics.truth import RING_SHARES, Phase, Truth
 
 POOL_BYTES = 256 << 20
 MIN_POOL_FRAMES = 24
@@ -40,12 +40,16 @@ class Camera:
         events = enumerate(truth.scenario.events(*Artefact.KINDS))
         self._artefacts = [Artefact(event, number, sensor, truth.chance) for number, event in events]
         self._pool = lru_cache(_POOLS_KEPT)(lambda look: Pool(sensor, truth.chance, look, self._pool_frames))
+        self._faded_frames = faded = max(self._pool_frames // len(RING_SHARES), MIN_POOL_FRAMES // 4)
+        self._faded_pool = lru_cache(len(RING_SHARES))(lambda look: Pool(sensor, truth.chance, look, faded))
         self._crystals = lru_cache(8)(self._make_crystals)
         self._unfit = lru_cache(8)(self._make_unfit)
 
     def warm_up(self) -> None:
         """Compile the kernels and draw the first pool, before anything has to keep time."""
         self._pool(_look(self.truth.phases[0], beam=True, jet=True)).words(np.arange(self._pool_frames))
+        for ring in range(1, len(RING_SHARES)) if self.truth.phases[0].sample.jet_width_um else ():
+            self._faded_pool(_look(self.truth.phases[0], True, True, ring)).words(np.arange(self._faded_frames))
         hit = self.truth.frames(0, 1)
         hit["crystals"] = 1
         self.sensor.deposit(self.render(hit)[0], *self._bragg_photons(hit))
@@ -130,22 +134,19 @@ class Camera:
     def _backgrounds(self, frames: Table) -> Iterator[tuple[slice, Pool, Image]]:
         """Each stretch of frames with one look, its pool, and their entries in it."""
         draws = self.truth.chance.uniform("background", frames["tick"])
-        states = list(zip(*(frames[name].tolist() for name in ("phase", "beam", "jet")), strict=True))
+        states = list(zip(*(frames[name].tolist() for name in ("phase", "beam", "jet", "ring")), strict=True))
         starts = [place for place, state in enumerate(states) if not place or state != states[place - 1]]
         for start, end in pairwise([*starts, len(states)]):
-            (phase, beam, jet), span = states[start], slice(start, end)
+            (phase, beam, jet, ring), span = states[start], slice(start, end)
             grown = (
                 (frames["t"][span] - self._look_since_s(phase)) * POOL_GROWTH_PIXELS_S / self.sensor.mask.size
             )
             # Frames without beam or jet are few, and come without warning.
-            sizes = np.minimum(
-                MIN_POOL_FRAMES / 4 + grown, self._pool_frames if beam and jet else MIN_POOL_FRAMES
-            )
-            yield (
-                span,
-                self._pool(_look(self.truth.phases[phase], beam, jet)),
-                (draws[span] * sizes).astype(int),
-            )
+            pool, size = self._pool, self._pool_frames if beam and jet else MIN_POOL_FRAMES
+            if ring and beam and jet:
+                pool, size = self._faded_pool, self._faded_frames
+            entries = (draws[span] * np.minimum(MIN_POOL_FRAMES / 4 + grown, size)).astype(int)
+            yield span, pool(_look(self.truth.phases[phase], beam, jet, ring)), entries
 
     def _look_since_s(self, place: int) -> float:
         phases = self.truth.phases
@@ -186,8 +187,8 @@ class Camera:
         )
 
 
-def _look(phase: Phase, beam: bool, jet: bool) -> Look:
-    ring_photons = phase.sample.solvent_ring_photons * (beam and jet)
+def _look(phase: Phase, beam: bool, jet: bool, ring: int = 0) -> Look:
+    ring_photons = phase.sample.solvent_ring_photons * (beam and jet) * float(RING_SHARES[ring])
     return Look(
         phase.sample.background_photons * beam, ring_photons, phase.true_distance_mm if ring_photons else 0.0
     )

@@ -1,4 +1,4 @@
-"""The jet over time: its wander, its slow drift, its steps and its drop-outs.
+"""The jet over time: its wander, its slow drift, its steps, its drop-outs and its place.
 
 All are followed on one grid of times, and carry on across settings. A step of the grid is drawn once, under the sample
 that was in force at its start.
@@ -18,6 +18,7 @@ from beamloop.sim.scenario import Sample
 Noise = TypeVar("Noise", float, Floats)
 
 JET_STEP_S = 0.005
+LEAST_OVERLAP = 0.03
 
 
 class Jet:
@@ -32,6 +33,7 @@ class Jet:
         self._log_slow = array("f", [self._log_slow_factor(sample_at(0.0))])
         self._runs = array("b", [True])
         self._dropout_until_s = 0.0
+        self._shifts_um = array("d", [0.0])  # Of the optimum, from `jet_at_um`. Drawn only if somebody asks.
 
     def at(self, t: Floats, sample: Sample) -> tuple[Floats, npt.NDArray[np.bool_]]:
         """The factor on the hit probability, whose mean is 1, and whether the jet runs. The times must rise."""
@@ -44,6 +46,21 @@ class Jet:
         span, places = slice(steps[0], steps[-1] + 1), steps - steps[0]
         log_factor = _log_factor(sample.wander_sigma, np.array(self._wander[span], np.float64))
         return np.exp(log_factor + self._log_slow[span])[places], np.array(self._runs[span], bool)[places]
+
+    def overlap(self, t: Floats, sample: Sample, jet_um: float) -> Floats:
+        """The factor on hits and solvent ring with the knob at `jet_um`, for a sample with a width. Times must rise."""
+        steps, chance = (t / JET_STEP_S).astype(np.int64), self._chance
+        if len(new := np.arange(len(self._shifts_um), steps[-1] + 1)):
+            draws = chance.normal("walk", new), chance.uniform("leap", new), chance.uniform("leap size", new)
+            for step, kick, odds, size in zip(new.tolist(), *(it.tolist() for it in draws), strict=True):
+                then = self._sample_at(step * JET_STEP_S)
+                shift_um = self._shifts_um[-1] + then.jet_walk_um * math.sqrt(JET_STEP_S) * kick
+                if then.jet_jump_gap_s and odds < JET_STEP_S / then.jet_jump_gap_s:
+                    shift_um += then.jet_width_um * (2 * size if size > 0.5 else 2 * size - 2)
+                self._shifts_um.append(shift_um)
+        optimum_um = sample.jet_at_um + np.array(self._shifts_um[steps[0] : steps[-1] + 1])[steps - steps[0]]
+        widths = (jet_um - optimum_um) / sample.jet_width_um
+        return np.asarray(LEAST_OVERLAP + (1 - LEAST_OVERLAP) * np.exp(-0.5 * widths**2))
 
     def _advance(self, step: int, wander_kick: float, drift_kick: float, jump: float, stop: float) -> None:
         t = step * JET_STEP_S

@@ -14,13 +14,15 @@ import numpy.typing as npt
 
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.sim.physics.chance import Chance, Floats
-from beamloop.sim.physics.jet import Jet
+from beamloop.sim.physics.jet import JET_STEP_S, LEAST_OVERLAP, Jet
 from beamloop.sim.physics.timing import Integers, Timing
 from beamloop.sim.scenario import Sample, Scenario, Setting
 from beamloop.sim.trace import read_trace
 
 MAX_HIT_PROB = 0.98
 MOVING = -1
+# Backgrounds come from pools, so the ring has only these heights. Two neighbours take turns to give the right mean.
+RING_SHARES = np.geomspace(1, LEAST_OVERLAP, 17)
 
 FRAME_TRUTH = np.dtype(
     [
@@ -35,6 +37,8 @@ FRAME_TRUTH = np.dtype(
         ("setting", "<i4"),  # Its place in the scenario, or MOVING.
         ("beam", "?"),
         ("jet", "?"),
+        ("overlap", "<f4"),  # The factor on hits and ring that the jet's place gives.
+        ("ring", "u1"),  # Its place in `RING_SHARES`.
         ("hit_prob", "<f4"),  # The chance that this frame had of a crystal.
         ("crystals", "u1"),
         ("indexable", "?"),
@@ -48,6 +52,7 @@ class Phase(msgspec.Struct, frozen=True):
     start_s: float
     sample: Sample
     distance_mm: float  # As the knob reads.
+    jet_um: float = 0.0
 
     @property
     def true_distance_mm(self) -> float:
@@ -60,7 +65,7 @@ class Truth:
         self.scenario = scenario
         self.chance = Chance(scenario.seed)
         self.timing = Timing(scenario)
-        self.phases = [Phase(0.0, scenario.samples()[0], scenario.instrument.distance_mm)]
+        self.phases = [Phase(0.0, scenario.samples()[0], scenario.instrument.distance_mm, scenario.instrument.jet_um)]
         self.labels = [(0.0, 0)]
         self._jet = Jet(self.chance, lambda t: self.phases[self.phase_at(t)].sample)
 
@@ -74,7 +79,8 @@ class Truth:
             settled_s = setting.at_s + setting.move_s + setting.lag_s
             truth.label(setting.at_s, MOVING)
             truth.label(settled_s, place)
-            truth.add(Phase(settled_s, sample, _distance_after(setting, truth.phases[-1].distance_mm)))
+            knobs = (_after(setting, knob, getattr(truth.phases[-1], knob)) for knob in ("distance_mm", "jet_um"))
+            truth.add(Phase(settled_s, sample, *knobs))
         return truth
 
     def add(self, phase: Phase) -> None:
@@ -132,6 +138,12 @@ class Truth:
         rows["jet"] = jet_runs & ~self.during(t, "jet_off")
         slot_factors = np.array(self.scenario.detector.slot_hit_factor)
         hit_prob = sample.hit_prob * jet_factor
+        rows["overlap"] = 1
+        if sample.jet_width_um:
+            rows["overlap"] = overlap = self._jet.overlap(t, sample, self.phases[phase].jet_um)
+            turn = (t // JET_STEP_S * 0.618034) % 1  # Multiples of the golden ratio spread evenly.
+            rows["ring"] = np.interp(-overlap, -RING_SHARES, np.arange(len(RING_SHARES))) + turn
+            hit_prob *= overlap
         if sample.upset and phase:  # No move led to the first phase.
             hit_prob *= np.exp(sample.upset * np.exp((self.phases[phase].start_s - t) / sample.upset_tau_s))
         if sample.trace:
@@ -173,9 +185,9 @@ def frame_info(frames: Table) -> Table:
     return info
 
 
-def _distance_after(setting: Setting, distance_mm: float) -> float:
-    if setting.knob != "distance_mm":
-        return distance_mm
+def _after(setting: Setting, knob: str, value: float) -> float:
+    if setting.knob != knob:
+        return value
     if setting.stalls_at is not None:
         return setting.stalls_at
-    return float(setting.value or 0.0) + (distance_mm if setting.relative else 0.0)
+    return float(setting.value or 0.0) + (value if setting.relative else 0.0)

@@ -1,0 +1,1 @@
+"""Finding and following the setting with the highest yield. No I/O."""

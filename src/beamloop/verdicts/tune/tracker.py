@@ -1,0 +1,148 @@
+"""Decides the moves of a tune: readings go in, and places to go to come out. No I/O.
+
+It searches until one place surely gives more than another, and then refines: it reads both flanks of the peak until
+the best place is sure. A hold instead moves whenever the yield that it expects to have lost would have paid for that.
+"""
+
+import math
+
+import numpy as np
+
+from beamloop.model.trials import TunePhase
+from beamloop.verdicts.tune.peak import FEW, RING, YIELD, Floats, Peak, Reading
+
+SHORT_READING_S, LONG_READING_S = 0.2, 0.4
+SEARCH_MOVES = 34  # For each knob. They leave no gap above 6% of one knob's range.
+GUESSES = 6  # After so many moves of a search, most go to the widest gap.
+ENOUGH_CRYSTALS, LONGEST_LOOK_S = 25.0, 2.0  # A stay on a peak's flank ends at the first of these.
+SURE_SHARE, MOST_SURVEYS = 0.99, 6  # Refining ends at the first of these.
+PATIENCE = 2.0  # A hold moves once it expects to have lost as much as so many moves cost.
+LEAST_STEP, LEAST_STEP_WITH_RING = 0.5, 0.2  # In widths. A shorter move would show nothing.
+DIM, DARK = 0.5, 0.1  # Shares of the expected rate.
+DROPOUT_S = 2.0  # A jet that is dark for longer is searched for.
+SEARCH_AGAIN_S = 60.0
+
+
+class Tracker:
+    """Places run from 0 to 1 over each knob's range. `home` is None until a peak has been found."""
+
+    def __init__(
+        self,
+        start: Floats,
+        moves_ring: tuple[bool, ...],
+        random: np.random.Generator,
+        *,
+        hold: bool,
+        upset_s: float = 1.0,
+        known: tuple[Floats, Floats] | None = None,
+    ) -> None:
+        """`known` is the best place and the widths, by an earlier tracker of this tune. See `Peak` for the others."""
+        self._new_peak = lambda: Peak(self._place, moves_ring, random, upset_s, self._widths)
+        self._random, self._hold, self._place = random, hold, start
+        self.home, self._widths = known or (None, None)  # As last known.
+        self.has_ended = False  # It found no peak, or is not to hold the one that it found.
+        self._read_s = self._crystals = 0.0  # At this place.
+        self._lost_s = 0.0  # The beam time that it expects to have lost here.
+        self._dim_s = 0.0  # For how long the readings have been far below what was expected.
+        self._usual = 0.0  # The yield just before the jet was lost.
+        self._search()
+
+    def _search(self) -> None:
+        self.phase: TunePhase = "searching"
+        self.peak = self._new_peak()
+        self._visited, self._route = [self._place], list[Floats]()
+        self._surveys, self._share = 0, 0.0
+
+    @property
+    def has_peak(self) -> bool:
+        return self.phase in ("refining", "holding")
+
+    @property
+    def reading_s(self) -> float:
+        """How much beam the next reading should span."""
+        return LONG_READING_S if self.phase == "holding" and self._read_s and not self._dim_s else SHORT_READING_S
+
+    def take(self, reading: Reading, passed_s: float) -> None:
+        """`passed_s` is the time since the reading before."""
+        if ((place := np.array(reading.place)) != self._place).any():
+            self._place, self._read_s, self._crystals, self._lost_s = place, 0.0, 0.0, 0.0
+            self._visited += [place] * (self.phase == "searching")
+        if self.phase == "holding" and self._read_s and self._may_be_a_dropout(reading):
+            if self._dim_s < DROPOUT_S:
+                return
+            self._usual = self.peak.expected(YIELD)
+            self._search()
+        elif self.phase == "waiting" and (self._read_s > SEARCH_AGAIN_S or self._has_come_back(reading)):
+            self._search()
+        self._dim_s = 0.0
+        self.peak.pass_time(min(passed_s, SEARCH_AGAIN_S), may_jump=self.phase == "holding")
+        self.peak.take(reading)
+        self._share = float(self.peak.shares(place[None])[0])
+        self._read_s += reading.seconds
+        self._crystals += reading.crystals.events
+        self._lost_s += (1 - self._share) * reading.seconds
+        if self.phase == "searching" and self._share > 0.75 and self.peak.chance_of_a_rise > 0.995:
+            self.phase = "holding" if self._hold else "refining"
+            self.home = self.peak.best()[:, 1]
+        elif self.phase == "refining" or (self.phase == "holding" and self._share > 0.9):
+            self.home, self._widths = self.peak.best()[:, 1], self.peak.widths
+            if self._hold and self._read_s > 2:
+                self.peak.size = FEW
+
+    def next_place(self, move_s: float) -> Floats | None:
+        """Where to go now, or None to stay. A move loses `move_s` of beam. Ask only if the move can be made."""
+        if self._dim_s or not self._read_s:
+            return None
+        if self.phase == "searching":
+            return self._next_guess()
+        if self.phase == "refining":
+            return self._next_flank()
+        cost_s = move_s + self.peak.upset_cost_s
+        if self.phase == "holding" and (self._lost_s > PATIENCE * cost_s or self._share < 0.6):
+            return self._step_to(self.peak.most_promising())
+        return None
+
+    def _next_guess(self) -> Floats | None:
+        moves = len(self._visited) - 1
+        if moves >= SEARCH_MOVES * len(self._place):
+            self.phase, self.has_ended = "waiting", self.home is None or not self._hold
+            self.peak.size, self._usual = FEW, max(self._usual, 4 * self.peak.expected(YIELD))
+            return self.home
+        if moves < GUESSES or moves % 4 == 0 or self.peak.chance_of_a_rise > 0.7:
+            return self._step_to(self.peak.most_promising())
+        places = self._random.uniform(-0.02, 1.02, (300, len(self._place))).clip(0, 1)
+        gaps = np.linalg.norm(places[:, None] - np.array(self._visited), axis=2).min(axis=1)
+        return np.asarray(places[gaps.argmax()])
+
+    def _next_flank(self) -> Floats | None:
+        if self._crystals < ENOUGH_CRYSTALS and self._read_s < LONGEST_LOOK_S:
+            return None
+        if not self._route:
+            best = self.peak.best()[:, 1]
+            if self._surveys >= (1 if self.peak.shares(best[None])[0] > SURE_SHARE else MOST_SURVEYS):
+                self.home, self.has_ended = best, True
+                return best
+            self._surveys += 1
+            for step in np.diag(self.peak.widths):
+                flanks = [(best + side * 1.2 * step).clip(0, 1) for side in (-1, 1)]
+                self._route += sorted(flanks, key=lambda it: -float(np.abs(it - self._place).sum()))
+        return self._route.pop(0)
+
+    def _step_to(self, place: Floats) -> Floats:
+        least = LEAST_STEP_WITH_RING if self.peak.uses_ring else LEAST_STEP
+        step = place - self._place if (place != self._place).any() else 0.5 - self._place
+        length = float(np.linalg.norm(step / self.peak.widths))
+        return np.asarray((self._place + step * max(least / max(length, 1e-9), 1)).clip(0, 1))
+
+    def _may_be_a_dropout(self, reading: Reading) -> bool:
+        """A jet that stops for a moment must not be chased. One that is dim twice in a row has moved."""
+        share = DARK if self._dim_s else DIM
+        curve, count = (RING, reading.ring) if reading.ring and self.peak.uses_ring else (YIELD, reading.crystals)
+        limit = share * self.peak.expected(curve) * count.exposure
+        is_low = count.events < limit + (1 if self._dim_s else -2) * math.sqrt(limit)
+        self._dim_s += reading.seconds * is_low
+        return is_low
+
+    def _has_come_back(self, reading: Reading) -> bool:
+        limit = DIM * self._usual * reading.crystals.exposure
+        return reading.crystals.events > limit + math.sqrt(limit)
