@@ -19,6 +19,7 @@ JUMP_GAP_S = 120.0
 JUMPERS = 0.05  # The share of particles that try a jump at each reading. Their weights make up for it.
 DOUBT_S = 600.0  # The ring's peak may part from the crystals' once in so long.
 MISFIT = 0.15  # Of the change that a particle predicts for a move, since no real curve is a bell.
+HABIT_JITTER, OFFSET_JITTER = 0.12, 0.01  # How much the copies of one particle are made to differ.
 # The lowest and highest values of what each particle draws evenly in the log.
 _HABITS = np.log(
     [
@@ -202,9 +203,9 @@ class Peak:
         self._width = (self._width.take(drawn, -1) * np.exp(normal(0, 0.03, self._centre.shape))).clip(0.002, 1)
         floor = self._floor.take(drawn, -1)
         self._floor = (floor ** np.exp(normal(0, 0.03, floor.shape))).clip(min=1e-4)
-        habits = self._habits.take(drawn, -1) + normal(0, 0.12, (len(_HABITS), self.size))
+        habits = self._habits.take(drawn, -1) + normal(0, HABIT_JITTER, (len(_HABITS), self.size))
         self._habits = habits.clip(_HABITS[:, :1], _HABITS[:, 1:])
-        self._set_offsets(slice(None), self._offset + normal(0, 0.01, self._offset.shape))
+        self._set_offsets(slice(None), self._offset + normal(0, OFFSET_JITTER, self._offset.shape))
         self._weights = np.full(self.size, 1 / self.size)
 
 

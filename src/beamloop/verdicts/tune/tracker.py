@@ -13,6 +13,7 @@ from beamloop.verdicts.tune.peak import FEW, RING, YIELD, Floats, Peak, Reading
 
 SHORT_READING_S, LONG_READING_S = 0.2, 0.4
 SEARCH_MOVES = 34  # For each knob. They leave no gap above 6% of one knob's range.
+LEAST_EXPOSURE = 400  # In frames. Fewer might show no crystal even at the peak.
 GUESSES = 6  # After so many moves of a search, most go to the widest gap.
 ENOUGH_CRYSTALS, LONGEST_LOOK_S = 25.0, 2.0  # A stay on a peak's flank ends at the first of these.
 SURE_SHARE, MOST_SURVEYS = 0.99, 6  # Refining ends at the first of these.
@@ -41,7 +42,7 @@ class Tracker:
         self._random, self._hold, self._place = random, hold, start
         self.home, self._widths = known or (None, None)  # As last known.
         self.has_ended = False  # It found no peak, or is not to hold the one that it found.
-        self._read_s = self._crystals = 0.0  # At this place.
+        self._read_s = self._crystals = self._exposure = 0.0  # At this place.
         self._lost_s = 0.0  # The beam time that it expects to have lost here.
         self._dim_s = 0.0  # For how long the readings have been far below what was expected.
         self._usual = 0.0  # The yield just before the jet was lost.
@@ -50,7 +51,7 @@ class Tracker:
     def _search(self) -> None:
         self.phase: TunePhase = "searching"
         self.peak = self._new_peak()
-        self._visited, self._route = [self._place], list[Floats]()
+        self._visited, self._route = list[Floats](), list[Floats]()
         self._surveys, self._share = 0, 0.0
 
     @property
@@ -66,7 +67,7 @@ class Tracker:
         """`passed_s` is the time since the reading before."""
         if ((place := np.array(reading.place)) != self._place).any():
             self._place, self._read_s, self._crystals, self._lost_s = place, 0.0, 0.0, 0.0
-            self._visited += [place] * (self.phase == "searching")
+            self._exposure = 0.0
         if self.phase == "holding" and self._read_s and self._may_be_a_dropout(reading):
             if self._dim_s < DROPOUT_S:
                 return
@@ -80,6 +81,7 @@ class Tracker:
         self._share = float(self.peak.shares(place[None])[0])
         self._read_s += reading.seconds
         self._crystals += reading.crystals.events
+        self._exposure += reading.crystals.exposure
         self._lost_s += (1 - self._share) * reading.seconds
         if self.phase == "searching" and self._share > 0.75 and self.peak.chance_of_a_rise > 0.995:
             self.phase = "holding" if self._hold else "refining"
@@ -103,6 +105,10 @@ class Tracker:
         return None
 
     def _next_guess(self) -> Floats | None:
+        is_promising = self._share > 0.7 and self.peak.chance_of_a_rise > 0.5
+        if self._read_s < LONGEST_LOOK_S / 2 and (is_promising or self._exposure < LEAST_EXPOSURE):
+            return None
+        self._visited.append(self._place)
         moves = len(self._visited) - 1
         if moves >= SEARCH_MOVES * len(self._place):
             self.phase, self.has_ended = "waiting", self.home is None or not self._hold
