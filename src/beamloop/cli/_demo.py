@@ -14,13 +14,14 @@ from rich.console import Console
 from beamloop.api.client.client import Client, connect
 from beamloop.cli._live import LiveView
 from beamloop.cli._options import cluster_folder
-from beamloop.errors import Unreachable
+from beamloop.errors import InputError, Unreachable
 from beamloop.sim.demo import TOUR, demo_scenario, simulated_beamline
 
 MAX_DATA_BYTES = 20 << 30
 FIRST_LOOK_S = 4.0
 VERDICT_PATIENCE_S = 12.0
 READING_TIME_S = 4.0
+LOST_JET_UM = -9.0
 
 
 def run_demo(port: int, seconds: float, tour: bool, out: Path | None) -> None:
@@ -80,8 +81,21 @@ def _tour(url: str, view: LiveView) -> None:
                 break
             view.note = f"Tour: {why}"
             pause_s, epoch = READING_TIME_S, client.wait_for_verdict(timeout_s=VERDICT_PATIENCE_S).epoch
+        else:
+            _tour_of_tuning(client, view, epoch)
         if not view.done.wait(READING_TIME_S):
             view.note = "The tour is over, and the beamline is yours."
+
+
+def _tour_of_tuning(client: Client, view: LiveView, epoch: int) -> None:
+    if view.done.wait(READING_TIME_S) or client.steer(jet_um=LOST_JET_UM, epoch=epoch).status != "accepted":
+        return
+    view.note = "Tour: lose the jet."
+    epoch = client.wait_for_verdict(timeout_s=VERDICT_PATIENCE_S).epoch
+    if not view.done.wait(READING_TIME_S):
+        view.note = "Tour: beamloop tune jet_um=-40..40 finds it again."
+        with suppress(InputError):  # Somebody else has steered.
+            client.tune(jet_um=(-40, 40), epoch=epoch)
 
 
 def _cancel_on_first_signal() -> None:

@@ -27,11 +27,14 @@ def epochs(
     if as_json:
         print_json(results)
     else:
+        from beamloop.api.wording.tune_wording import tune_totals
         from beamloop.cli._render import EpochTable, show
         from beamloop.cli._tags import narrowed_to
 
         passing = set() if every else passing_epochs({it.epoch: it.cause for it in results})
         listed = [it for it in results if it.epoch not in passing]
         show(EpochTable(narrowed_to(tag, listed) if tag else listed, own))
+        for words in tune_totals(results).values():
+            print(words)
         if passing:
             print(f"{len(passing)} epochs within trials are left out. Add --all to see them.")

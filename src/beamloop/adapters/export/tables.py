@@ -8,6 +8,7 @@ from pathlib import Path
 
 from beamloop.api.wording import wording
 from beamloop.api.wording.tag_wording import tag_intervals
+from beamloop.api.wording.tune_wording import tune_totals
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Interval, Result, TagResult, Verdict
 from beamloop.model.trials import passing_epochs
@@ -172,6 +173,7 @@ def write_report(
             f"No ledger has published a result of these epochs, so this report leaves them out: {numbers}."
         )
     facts += _best_settings(results)
+    tunes = tune_totals(results)
     top = max((result.figures.yield_.high for result in steady if result.figures.yield_), default=0) or 1
     titles = (
         "Epoch",
@@ -192,7 +194,7 @@ def write_report(
         "<table><tr>"
         + "".join(f"<th{' class=number' * (3 <= i < 9)}>{t}</th>" for i, t in enumerate(titles))
         + "</tr>",
-        *(_report_row(result, top) for result in steady),
+        *(_report_row(result, top, tunes.get(result.epoch, "")) for result in steady),
         "</table><p><small>Yield is indexed frames for each frame with beam. The small figures are intervals, "
         "and each verdict is against the epoch named under it.</small></p></html>",
     ]
@@ -212,7 +214,7 @@ def _best_settings(results: Sequence[Result]) -> Iterator[str]:
             )
 
 
-def _report_row(result: Result, top: float) -> str:
+def _report_row(result: Result, top: float, tune: str) -> str:
     headline, coverage, bar = wording.headline(result), result.edge.coverage, ""
     if interval := result.figures.yield_:
         low, value, high = (100 * number / top for number in (interval.low, interval.value, interval.high))
@@ -222,6 +224,7 @@ def _report_row(result: Result, top: float) -> str:
         )
     against = result.verdict.against
     notes = f"<small>against {against}: {escape(headline.detail)}</small>" if against is not None else ""
+    notes = f"<small>{tune}</small>" if tune else notes
     notes += "".join(f"<small class=warning>{news}</small>" for news in wording.step_news(result))
     notes += "".join(f"<small class=warning>! {escape(warning)}</small>" for warning in result.warnings)
     indexing = wording.indexing_text(result)

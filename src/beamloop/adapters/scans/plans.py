@@ -8,6 +8,7 @@ from beamloop.adapters.scans.devices import NO_EPOCH, Knob, Verdicts
 from beamloop.api.wording.wording import intervals
 from beamloop.errors import InputError, Refused, require
 from beamloop.model.results import Result
+from beamloop.verdicts.tune.scan import Visit, best_of
 
 log = logging.getLogger(__name__)
 
@@ -16,7 +17,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
     """Visit each position, judge it against the best so far, then move to the best and return it.
 
     A clearly worse position is left as soon as its verdict is in, so the beam time goes to the close calls.
-    Where the verdict is neither better nor worse, the better figure takes the lead. The positions that could not be
+    Where the verdict is neither better nor worse, the curve that a tune fits picks the leader. The positions that could not be
     told from the best are then logged as a warning.
     If nothing could be measured anywhere, the plan fails and the knob stays at the last position.
     """
@@ -32,7 +33,8 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
         nonlocal best
         earlier, verdicts.against = verdicts.against, NO_EPOCH
         first: Result | None = None
-        best_merit, rivals = 0.0, list[float]()
+        seen, rivals = list[Visit](), dict[float, int]()  # The epoch of each position that no verdict has beaten.
+        is_sure = True
         try:
             for place in places:
                 yield from stubs.checkpoint()
@@ -47,20 +49,20 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
                 if result is None or not (merit := _merit(result, metric := verdicts.metric_of(result))):
                     continue  # Nothing was measured here, such as with the jet out of the beam.
                 call = "better" if verdicts.against == NO_EPOCH else result.verdict[metric]
-                leads = call == "better" or (call != "worse" and merit > best_merit)
+                seen.append(Visit(place, merit, result.edge.hits))
                 if call == "better":
-                    rivals.clear()
-                elif call == "undecided":
-                    rivals.append(best if leads else place)
-                if leads:
-                    best, best_merit, verdicts.against = place, merit, result.epoch
+                    rivals, is_sure = {}, True
+                if call != "worse":
+                    rivals[place], is_sure = result.epoch, is_sure and call != "undecided"
+                best = best_of(seen, list(rivals))
+                verdicts.against = rivals[best]
             if verdicts.against == NO_EPOCH:
                 raise Refused(
                     f"There is no {verdicts.metric} at any position of {knob.name}, so none is best."
                 )
         finally:
             verdicts.against = earlier
-        if others := ", ".join(f"{place:g}" for place in sorted({*rivals} - {best})):
+        if not is_sure and (others := ", ".join(f"{place:g}" for place in sorted({*rivals} - {best}))):
             log.warning(
                 "%s = %g has the best %s, but is not surely better than %s. A trial can settle it.",
                 *(knob.name, best, verdicts.metric, others),

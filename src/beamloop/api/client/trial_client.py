@@ -3,7 +3,6 @@
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
 from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model.trials import Trial, TrialRequest
@@ -21,35 +20,43 @@ def attend(post: Post, request: TrialRequest, show: Callable[[Trial], object], *
 
     Without `wait`, it returns the first state.
     """
-    patiently = partial(_patiently, post, GOES_ON if request.tune else ENDS_BY_ITSELF)
-    path = f"trials/{request.id}"
     showing = False  # An error of beamloop's own is then the caller's, and says nothing of the API.
     try:
-        trial = patiently("trials", request)
+        trial = _patiently(post, request, "trials", request)
         while wait and trial.state == "running":
             showing = True
             show(trial)
             showing = False
-            trial = patiently(f"{path}/hold", {})
+            trial = later_state(post, request)
     except BaseException as error:
         if showing or not isinstance(error, InputError | Unreachable):
             # It may never have begun. Otherwise it ends by itself, for want of a client.
             with suppress(BeamloopError):
-                trial = patiently(f"{path}/cancel", {})
-                while trial.state == "running":
-                    trial = patiently(f"{path}/hold", {})
-                show(trial)
+                show(end_trial(post, request))
         raise
     show(trial)
     return trial
 
 
-def _patiently(post: Post, advice: str, path: str, body: object) -> Trial:
+def later_state(post: Post, request: TrialRequest) -> Trial:
+    """It takes a quarter of a second while the trial runs, and says that its client is still there."""
+    return _patiently(post, request, f"trials/{request.id}/hold", {})
+
+
+def end_trial(post: Post, request: TrialRequest) -> Trial:
+    """Cancels it, and returns it once it has ended."""
+    trial = _patiently(post, request, f"trials/{request.id}/cancel", {})
+    while trial.state == "running":
+        trial = later_state(post, request)
+    return trial
+
+
+def _patiently(post: Post, request: TrialRequest, path: str, body: object) -> Trial:
     deadline_s = time.monotonic() + PATIENCE_S
     while True:
         try:
             return post(path, body)
         except Unreachable as error:
             if time.monotonic() > deadline_s:
-                raise Unreachable(f"{error} {advice}") from None
+                raise Unreachable(f"{error} {GOES_ON if request.tune else ENDS_BY_ITSELF}") from None
             time.sleep(RETRY_PAUSE_S)

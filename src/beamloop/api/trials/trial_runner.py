@@ -21,7 +21,7 @@ from beamloop.control.instrument import Setting
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Command, Reply
 from beamloop.model.epochs import Epoch
-from beamloop.model.trials import BACK, END, TO_THE_WINNER, Ending, Side, Trial, command_id
+from beamloop.model.trials import BACK, END, MAX_MOVES_A_MINUTE, TO_THE_WINNER, Ending, Side, Trial, TuneMove, command_id
 
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
@@ -190,6 +190,10 @@ class TrialRunner:
                 return
             name = f"{last.name}{attempt if attempt > 1 else ''}"
             reply = await self._decided(self._command(name, self.trial[last.side]))
+            if reply.status == "accepted" and (tuning := self.trial.tuning):
+                move = TuneMove(round(self.elapsed_s, 2), {k: float(it) for k, it in self.trial[last.side].items()})
+                moves = (*tuning.moves[1 - MAX_MOVES_A_MINUTE :], move)
+                self.trial = replace(self.trial, tuning=replace(tuning, moves=moves))
             if reply.status == "rejected" and reply.epoch == here.number:
                 await asyncio.sleep(ASK_AGAIN_S)
 

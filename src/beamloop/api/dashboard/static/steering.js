@@ -6,6 +6,7 @@ import { targetOf } from "./entry.js";
 import { byId, element, knobValue, positionText, setText } from "./page.js";
 import { now, pause } from "./server.js";
 import { beginTrial } from "./trial.js";
+import { addTuneFields, readRanges } from "./tune.js";
 
 const READ_S = 2; // A button rests for so long after a colleague has changed what it would do.
 const OWN_MOVE_SHOWN_WITHIN_S = 10;
@@ -35,6 +36,8 @@ byId("steer").addEventListener("submit", (event) => {
 });
 byId("try").addEventListener("click", () => tryIt({ quick: false }));
 byId("try-quickly").addEventListener("click", () => tryIt({ quick: true }));
+byId("tune").addEventListener("click", () => tune({ hold: false }));
+byId("tune-and-hold").addEventListener("click", () => tune({ hold: true }));
 // The limits of a trial stand in the form, which Enter would send as a move.
 byId("trying").addEventListener("keydown", (event) => event.key === "Enter" && event.target.matches("input") && ignore(event));
 byId("reindex").addEventListener("submit", async (event) => {
@@ -60,6 +63,7 @@ export function reindex(correction) {
 function maySend() {
   if (!shown) say("worse", "✕ Nothing was sent. There is no result yet, so the setting is not known.");
   else if (isSending()) say("worse", "✕ Nothing was sent. An earlier command has no answer yet.");
+  else if (/^(tun|hold)ing /.test(runningTrial)) say("worse", `✕ Nothing was sent. A tune is running (${runningTrial}). Press “End the tune here” or Stop first.`);
   else if (runningTrial) say("worse", `✕ Nothing was sent. A trial is running (${runningTrial}). Wait for it, or press Cancel or Stop.`);
   else return true;
   return false;
@@ -77,13 +81,14 @@ export function setUpSteering(instrument) {
     });
     byId("knobs").append(element("label", {}, element("span", {}, knob), readback, input));
     rows.set(knob, { readback, input });
+    if (!manual.includes(knob)) addTuneFields(knob, limits);
   }
   byId("steer").hidden = !rows.size;
 }
 
 export function showSetting({ result, headline }) {
   noteShown((shown = result));
-  runningTrial = headline.of_trial && headline.tone === "moving" ? `${headline.title.replace(/^T/, "t")} ${headline.detail}` : "";
+  runningTrial = headline.of_trial && headline.tone === "moving" ? `${headline.title.replace(/^./, (first) => first.toLowerCase())} ${headline.detail}` : "";
   if (filled().length) seenEpoch ??= result.epoch;
   const words = requestIn(result);
   if (words && words !== request.words) request = { words, readAt: request.words && askedAgainst === null ? now() + READ_S : request.readAt };
@@ -145,6 +150,15 @@ async function tryIt({ quick }) {
     await pause(READ_S);
   }
   byId("try").disabled = byId("try-quickly").disabled = false;
+}
+
+async function tune({ hold }) {
+  const [ranges, stopsBefore] = [maySend() && readRanges(), stops];
+  if (!ranges) return;
+  byId("tune").disabled = byId("tune-and-hold").disabled = true;
+  const [decisions, epoch] = await Promise.all([countDecisions(), sequelOf(shown.epoch, shown)]);
+  if (stops === stopsBefore) await beginTrial({ ...against(epoch), decisions, tune: ranges, hold });
+  byId("tune").disabled = byId("tune-and-hold").disabled = false;
 }
 
 async function confirm() {

@@ -4,6 +4,7 @@
 import { say, sender, withdrawable } from "./commands.js";
 import { byId, element, setText } from "./page.js";
 import { askForToken, every, get, pause, post } from "./server.js";
+import { showTune } from "./tune.js";
 
 const ATTEMPTS = 20;
 const LIMITS = { max_seconds: ["trial-seconds", 5, 3600, "seconds"], max_moves: ["trial-moves", 4, 500, "moves"] };
@@ -24,16 +25,17 @@ every(1, async () => {
 
 // Returns "begun", "outdated" or nothing. A trial that has begun goes on after that.
 export async function beginTrial(fields) {
-  const request = { id: crypto.randomUUID(), by: sender(), ...fields };
-  for (const [name, [id, least, most, unit]] of Object.entries(LIMITS)) {
+  const request = { id: (fields.tune ? "tune-" : "") + crypto.randomUUID(), by: sender(), ...fields };
+  for (const [name, [id, least, most, unit]] of Object.entries(fields.tune ? {} : LIMITS)) {
     const limit = (request[name] = +byId(id).value);
     if (!(Number.isInteger(limit) && least <= limit && limit <= most)) return say("worse", `✕ Nothing was sent. Allow a trial a whole number of ${unit}, from ${least} to ${most}.`);
   }
   try {
     const trial = await withdrawable(`try-${request.id}-begin`, ask("trials", request));
     say("undecided", "");
-    attending = true;
-    attend(trial).catch(refused).finally(() => (attending = false));
+    attending = !fields.tune; // A tune needs no client.
+    if (fields.tune) show(trial);
+    else attend(trial).catch(refused).finally(() => (attending = false));
     return "begun";
   } catch (error) {
     refused(error);
@@ -63,10 +65,10 @@ async function ask(path, body) {
     const [status, answer] = await post(path, body);
     if (status === 200) return answer;
     if (status === 403) askForToken(answer.detail);
-    if (status < 500) throw new Error(`The trial was refused. ${answer.detail}`, { cause: answer.code });
+    if (status < 500) throw new Error(`The ${body.tune ? "tune" : "trial"} was refused. ${answer.detail}`, { cause: answer.code });
     await pause(0.25);
   }
-  throw new Error("The API does not answer. A trial that hears nothing from its page goes back to the old setting.");
+  throw new Error("The API does not answer. A trial that hears nothing from its page goes back to the old setting. A tune goes on until Stop.");
 }
 
 function refused(error) {
@@ -81,8 +83,9 @@ function show(trial) {
   }
   Object.assign(byId("trial"), { hidden: sessionStorage.dismissedTrial === trial.request.id, className: running ? "moving" : trial.verdict.yield });
   const disabled = cancelling === trial.request.id;
-  setText("cancel-trial", disabled ? "Cancelling…" : "Cancel, and go back to the old setting");
+  setText("cancel-trial", disabled ? "Cancelling…" : trial.tuning ? "End the tune here" : "Cancel, and go back to the old setting");
   Object.assign(byId("cancel-trial"), { hidden: !running, disabled });
   byId("dismiss-trial").hidden = running;
   shown = trial;
+  showTune(trial, byId("trial").hidden);
 }
