@@ -61,14 +61,14 @@ class TuneBench(TrialBench):
     async def follows_to(self, at_um, within_s=40):
         self.ledger.at_um = at_um
         await self.until(
-            lambda: (
+            lambda: (self.trial and self.trial.ending) or (
                 self.map.current.kind == "steady"
                 and abs(self.map.current.setting["jet_um"] - at_um) < 1.5
                 and self.trial.tuning.phase == "holding"
             ),
             within_s,
         )
-        assert self.trial.state == "running"
+        assert not self.trial.ending, self.trial.reason
 
     async def holding(self, **more):
         await self.begin(hold=True, **more)

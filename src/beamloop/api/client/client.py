@@ -21,7 +21,7 @@ import msgspec
 from beamloop.api.client.command_sender import RETRY_PAUSE_S, CommandSender, checked
 from beamloop.api.client.quality_client import merged, mtz_file
 from beamloop.api.client.transport import Transport, decoded
-from beamloop.api.client.trial_client import attend
+from beamloop.api.client.trial_client import attend, end_trial, later_state
 from beamloop.api.held import Held, StreamClock, aged
 from beamloop.api.wording.completeness_wording import Worded
 from beamloop.api.wording.quality_wording import WordedMerge
@@ -35,7 +35,16 @@ from beamloop.model.glimpse import Glimpse
 from beamloop.model.indexing import EnergySource, Reindex
 from beamloop.model.live import LiveView
 from beamloop.model.results import Advice, Result
-from beamloop.model.trials import BEGIN, DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest, command_id
+from beamloop.model.trials import (
+    BEGIN,
+    DEFAULT_MOVES,
+    DEFAULT_MOVES_A_MINUTE,
+    DEFAULT_SECONDS,
+    TUNE_PREFIX,
+    Trial,
+    TrialRequest,
+    command_id,
+)
 from beamloop.model.user_metrics import UserMetric, UserMetrics
 
 T = TypeVar("T")
@@ -329,16 +338,70 @@ class Client:
         `progress` is called a few times a second, and must return within one. After an exception, such as that of
         Ctrl-C, the trial goes back to the old setting, and `progress` is told so before the exception goes on.
         """
-        stops = self._sender.stops
         fields = {
             "id": secrets.token_hex(6),
-            "decisions": self._sender.count_decisions(),
-            "epoch": max(self._sender.known_epoch(), 0) if epoch is None else epoch,
             "set": {**(set or {}), **knobs},
             "step": dict(step or {}),
             "max_seconds": max_seconds,
             "max_moves": max_moves,
             "quick": quick,
+        }
+        return self._trial(fields, epoch, progress)
+
+    def tune(
+        self,
+        ranges: Mapping[str, tuple[float, float]] | None = None,
+        *,
+        hold: bool = False,
+        wait: bool | None = None,
+        epoch: int | None = None,
+        moves_a_minute: int = DEFAULT_MOVES_A_MINUTE,
+        max_seconds: float = DEFAULT_SECONDS,
+        progress: Callable[[Trial], object] = lambda _: None,
+        **knobs: tuple[float, float],
+    ) -> Trial:
+        """Find the best value of one or two knobs, each given as (low, high). With `hold`, follow it as it drifts.
+
+        It waits for the end, and a hold only for its beginning, unless `wait` says otherwise. A tune needs no client,
+        but an exception during the wait, such as that of Ctrl-C, ends it where it is. A hold has no `max_seconds`.
+        """
+        fields = {
+            "id": TUNE_PREFIX + secrets.token_hex(6),
+            "tune": {**(ranges or {}), **knobs},
+            "hold": hold,
+            "moves_a_minute": moves_a_minute,
+            "max_seconds": max_seconds,
+        }
+        return self._trial(fields, epoch, progress, wait=not hold if wait is None else wait)
+
+    def tune_state(self, tune: Trial) -> Trial:
+        """How far this tune has come by now."""
+        return self._noted(later_state(self._post_trial, tune.request))
+
+    def end_tune(self, tune: Trial) -> Trial:
+        """End this tune where it is, and return its report."""
+        return self._noted(end_trial(self._post_trial, tune.request))
+
+    def _post_trial(self, path: str, body: object) -> Trial:
+        return decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
+
+    def _noted(self, trial: Trial) -> Trial:
+        if trial.state == "ended" and trial.epoch is not None:
+            self._sender.note_trial_ended(trial.request.id, trial.epoch)
+        return trial
+
+    def _trial(
+        self,
+        fields: dict[str, Any],
+        epoch: int | None,
+        progress: Callable[[Trial], object],
+        *,
+        wait: bool = True,
+    ) -> Trial:
+        stops = self._sender.stops
+        fields |= {
+            "decisions": self._sender.count_decisions(),
+            "epoch": max(self._sender.known_epoch(), 0) if epoch is None else epoch,
             "by": self._name,
             "experiment": self._sender.experiment,
         }
@@ -347,14 +410,9 @@ class Client:
 
         def post(path: str, body: object) -> Trial:
             with self._sender.withdrawable(begin, stops) if body is request else nullcontext():
-                return decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
+                return self._post_trial(path, body)
 
-        def show(trial: Trial) -> None:
-            if trial.state == "ended" and trial.epoch is not None:
-                self._sender.note_trial_ended(request.id, trial.epoch)
-            progress(trial)
-
-        return attend(post, request, show)
+        return attend(post, request, lambda trial: progress(self._noted(trial)), wait=wait)
 
     def retry(self, timeout_s: float = DECIDED_WITHIN_S) -> Reply:
         """Send the last command again, unchanged, or go on with a stop. It still applies at most once."""
