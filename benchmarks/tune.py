@@ -50,7 +50,9 @@ class World(NamedTuple):
 
 class Outcome(NamedTuple):
     share: float  # Of the indexed frames that a knob always at the optimum would have given.
-    found_s: float  # The start of the first 5 s that begin above 80% of the best, and keep 75% with their moves.
+    found_s: (
+        float  # The start of the first 5 s that begin above 80% of the best, and keep 75% with their moves.
+    )
     moves: int
     ended_s: float
     last_share: float  # At its last place. NaN if it says that it found no peak.
@@ -69,10 +71,14 @@ def play(world: World, seed: int) -> Outcome:
         return world.floor + (1 - world.floor) * np.exp(-0.5 * widths**world.power)
 
     runs = np.convolve(random.random(size) < SLICE_S / world.dropout_gap_s, np.ones(10))[:size] == 0
-    jet = 0.65 * np.minimum(HIT_RATES[seed // 2 % 6] * drift(0.38, 18) * drift(world.wander, 0.5), 0.98) * runs
+    jet = (
+        0.65 * np.minimum(HIT_RATES[seed // 2 % 6] * drift(0.38, 18) * drift(world.wander, 0.5), 0.98) * runs
+    )
     ring, shape = 2 * drift(world.ring_drift, 18) * runs, (size, world.knobs)
     jumps = (random.random(shape) < SLICE_S / world.jump_gap_s) * random.choice([-1, 1], shape)
-    kicks = world.walk * SLICE_S**0.5 * random.normal(size=shape) + jumps * world.width * random.uniform(1, 2, shape)
+    kicks = world.walk * SLICE_S**0.5 * random.normal(size=shape) + jumps * world.width * random.uniform(
+        1, 2, shape
+    )
     wall = world.reach * 5 / 6
     optimum = abs((world.start * (-1) ** seed + kicks.cumsum(axis=0) - wall) % (4 * wall) - 2 * wall) - wall
 
@@ -90,7 +96,9 @@ def play(world: World, seed: int) -> Outcome:
         error = (0.3 * height + 0.02) / math.sqrt(frames)
         seen = Count.of(max(random.normal(height, error), 0) + 0.02, error)
         since_s = ((now + end) / 2 - settled) * SLICE_S
-        tracker.take(Reading(tuple(place), (end - now) * SLICE_S, since_s, crystals, seen), (end - read) * SLICE_S)
+        tracker.take(
+            Reading(tuple(place), (end - now) * SLICE_S, since_s, crystals, seen), (end - read) * SLICE_S
+        )
         now = read = end
         may_move = len(recent) < recent.maxlen or now * SLICE_S > recent[0] + 60
         if may_move and (target := tracker.next_place(world.move_s)) is not None:
@@ -101,7 +109,9 @@ def play(world: World, seed: int) -> Outcome:
             moves += 1
     good = np.flatnonzero((np.convolve(got, np.ones(100), "valid") > 75) & (got[:-99] > 0.8))
     last = math.nan if tracker.home is None else float(curve(actual - optimum[min(now, size - 1)]))
-    return Outcome((got * jet).sum() / jet.sum(), (good * SLICE_S).min(initial=math.inf), moves, now * SLICE_S, last)
+    return Outcome(
+        (got * jet).sum() / jet.sum(), (good * SLICE_S).min(initial=math.inf), moves, now * SLICE_S, last
+    )
 
 
 WALKS, FAR = World(0.25, 120), World(start=12, seconds=40)
@@ -141,7 +151,9 @@ CASES = {
 def summary(world: World, outcomes: list[Outcome]) -> str:
     share, found_s, moves, ended_s, last = np.array(outcomes).T
     if world.hold and not world.start:
-        return f"{share.mean():.1%} (worst {share.min():.0%}), {moves.mean() * 60 / world.seconds:.0f} moves/min"
+        return (
+            f"{share.mean():.1%} (worst {share.min():.0%}), {moves.mean() * 60 / world.seconds:.0f} moves/min"
+        )
     median, late = np.quantile(found_s if world.hold else ended_s, [0.5, 0.9], method="higher")
     if world.hold:
         return f"found in {median:.1f}/{late:.1f} s"
@@ -154,7 +166,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("groups", nargs="*", default=["table"])
     parser.add_argument("--runs", type=int, default=24)
-    parser.add_argument("--first", type=int, default=1200, help="The first seed. Those below were for design.")
+    parser.add_argument(
+        "--first", type=int, default=1200, help="The first seed. Those below were for design."
+    )
     parser.add_argument("--processes", type=int, default=4)
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.runs)

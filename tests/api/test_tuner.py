@@ -26,9 +26,14 @@ class JetLedger(Ledger):
 
     async def ask(self, query, _):
         away = (self.bench.map.epochs[query.epoch].setting["jet_um"] - self.at_um) / 4
-        share, frames = (0.03 + 0.97 * math.exp(-(away**2) / 2)) * self.has_jet, 500 * (query.end_slice - query.first_slice)
+        share, frames = (
+            (0.03 + 0.97 * math.exp(-(away**2) / 2)) * self.has_jet,
+            500 * (query.end_slice - query.first_slice),
+        )
         lit = frames * self.has_beam
-        return StayAnswer(Stay(frames, frames, 0, lit, *[round(0.1 * share * lit)] * 4, None, ring=Ring(2 * share, 0.01, 1)))
+        return StayAnswer(
+            Stay(frames, frames, 0, lit, *[round(0.1 * share * lit)] * 4, None, ring=Ring(2 * share, 0.01, 1))
+        )
 
 
 class TuneBench(TrialBench):
@@ -61,10 +66,13 @@ class TuneBench(TrialBench):
     async def follows_to(self, at_um, within_s=40):
         self.ledger.at_um = at_um
         await self.until(
-            lambda: (self.trial and self.trial.ending) or (
-                self.map.current.kind == "steady"
-                and abs(self.map.current.setting["jet_um"] - at_um) < 1.5
-                and self.trial.tuning.phase == "holding"
+            lambda: (
+                (self.trial and self.trial.ending)
+                or (
+                    self.map.current.kind == "steady"
+                    and abs(self.map.current.setting["jet_um"] - at_um) < 1.5
+                    and self.trial.tuning.phase == "holding"
+                )
             ),
             within_s,
         )
@@ -182,7 +190,9 @@ def test_a_hold_sits_out_a_dropout_and_waits_at_its_best_value_for_a_jet_that_is
 
 
 @pytest.mark.parametrize("moving", [False, True])
-@pytest.mark.parametrize(("fault", "role"), [("kill", "api"), ("pause", "api"), ("kill", "agent"), ("pause", "agent")])
+@pytest.mark.parametrize(
+    ("fault", "role"), [("kill", "api"), ("pause", "api"), ("kill", "agent"), ("pause", "agent")]
+)
 def test_one_hold_goes_on_through_a_failover(bench, fault, role, moving):
     async def story():
         await bench.holding()
@@ -258,7 +268,7 @@ def test_a_motor_that_does_not_move_ends_it(bench):
         ({"tune": {"jet_um": (5, 5)}}, "from low to high"),
         ({"tune": {"jet_um": (9, 5)}}, "from low to high"),
         ({"tune": {"jet_um": (0, 500)}}, "limits"),
-        ({"tune": {"jet_um": (0, math.nan)}}, "jet_um"),
+        ({"tune": {"jet_um": (0, math.nan)}}, "finite"),
         ({"tune": {"nozzle": (0, 5)}}, "nozzle"),
         ({"tune": {"sample": (0, 5)}}, "sample"),
         ({"tune": {"min_peaks": (5, 20)}}, "has none"),

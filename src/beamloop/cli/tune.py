@@ -20,13 +20,16 @@ def tune(
     ] = None,
     url: Url = None,
     as_json: Json = False,
-    hold: Annotated[bool, typer.Option("--hold", help="Follow the best value until somebody ends it.")] = False,
+    hold: Annotated[
+        bool, typer.Option("--hold", help="Follow the best value until somebody ends it.")
+    ] = False,
     detach: Annotated[bool, typer.Option("--detach", help="Return once it has begun.")] = False,
     moves_a_minute: Annotated[
         int, typer.Option(min=4, max=MAX_MOVES_A_MINUTE, help="The most moves in any 60 s.")
     ] = DEFAULT_MOVES_A_MINUTE,
     max_seconds: Annotated[
-        float | None, typer.Option(min=5, max=3600, help=f"Its time limit, {DEFAULT_SECONDS:g}. A hold has none.")
+        float | None,
+        typer.Option(min=5, max=3600, help=f"Its time limit, {DEFAULT_SECONDS:g}. A hold has none."),
     ] = None,
     epoch: Annotated[
         int | None, typer.Option(min=0, help="Begin only if this epoch is still the current one.")

@@ -17,8 +17,8 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
     """Visit each position, judge it against the best so far, then move to the best and return it.
 
     A clearly worse position is left as soon as its verdict is in, so the beam time goes to the close calls.
-    Where the verdict is neither better nor worse, the curve that a tune fits picks the leader. The positions that could not be
-    told from the best are then logged as a warning.
+    Where the verdict is neither better nor worse, the curve that a tune fits picks the leader. The positions that
+    could not be told from the best are then logged as a warning.
     If nothing could be measured anywhere, the plan fails and the knob stays at the last position.
     """
     stubs, wrappers = (require(f"bluesky.{name}", "bluesky") for name in ("plan_stubs", "preprocessors"))
@@ -33,7 +33,10 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
         nonlocal best
         earlier, verdicts.against = verdicts.against, NO_EPOCH
         first: Result | None = None
-        seen, rivals = list[Visit](), dict[float, int]()  # The epoch of each position that no verdict has beaten.
+        seen, rivals = (
+            list[Visit](),
+            dict[float, int](),
+        )  # The epoch of each position that no verdict has beaten.
         is_sure = True
         try:
             for place in places:

@@ -67,7 +67,9 @@ class Course(AgentRecord):
                 expected = epoch.setting
                 may_stay = self._is_tune and epoch.cause.rpartition("-")[2].isdecimal()  # Not its last move.
             elif epoch.kind == "steady":
-                is_right = self.is_at(epoch.setting, expected) or (may_stay and self.is_at(epoch.setting, rested))
+                is_right = self.is_at(epoch.setting, expected) or (
+                    may_stay and self.is_at(epoch.setting, rested)
+                )
                 if not is_right and self._is_own(epoch.cause):
                     notes = (it.partition(": ")[2] for it in epoch.warnings if it.startswith("readback: "))
                     return " ".join(["A move did not lead to the setting asked for.", *notes])

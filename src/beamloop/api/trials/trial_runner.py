@@ -21,7 +21,17 @@ from beamloop.control.instrument import Setting
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Command, Reply
 from beamloop.model.epochs import Epoch
-from beamloop.model.trials import BACK, END, MAX_MOVES_A_MINUTE, TO_THE_WINNER, Ending, Side, Trial, TuneMove, command_id
+from beamloop.model.trials import (
+    BACK,
+    END,
+    MAX_MOVES_A_MINUTE,
+    TO_THE_WINNER,
+    Ending,
+    Side,
+    Trial,
+    TuneMove,
+    command_id,
+)
 
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
@@ -157,7 +167,7 @@ class TrialRunner:
         return command, here
 
     async def settle_earlier_move(self) -> None:
-        """A turn may be on its way, from this process or an earlier one. Afterwards it is accepted, or never will be."""
+        """A turn may be on its way, from this process or an earlier one. Afterwards it is decided."""
         if self._turn:
             await self._decided(replace(self._command(self._turn, {}), withdraw=True))
 
@@ -191,7 +201,9 @@ class TrialRunner:
             name = f"{last.name}{attempt if attempt > 1 else ''}"
             reply = await self._decided(self._command(name, self.trial[last.side]))
             if reply.status == "accepted" and (tuning := self.trial.tuning):
-                move = TuneMove(round(self.elapsed_s, 2), {k: float(it) for k, it in self.trial[last.side].items()})
+                move = TuneMove(
+                    round(self.elapsed_s, 2), {k: float(it) for k, it in self.trial[last.side].items()}
+                )
                 moves = (*tuning.moves[1 - MAX_MOVES_A_MINUTE :], move)
                 self.trial = replace(self.trial, tuning=replace(tuning, moves=moves))
             if reply.status == "rejected" and reply.epoch == here.number:

@@ -128,7 +128,9 @@ class Trials:
         lost = (
             "The control store lost it." if store.has_forgotten else "The API process that ran it was lost."
         )
-        if store.has_forgotten or not trial.request.tune:  # A tune goes on, unless a request to end it may be lost.
+        if (
+            store.has_forgotten or not trial.request.tune
+        ):  # A tune goes on, unless a request to end it may be lost.
             trial = replace(trial, ending=trial.ending or "failed", reason=f"{trial.reason} {lost}".lstrip())
         busy_s = store.busy_s
         owner = await store.take_over(with_report(trial))
@@ -148,7 +150,9 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster, *, countin
     if request.experiment not in ("", current.experiment):
         raise Rejected("other_experiment", ANOTHER_EXPERIMENT)
     if sum(map(bool, (request.set, request.step, request.tune))) != 1:
-        raise InputError("Give the setting to try, with exactly one of `set` and `step`, or else ranges to `tune`.")
+        raise InputError(
+            "Give the setting to try, with exactly one of `set` and `step`, or else ranges to `tune`."
+        )
     if request.quick if request.tune else request.hold:
         raise InputError("`hold` goes only with `tune`, and `quick` only without it.")
     if current.kind != "steady":
@@ -198,7 +202,9 @@ def _planned_tune(request: TrialRequest, current: Result, cluster: Cluster) -> T
     for name, (low, high) in request.tune.items():
         least = max(LEAST_POSITIONS * cluster.instrument.knobs[name].tolerance, 1e-12)
         if not least <= high - low <= 1e15:
-            raise InputError(f"Give the range of {name} from low to high, at least {least:g} and at most 1e15 wide.")
+            raise InputError(
+                f"Give the range of {name} from low to high, at least {least:g} and at most 1e15 wide."
+            )
         if not isinstance(current.setting.get(name), int | float):
             raise InputError(f"{name} has no known position to go back to. Steer it first.")
     return Trial(request, _way_back(request.tune, current, cluster), {}, tuning=Tuning())
@@ -208,12 +214,16 @@ def _require_motors(names: Iterable[str], cluster: Cluster, kind: str) -> None:
     knobs = cluster.instrument.knobs
     for name in names:
         if name in REDUCTION_KNOBS or (name in knobs and knobs[name].manual):
-            raise InputError(f"A {kind} can only use knobs that have a motor, and {name} has none. Steer it instead.")
+            raise InputError(
+                f"A {kind} can only use knobs that have a motor, and {name} has none. Steer it instead."
+            )
 
 
 def _way_back(names: Iterable[str], current: Result, cluster: Cluster) -> dict[str, float | str]:
     try:
-        return rules.targets_of(Command("", 0, {k: current.setting[k] for k in names}), cluster, current.setting)
+        return rules.targets_of(
+            Command("", 0, {k: current.setting[k] for k in names}), cluster, current.setting
+        )
     except InputError as error:
         raise InputError(f"A trial could not go back to the present setting: {error}") from None
 

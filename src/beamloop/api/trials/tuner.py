@@ -128,7 +128,10 @@ class Tuner:
         if here.has_cell and shown.figures.stale:
             return "Indexing is stale."
         slice_s = grid.slice_frames / self._rate_hz(here)
-        first, end = self._next[1] * (self._next[0] == here.number), runner.counted_frames // grid.slice_frames
+        first, end = (
+            self._next[1] * (self._next[0] == here.number),
+            runner.counted_frames // grid.slice_frames,
+        )
         if end - first < max(round(span_s / slice_s), 1):
             is_idle = self._host.now() > self._read_s + NO_FRAMES_AFTER_S + max(self._gaps_s)
             return "No frames are being counted." * (is_idle and not self._tuning.resting)
@@ -139,7 +142,9 @@ class Tuner:
                 stay = (await self._services.ask_ledger(query, StayAnswer)).stay
             except BeamloopError:
                 return "The ledger does not answer."
-            if is_readable(stay if here.has_cell else replace(stay, hits=0, sampled=0), self._host.now() - asked_s):
+            if is_readable(
+                stay if here.has_cell else replace(stay, hits=0, sampled=0), self._host.now() - asked_s
+            ):
                 break
             await asyncio.sleep(POLL_S)
             await runner.check()
@@ -153,7 +158,9 @@ class Tuner:
     def _may_move(self) -> bool:
         """One move of each minute is kept for the last. A reading that a pause has made old is no reason to move."""
         recent = sum(move.seconds > self._runner.elapsed_s - 60 for move in self._tuning.moves)
-        return recent + 1 < self._request.moves_a_minute and self._host.now() < self._read_s + NO_FRAMES_AFTER_S
+        return (
+            recent + 1 < self._request.moves_a_minute and self._host.now() < self._read_s + NO_FRAMES_AFTER_S
+        )
 
     async def _move(self, targets: dict[str, float]) -> bool:
         """Returns whether the knobs are at the targets afterwards."""
@@ -161,7 +168,9 @@ class Tuner:
         await runner.check()
         if not (left := runner.note_rest()):
             return False
-        changes = {k: it for k, it in targets.items() if not course.is_at(left.setting, left.setting | {k: it})}
+        changes = {
+            k: it for k, it in targets.items() if not course.is_at(left.setting, left.setting | {k: it})
+        }
         if changes:
             earlier = self._tuning.moves[1 - MAX_MOVES_A_MINUTE :]
             self._note(moves=(*earlier, TuneMove(round(runner.elapsed_s, 2), targets)))
@@ -171,7 +180,9 @@ class Tuner:
             if not course.is_at(here.setting, here.setting | targets):
                 self._unmade_moves += command.id in course.moves
                 if self._unmade_moves > MOST_UNMADE_MOVES:
-                    raise Ended("failed", f"{self._unmade_moves} moves in a row left the knobs where they were.")
+                    raise Ended(
+                        "failed", f"{self._unmade_moves} moves in a row left the knobs where they were."
+                    )
                 return False
             if here.cause == command.id and (way := course.epochs[-2]).run == here.run:
                 self._gaps_s.append((here.first_frame - way.first_frame) / self._rate_hz(here))

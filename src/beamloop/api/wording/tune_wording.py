@@ -27,7 +27,13 @@ def tune_mark(trial: Trial) -> str:
     """An ended tune's label on the timeline."""
     knobs = trial.request.tune
     values = "/".join(knob_value(trial.setting.get(knob, "?")) for knob in knobs)
-    words = "found no jet; kept" if trial.ending == "no_peak" else "tuned to" if trial.kept == "new" else "tune left"
+    words = (
+        "found no jet; kept"
+        if trial.ending == "no_peak"
+        else "tuned to"
+        if trial.kept == "new"
+        else "tune left"
+    )
     return f"{'/'.join(knobs)} {words} {values}"
 
 
@@ -48,11 +54,15 @@ def tune_report(trial: Trial, tuning: Tuning, since_left: bool) -> tuple[str, ..
     lines.append("It goes by the solvent ring as well as the crystals." * tuning.uses_ring)
     spent = f"{trial.moves} move{'s' * (trial.moves != 1)} in {trial.seconds:.0f} s"
     if trial.state == "running":
-        waits = " It has gone back to the last good setting, and will search again." * (tuning.phase == "waiting")
+        waits = " It has gone back to the last good setting, and will search again." * (
+            tuning.phase == "waiting"
+        )
         rests = f" It rests. {tuning.resting}" * bool(tuning.resting)
         lines.append(f"{trial.reason} It has made {spent}.{waits}{rests}".lstrip())
     elif trial.kept == "unknown":
-        lines.append(f"{trial.reason} The cluster cannot tell where the knobs are. Look with `beamloop status`.")
+        lines.append(
+            f"{trial.reason} The cluster cannot tell where the knobs are. Look with `beamloop status`."
+        )
     else:
         since = " They have been moved since." * since_left
         place = f"{setting_text(trial.setting)}, in epoch {trial.epoch}"
@@ -69,7 +79,10 @@ def tune_totals(results: Sequence[Result]) -> dict[int, str]:
     totals = {}
     for first, end in spans.values():
         steady = [it for it in results[first:end] if it.kind == "steady"]
-        frames, indexed = sum(it.edge.coverage.included for it in steady), sum(it.remote.indexed for it in steady)
+        frames, indexed = (
+            sum(it.edge.coverage.included for it in steady),
+            sum(it.remote.indexed for it in steady),
+        )
         totals[results[end - 1].epoch] = (
             f"Epochs {results[first].epoch} to {results[end - 1].epoch} are one tune: "
             f"{frames:,} frames in {len(steady)} stays, {indexed:,} of them indexed."

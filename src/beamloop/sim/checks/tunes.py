@@ -21,9 +21,16 @@ def check_tunes(scenario: Scenario, record: Record) -> Iterator[Check]:
         yield breaches(f"{name} began", [lines[-1]["words"] or "it had no answer"] * ("running" not in seen))
         ids = {line["id"] for line in lines}
         moves = [it for it in record.actuations if it["set"] and tune_behind(it["command"]) in ids]
-        yield breaches(f"{name} kept to its range and rate", _excesses(scenario, record, tune, moves), f"{len(moves)} moves")
+        yield breaches(
+            f"{name} kept to its range and rate",
+            _excesses(scenario, record, tune, moves),
+            f"{len(moves)} moves",
+        )
         if "running" in seen:
-            yield breaches(f"{name} ran until it had a reason to end, and no longer", _wrong_end(scenario, record, seen, moves))
+            yield breaches(
+                f"{name} ran until it had a reason to end, and no longer",
+                _wrong_end(scenario, record, seen, moves),
+            )
 
 
 def tuned_share(scenario: Scenario, record: Record) -> dict[str, float]:
@@ -32,7 +39,9 @@ def tuned_share(scenario: Scenario, record: Record) -> dict[str, float]:
         return {}
     truth = record.truth
     frames = truth[(truth["t"] >= min(it.at_s for it in scenario.tune)) & truth["beam"] & truth["jet"]]
-    return {"tuned_share": float((frames["overlap"] * (frames["setting"] >= 0)).mean())} if len(frames) else {}
+    return (
+        {"tuned_share": float((frames["overlap"] * (frames["setting"] >= 0)).mean())} if len(frames) else {}
+    )
 
 
 def _excesses(scenario: Scenario, record: Record, tune: Tune, moves: list[Json]) -> Iterator[str]:
@@ -62,7 +71,12 @@ def _wrong_end(scenario: Scenario, record: Record, seen: dict[str, Json], moves:
     end_t = min([*ends_t, ended["t"] if ended else math.inf])
     yield from (f"{it['command']} moved at {it['t']:.2f} s, after the end" for it in moves if it["t"] > end_t)
     if ended and ended["ending"] not in ("found", "no_peak", "limit") and ended["t"] < scenario.duration_s:
-        causes_t = [*hands, *(line["sent_t"] for line in record.commands if line["sent_t"] > seen["asked"]["t"])]
-        loses_store = any(it["kind"] in ("wipe", "rollback") and it["target"].startswith("role:") for it in record.faults)
+        causes_t = [
+            *hands,
+            *(line["sent_t"] for line in record.commands if line["sent_t"] > seen["asked"]["t"]),
+        ]
+        loses_store = any(
+            it["kind"] in ("wipe", "rollback") and it["target"].startswith("role:") for it in record.faults
+        )
         if min(causes_t, default=math.inf) > ended["t"] and not loses_store:
             yield f"it ended at {ended['t']:.1f} s: {ended['words']}"

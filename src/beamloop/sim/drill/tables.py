@@ -70,7 +70,18 @@ class Tables:
         truth, runs = self._instrument.truth, self._instrument.runs
         self._camera, frames = Camera(truth), truth.frames(0, len(self._sent))
         self._truth = table = np.zeros(len(frames), TRUTH)
-        for name in ("frame", "t", "setting", "crystals", "beam", "jet", "indexable", "lane", "tag", "overlap"):
+        for name in (
+            "frame",
+            "t",
+            "setting",
+            "crystals",
+            "beam",
+            "jet",
+            "indexable",
+            "lane",
+            "tag",
+            "overlap",
+        ):
             table[name] = frames[name]
         table["run"] = np.array([*runs, 0])[np.minimum(frames["series"], len(runs))]
         table["sent"], table["acked_t"] = self._sent[frames["tick"]], self._acked_t[frames["tick"]]

@@ -18,7 +18,9 @@ LOOK_EVERY_S = 0.25
 MAX_REQUESTS = 10  # One that is refused, as during a fault, is made again under a new id.
 
 
-async def run_tune(cue: Cue, apis: Sequence[Api], place: int, steady_epoch: Callable[[], Awaitable[int]]) -> None:
+async def run_tune(
+    cue: Cue, apis: Sequence[Api], place: int, steady_epoch: Callable[[], Awaitable[int]]
+) -> None:
     tune, turns = cue.scenario.tune[place], itertools.cycle(apis)
 
     async def ask(path: str, request: TrialRequest | None = None) -> Trial | str:

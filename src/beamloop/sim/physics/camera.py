@@ -49,7 +49,9 @@ class Camera:
         """Compile the kernels and draw the first pool, before anything has to keep time."""
         self._pool(_look(self.truth.phases[0], beam=True, jet=True)).words(np.arange(self._pool_frames))
         for ring in range(1, len(RING_SHARES)) if self.truth.phases[0].sample.jet_width_um else ():
-            self._faded_pool(_look(self.truth.phases[0], True, True, ring)).words(np.arange(self._faded_frames))
+            self._faded_pool(_look(self.truth.phases[0], True, True, ring)).words(
+                np.arange(self._faded_frames)
+            )
         hit = self.truth.frames(0, 1)
         hit["crystals"] = 1
         self.sensor.deposit(self.render(hit)[0], *self._bragg_photons(hit))

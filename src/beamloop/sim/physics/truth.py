@@ -65,7 +65,9 @@ class Truth:
         self.scenario = scenario
         self.chance = Chance(scenario.seed)
         self.timing = Timing(scenario)
-        self.phases = [Phase(0.0, scenario.samples()[0], scenario.instrument.distance_mm, scenario.instrument.jet_um)]
+        self.phases = [
+            Phase(0.0, scenario.samples()[0], scenario.instrument.distance_mm, scenario.instrument.jet_um)
+        ]
         self.labels = [(0.0, 0)]
         self._jet = Jet(self.chance, lambda t: self.phases[self.phase_at(t)].sample)
 
@@ -79,7 +81,9 @@ class Truth:
             settled_s = setting.at_s + setting.move_s + setting.lag_s
             truth.label(setting.at_s, MOVING)
             truth.label(settled_s, place)
-            knobs = (_after(setting, knob, getattr(truth.phases[-1], knob)) for knob in ("distance_mm", "jet_um"))
+            knobs = (
+                _after(setting, knob, getattr(truth.phases[-1], knob)) for knob in ("distance_mm", "jet_um")
+            )
             truth.add(Phase(settled_s, sample, *knobs))
         return truth
 

@@ -17,17 +17,19 @@ YIELD, RING = 0, 1
 MANY, FEW = 16_000, 1500  # Particles while the peak is looked for, and while it is followed.
 JUMP_GAP_S = 120.0
 JUMPERS = 0.05  # The share of particles that try a jump at each reading. Their weights make up for it.
-DOUBT_S = 600.0  # The ring's peak may part from the crystals' once in so long.
-MISFIT = 0.15  # Of the change that a particle predicts for a move, since no real curve is a bell.
-HABIT_JITTER, OFFSET_JITTER = 0.12, 0.01  # How much the copies of one particle are made to differ.
+DOUBT_S = 1500.0  # The ring's peak may part from the crystals' once in so long.
+MISFIT = 0.1  # Of the change that a particle predicts for a move, since no real curve is a bell.
+SLACK = 0.1  # Of a move, up to two widths: by so much it may miss, as through backlash.
+SPREAD = 0.3  # In widths: how far copies are spread if only 15 particles have survived, as after a jump.
+HABIT_JITTER, OFFSET_JITTER = 0.12, 0.003  # How much the copies of one particle are made to differ.
 # The lowest and highest values of what each particle draws evenly in the log.
 _HABITS = np.log(
     [
         (0.04, 0.4),  # The relative noise of the yield over half a second, beyond that of counting.
-        (0.005, 0.15),  # The same for the ring.
+        (0.015, 0.15),  # The same for the ring.
         (0.04, 0.2),  # The relative walk of the yield's height in a second.
         (0.002, 0.1),  # The same for the ring.
-        (0.012, 0.2),  # The peak's walk in a second, in widths.
+        (0.004, 0.2),  # The peak's walk in a second, in widths.
     ]
 )
 _NOISES, _DRIFTS, _WALK = slice(0, 2), slice(2, 4), 4
@@ -60,7 +62,12 @@ class Peak:
     """Every array has the particles on its last axis. The weights sum to 1, and the heights refer to `_place`."""
 
     def __init__(
-        self, start: Floats, moves_ring: tuple[bool, ...], random: np.random.Generator, upset_s: float = 1.0, widths: Floats | None = None
+        self,
+        start: Floats,
+        moves_ring: tuple[bool, ...],
+        random: np.random.Generator,
+        upset_s: float = 1.0,
+        widths: Floats | None = None,
     ) -> None:
         """`moves_ring` marks the knobs that carry the jet through the beam. An upset fades by 1/e in `upset_s`.
 
@@ -130,7 +137,9 @@ class Peak:
 
     def best(self) -> Floats:
         """By knob: the lower limit, the median and the upper limit of the best place."""
-        return np.asarray(np.quantile(self._centre[:, self._draw(400)].clip(0, 1), [0.05, 0.5, 0.95], axis=1).T)
+        return np.asarray(
+            np.quantile(self._centre[:, self._draw(400)].clip(0, 1), [0.05, 0.5, 0.95], axis=1).T
+        )
 
     def yields(self, places: Floats) -> Floats:
         """For each row of `places`: the lower limit, the median and the upper limit of the yield."""
@@ -175,8 +184,9 @@ class Peak:
 
     def _go_to(self, place: Floats) -> None:
         if (moved := place != self._place).any():
-            logs = np.log(self._curves(place))
-            change = logs - np.log(self._curves(self._place))
+            before, steps = np.log(self._curves(self._place)), np.abs(place - self._place)[:, None]
+            self._centre += self._random.normal(0, SLACK * np.minimum(steps, 2 * self._width))
+            change = (logs := np.log(self._curves(place))) - before
             self._heights[0] += change
             self._heights[2] += np.square(MISFIT * change) + 0.01**2
             self._heights[2, RING] += (moved & ~self._moves_ring).any()  # Such a knob may do anything to it.
@@ -200,12 +210,15 @@ class Peak:
         drawn, normal = self._draw(self.size), self._random.normal
         self._centre, self._offset = self._centre.take(drawn, -1), self._offset.take(drawn, -1)
         self._heights, self._lowest = self._heights.take(drawn, -1), self._lowest[drawn]
-        self._width = (self._width.take(drawn, -1) * np.exp(normal(0, 0.03, self._centre.shape))).clip(0.002, 1)
+        self._width = (self._width.take(drawn, -1) * np.exp(normal(0, 0.03, self._centre.shape))).clip(
+            0.002, 1
+        )
         floor = self._floor.take(drawn, -1)
         self._floor = (floor ** np.exp(normal(0, 0.03, floor.shape))).clip(min=1e-4)
         habits = self._habits.take(drawn, -1) + normal(0, HABIT_JITTER, (len(_HABITS), self.size))
         self._habits = habits.clip(_HABITS[:, :1], _HABITS[:, 1:])
         self._set_offsets(slice(None), self._offset + normal(0, OFFSET_JITTER, self._offset.shape))
+        self._centre += normal(0, SPREAD * min(15 * np.square(self._weights).sum(), 1) * self._width)
         self._weights = np.full(self.size, 1 / self.size)
 
 

@@ -25,7 +25,9 @@ class Ranges:
 
     def setting(self, place: Floats) -> dict[str, float]:
         """Always within the ranges, and rounded to a thousandth of each or finer."""
-        return {knob: self._value(knob, share) for knob, share in zip(self._ranges, place.tolist(), strict=True)}
+        return {
+            knob: self._value(knob, share) for knob, share in zip(self._ranges, place.tolist(), strict=True)
+        }
 
     def widths(self, curves: Mapping[str, TuneCurve]) -> Floats:
         return np.array([curves[knob].width / (high - low) for knob, (low, high) in self._ranges.items()])

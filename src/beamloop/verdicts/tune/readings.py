@@ -23,7 +23,9 @@ def index_rate(stay: Stay, earlier: float) -> float:
 def crystals_of(stay: Stay, rate: float) -> Count:
     """Indexed frames among the frames with beam. Those without jet count, since a missed jet looks like none."""
     screened = stay.screened
-    hits = stay.hits + stay.no_jet_hits + screened.frames * screened.indexed / max(screened.answered, 1) / rate
+    hits = (
+        stay.hits + stay.no_jet_hits + screened.frames * screened.indexed / max(screened.answered, 1) / rate
+    )
     # The indexing rate rests on a sample, so the product is less exact than the count of hits.
     worth = 1 / (1 + (1 / rate - 1) * max(hits / (stay.answered + EARLIER_ANSWERS), 1))
     return Count(hits * worth, (stay.usable + stay.no_jet) * worth / rate)

@@ -17,8 +17,8 @@ LEAST_EXPOSURE = 400  # In frames. Fewer might show no crystal even at the peak.
 GUESSES = 6  # After so many moves of a search, most go to the widest gap.
 ENOUGH_CRYSTALS, LONGEST_LOOK_S = 25.0, 2.0  # A stay on a peak's flank ends at the first of these.
 SURE_SHARE, MOST_SURVEYS = 0.99, 6  # Refining ends at the first of these.
-PATIENCE = 2.0  # A hold moves once it expects to have lost as much as so many moves cost.
-LEAST_STEP, LEAST_STEP_WITH_RING = 0.5, 0.2  # In widths. A shorter move would show nothing.
+PATIENCE = 1.4  # A hold moves once it expects to have lost as much as so many moves cost.
+LEAST_STEP, LEAST_STEP_WITH_RING = 0.5, 0.13  # In widths. A shorter move would show nothing.
 DIM, DARK = 0.5, 0.1  # Shares of the expected rate.
 DROPOUT_S = 2.0  # A jet that is dark for longer is searched for.
 SEARCH_AGAIN_S = 60.0
@@ -38,9 +38,10 @@ class Tracker:
         known: tuple[Floats, Floats] | None = None,
     ) -> None:
         """`known` is the best place and the widths, by an earlier tracker of this tune. See `Peak` for the others."""
-        self._new_peak = lambda: Peak(self._place, moves_ring, random, upset_s, self._widths)
+        self._moves_ring, self._upset_s = moves_ring, upset_s
         self._random, self._hold, self._place = random, hold, start
-        self.home, self._widths = known or (None, None)  # As last known.
+        self.home = known[0] if known else None  # The best place, as last known.
+        self._widths = known[1] if known else None
         self.has_ended = False  # It found no peak, or is not to hold the one that it found.
         self._read_s = self._crystals = self._exposure = 0.0  # At this place.
         self._lost_s = 0.0  # The beam time that it expects to have lost here.
@@ -50,7 +51,7 @@ class Tracker:
 
     def _search(self) -> None:
         self.phase: TunePhase = "searching"
-        self.peak = self._new_peak()
+        self.peak = Peak(self._place, self._moves_ring, self._random, self._upset_s, self._widths)
         self._visited, self._route = list[Floats](), list[Floats]()
         self._surveys, self._share = 0, 0.0
 
@@ -61,7 +62,11 @@ class Tracker:
     @property
     def reading_s(self) -> float:
         """How much beam the next reading should span."""
-        return LONG_READING_S if self.phase == "holding" and self._read_s and not self._dim_s else SHORT_READING_S
+        return (
+            LONG_READING_S
+            if self.phase == "holding" and self._read_s and not self._dim_s
+            else SHORT_READING_S
+        )
 
     def take(self, reading: Reading, passed_s: float) -> None:
         """`passed_s` is the time since the reading before."""
@@ -143,7 +148,9 @@ class Tracker:
     def _may_be_a_dropout(self, reading: Reading) -> bool:
         """A jet that stops for a moment must not be chased. One that is dim twice in a row has moved."""
         share = DARK if self._dim_s else DIM
-        curve, count = (RING, reading.ring) if reading.ring and self.peak.uses_ring else (YIELD, reading.crystals)
+        curve, count = (
+            (RING, reading.ring) if reading.ring and self.peak.uses_ring else (YIELD, reading.crystals)
+        )
         limit = share * self.peak.expected(curve) * count.exposure
         is_low = count.events < limit + (1 if self._dim_s else -2) * math.sqrt(limit)
         self._dim_s += reading.seconds * is_low

@@ -1,0 +1,66 @@
+"""The tracker against the benchmark's jets, and the readings that it is given."""
+
+import math
+
+import numpy as np
+import pytest
+
+from beamloop.ledger.counting.recent_rings import RecentRings
+from beamloop.model.records import PEAK, ROW, Kind, Records
+from beamloop.model.trials import Stay
+from beamloop.verdicts.tune.readings import crystals_of, index_rate
+from beamloop.verdicts.tune.scan import Visit, best_of
+from benchmarks.tune import ONCE, WALKS, play
+
+
+@pytest.mark.parametrize(
+    "world",
+    [
+        {},
+        {"ring": False},
+        {"ring_offset": 4},
+        {"upset": -0.69},
+        {"width": 15},
+        {"knobs": 2, "start": 6, "reach": 24},
+    ],
+)
+def test_it_ends_near_the_crystals_peak(world):
+    assert np.mean([play(ONCE._replace(**world), seed).last_share for seed in (4, 7, 9)]) > 0.95
+
+
+def test_a_drifting_jet_is_not_taken_for_a_peak():
+    assert all(math.isnan(play(ONCE._replace(floor=1, wander=0.1), seed).last_share) for seed in (4, 7, 9))
+
+
+def test_a_hold_follows_a_walk():
+    assert np.mean([play(WALKS._replace(seconds=200), seed).share for seed in (4, 7, 9)]) > 0.85
+
+
+def test_hits_that_do_not_index_count_for_little_and_frames_without_jet_count():
+    def rate(**counts):
+        stay = Stay(
+            1000,
+            1000,
+            0,
+            **{"usable": 1000, "hits": 400, "sampled": 200, "answered": 200} | counts,
+            resolution_a=None,
+        )
+        events, exposure = crystals_of(stay, index_rate(stay, 0.5))
+        return events / exposure
+
+    assert (rate(indexed=100), rate(indexed=10)) == pytest.approx((0.2, 0.02), abs=0.004)
+    assert rate(indexed=100, no_jet=1000, no_jet_hits=40) == pytest.approx(0.11)
+
+
+def test_a_scan_is_not_misled_by_one_lucky_position():
+    visits = [Visit(x, hits / 1000, hits) for x, hits in enumerate([2, 10, 30, 52, 50, 49, 29, 11, 2])]
+    assert best_of(visits, [3, 4, 5]) == 4
+
+
+def test_the_ring_is_of_the_frames_asked_for_with_beam_and_counts_each_once():
+    rings, rows = RecentRings(10), np.zeros(4, ROW)
+    rows["frame"], rows["solvent"], rows["monitor"] = [0, 1, 2, 3], [1, 3, 0, 50], [np.nan, np.nan, 0, np.nan]
+    for some in rows, rows[:1]:
+        rings.note(Records(Kind.FRAMES, 1, some, np.zeros(0, PEAK)))
+    assert (rings.of(1, 0, 3).height, rings.of(1, 0, 3).monitor) == (2, 1)
+    assert rings.of(2, 0, 3) is rings.of(1, 80, 83) is None
