@@ -26,7 +26,8 @@ AT_THE_JET = pytest.approx(BEAM_UM, abs=JET_WIDTH_UM / 2)
 @pytest.fixture
 def client(demo_url):
     with beamloop.connect(demo_url) as client:
-        client.steer(stop=True)
+        if earlier := running(client):
+            client.end_tune(earlier)
         wait_until(lambda: not running(client) and client.current().kind == "steady")
         client.wait_for_move(client.steer(jet_um=-3))
         wait_until(lambda: (it := client.current()).kind == "steady" and it.setting["jet_um"] == -3)

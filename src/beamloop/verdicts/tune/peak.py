@@ -125,6 +125,11 @@ class Peak:
                 self._weights *= _update(self._heights[:, curve], count, upset, noise)
                 self._weights /= self._weights.sum()
 
+    def rule_out_flat(self) -> None:
+        """Once a peak has been seen. A flat curve would explain any loss of it, and would never ask for a move."""
+        self._weights *= self._floor[YIELD] < 1
+        self._weights /= self._weights.sum()
+
     def shares(self, places: Floats) -> Floats:
         """For each row of `places`, the expected share of the most that the ranges allow."""
         return np.asarray(self._shares(places, self._draw(400)).mean(axis=1))
@@ -208,17 +213,19 @@ class Peak:
     def _resample(self) -> None:
         """Copies of one particle are made to differ a little, or the filter could learn nothing more."""
         drawn, normal = self._draw(self.size), self._random.normal
+        spread = SPREAD * min(15 * np.square(self._weights).sum(), 1)
         self._centre, self._offset = self._centre.take(drawn, -1), self._offset.take(drawn, -1)
         self._heights, self._lowest = self._heights.take(drawn, -1), self._lowest[drawn]
-        self._width = (self._width.take(drawn, -1) * np.exp(normal(0, 0.03, self._centre.shape))).clip(
-            0.002, 1
-        )
+        self._width = (
+            self._width.take(drawn, -1) * np.exp(normal(0, 0.03 + spread / 2, self._centre.shape))
+        ).clip(0.002, 1)
         floor = self._floor.take(drawn, -1)
-        self._floor = (floor ** np.exp(normal(0, 0.03, floor.shape))).clip(min=1e-4)
+        self._floor = (floor ** np.exp(normal(0, 0.03, floor.shape))).clip(min=1e-3)
+        self._floor[YIELD] = np.where(floor[YIELD] < 1, self._floor[YIELD].clip(max=0.5), 1)
         habits = self._habits.take(drawn, -1) + normal(0, HABIT_JITTER, (len(_HABITS), self.size))
         self._habits = habits.clip(_HABITS[:, :1], _HABITS[:, 1:])
         self._set_offsets(slice(None), self._offset + normal(0, OFFSET_JITTER, self._offset.shape))
-        self._centre += normal(0, SPREAD * min(15 * np.square(self._weights).sum(), 1) * self._width)
+        self._centre += normal(0, spread * self._width)
         self._weights = np.full(self.size, 1 / self.size)
 
 

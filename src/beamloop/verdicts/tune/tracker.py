@@ -19,7 +19,10 @@ ENOUGH_CRYSTALS, LONGEST_LOOK_S = 25.0, 2.0  # A stay on a peak's flank ends at 
 SURE_SHARE, MOST_SURVEYS = 0.99, 6  # Refining ends at the first of these.
 PATIENCE = 1.4  # A hold moves once it expects to have lost as much as so many moves cost.
 LEAST_STEP, LEAST_STEP_WITH_RING = 0.5, 0.13  # In widths. A shorter move would show nothing.
-DIM, DARK = 0.5, 0.1  # Shares of the expected rate.
+FLANK = 0.7  # In widths.
+DIM, DARK = (0.5, 0.75), 0.1  # Shares of the expected rate. The first is for the yield and for the ring.
+CHECK_AFTER_S = 5.0  # A hold that has stayed so long reads any flank that it has not seen.
+MOST_HASTY_MOVES = 5  # In a row, for each knob. After more, a hold drops its fit and searches anew.
 DROPOUT_S = 2.0  # A jet that is dark for longer is searched for.
 SEARCH_AGAIN_S = 60.0
 
@@ -46,6 +49,7 @@ class Tracker:
         self._read_s = self._crystals = self._exposure = 0.0  # At this place.
         self._lost_s = 0.0  # The beam time that it expects to have lost here.
         self._dim_s = 0.0  # For how long the readings have been far below what was expected.
+        self._dim_rate = 0.0  # That of the last such reading.
         self._usual = 0.0  # The yield just before the jet was lost.
         self._search()
 
@@ -53,7 +57,7 @@ class Tracker:
         self.phase: TunePhase = "searching"
         self.peak = Peak(self._place, self._moves_ring, self._random, self._upset_s, self._widths)
         self._visited, self._route = list[Floats](), list[Floats]()
-        self._surveys, self._share = 0, 0.0
+        self._surveys, self._hasty_moves, self._share = 0, 0, 0.0
 
     @property
     def has_peak(self) -> bool:
@@ -78,6 +82,8 @@ class Tracker:
                 return
             self._usual = self.peak.expected(YIELD)
             self._search()
+        elif self._hasty_moves > MOST_HASTY_MOVES * len(place):
+            self._search()
         elif self.phase == "waiting" and (self._read_s > SEARCH_AGAIN_S or self._has_come_back(reading)):
             self._search()
         self._dim_s = 0.0
@@ -90,6 +96,7 @@ class Tracker:
         self._lost_s += (1 - self._share) * reading.seconds
         if self.phase == "searching" and self._share > 0.75 and self.peak.chance_of_a_rise > 0.995:
             self.phase = "holding" if self._hold else "refining"
+            self.peak.rule_out_flat()
             self.home = self.peak.best()[:, 1]
         elif self.phase == "refining" or (self.phase == "holding" and self._share > 0.9):
             self.home, self._widths = self.peak.best()[:, 1], self.peak.widths
@@ -106,12 +113,20 @@ class Tracker:
             return self._next_flank()
         cost_s = move_s + self.peak.upset_cost_s
         if self.phase == "holding" and (self._lost_s > PATIENCE * cost_s or self._share < 0.6):
+            self._hasty_moves = self._hasty_moves + 1 if self._read_s < LONGEST_LOOK_S else 0
+            if self._visited:
+                self._visited = [*self._visited[-SEARCH_MOVES:], self._place]
             return self._step_to(self.peak.most_promising())
-        return None
+        return (
+            self._unread_flank()
+            if self.phase == "holding" and self._visited and self._read_s > CHECK_AFTER_S
+            else None
+        )
 
     def _next_guess(self) -> Floats | None:
         is_promising = self._share > 0.7 and self.peak.chance_of_a_rise > 0.5
-        if self._read_s < LONGEST_LOOK_S / 2 and (is_promising or self._exposure < LEAST_EXPOSURE):
+        look_s = LONGEST_LOOK_S if is_promising and self._crystals < ENOUGH_CRYSTALS else LONGEST_LOOK_S / 2
+        if self._read_s < look_s and (is_promising or self._exposure < LEAST_EXPOSURE):
             return None
         self._visited.append(self._place)
         moves = len(self._visited) - 1
@@ -145,17 +160,35 @@ class Tracker:
         length = float(np.linalg.norm(step / self.peak.widths))
         return np.asarray((self._place + step * max(least / max(length, 1e-9), 1)).clip(0, 1))
 
+    def _unread_flank(self) -> Floats | None:
+        """A fit to one flank alone may be sure and wrong. So both are read once after each search."""
+        best = self.peak.best()[:, 1]
+        for axis, step in enumerate(np.diag(self.peak.widths)):
+            for side in -1, 1:
+                flank = np.asarray((best + side * FLANK * step).clip(0, 1))
+                reach = max(side * (it - best)[axis] for it in self._visited)
+                if (way := side * (flank - best)[axis]) > LEAST_STEP * step[axis] and reach < way / 2:
+                    self._visited.append(flank)
+                    return flank
+        self._visited = []
+        return None
+
     def _may_be_a_dropout(self, reading: Reading) -> bool:
-        """A jet that stops for a moment must not be chased. One that is dim twice in a row has moved."""
-        share = DARK if self._dim_s else DIM
+        """A jet that stops for a moment must not be chased. One that is equally dim twice in a row has moved."""
         curve, count = (
             (RING, reading.ring) if reading.ring and self.peak.uses_ring else (YIELD, reading.crystals)
         )
-        limit = share * self.peak.expected(curve) * count.exposure
-        is_low = count.events < limit + (1 if self._dim_s else -2) * math.sqrt(limit)
-        self._dim_s += reading.seconds * is_low
+        expected, before = self.peak.expected(curve) * count.exposure, self._dim_rate * count.exposure
+        if self._dim_s and count.events < DARK * expected + math.sqrt(DARK * expected):
+            is_low = True
+        else:
+            has_moved = self._dim_s and abs(count.events - before) < 0.25 * before + math.sqrt(before)
+            is_low = not has_moved and count.events < DIM[curve] * expected - 2 * math.sqrt(
+                DIM[curve] * expected
+            )
+        self._dim_s, self._dim_rate = self._dim_s + reading.seconds * is_low, count.events / count.exposure
         return is_low
 
     def _has_come_back(self, reading: Reading) -> bool:
-        limit = DIM * self._usual * reading.crystals.exposure
+        limit = DIM[YIELD] * self._usual * reading.crystals.exposure
         return reading.crystals.events > limit + math.sqrt(limit)

@@ -137,7 +137,7 @@ function eventsOf({ result, headline, news, mark }, before) {
   };
   // A trial's verdict is on the setting that it tried, and not on its last move, which may have led back.
   if (headline.of_trial) {
-    change.label = mark.length > MARK_CHARS ? mark.slice(mark.indexOf(" ") + 1) : mark || "trial";
+    change.label = mark.length > MARK_CHARS ? mark.slice(mark.indexOf(" ") + 1) : mark || (result.cause.startsWith("try-tune-") ? "tune" : "trial");
     change.words = `${clockTime(result.began_unix_s)}, epoch ${result.epoch}: ${headline.title} ${headline.detail}`;
   }
   const steps = news.map((step) => ({ atS: step.unix_s, colour: TONES.mixed, symbol: "⚡", label: step.words, words: newsText(step) }));
