@@ -82,9 +82,7 @@ class Tracker:
                 return
             self._usual = self.peak.expected(YIELD)
             self._search()
-        elif self._hasty_moves > MOST_HASTY_MOVES * len(place):
-            self._search()
-        elif self.phase == "waiting" and (self._read_s > SEARCH_AGAIN_S or self._has_come_back(reading)):
+        elif self._is_search_due(reading):
             self._search()
         self._dim_s = 0.0
         self.peak.pass_time(min(passed_s, SEARCH_AGAIN_S), may_jump=self.phase == "holding")
@@ -189,6 +187,8 @@ class Tracker:
         self._dim_s, self._dim_rate = self._dim_s + reading.seconds * is_low, count.events / count.exposure
         return is_low
 
-    def _has_come_back(self, reading: Reading) -> bool:
+    def _is_search_due(self, reading: Reading) -> bool:
+        if self.phase != "waiting":
+            return self._hasty_moves > MOST_HASTY_MOVES * len(self._place)
         limit = DIM[YIELD] * self._usual * reading.crystals.exposure
-        return reading.crystals.events > limit + math.sqrt(limit)
+        return self._read_s > SEARCH_AGAIN_S or reading.crystals.events > limit + math.sqrt(limit)
