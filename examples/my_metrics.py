@@ -1,4 +1,4 @@
-"""Two metrics of one's own. Put this file beside the cluster file: docs/user-metrics.md has the rest."""
+"""Two metrics of one's own. Put this file beside the cluster file: docs/how-to/user-metrics.md has the rest."""
 
 
 def peak_photons(row, peaks):

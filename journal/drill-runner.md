@@ -40,7 +40,7 @@ that repair was over would end the drill sooner, and fail the count of copies.
 
 The nodes run their ordinary code on a `Host` whose disk and connections can fail. SQLite and etcd bypass it. A limit on
 file size, set from outside, makes their writes fail for real. Nothing equivalent drops their unsynced writes or cuts etcd's
-own sockets without privileges, so those two are approximated, as docs/drills.md says, and left to real machines.
+own sockets without privileges, so those two are approximated, as docs/how-to/drills.md says, and left to real machines.
 
 A rollback needs the disk as it was, and copying gigabytes would stall the node under test. Segments only grow, so the copy is
 a hard link and a length.

@@ -1,7 +1,7 @@
 # Where a frame's time goes between the lane and the reducer
 
 The targets for one 32-core machine are 4,000 frames/s at 2048 x 2048 and 50,000 at 256 x 256. Neither was reached in
-the work recorded here; docs/performance.md has the current figures. Two machines were used: a busy one with AVX-512,
+the work recorded here; docs/reference/performance.md has the current figures. Two machines were used: a busy one with AVX-512,
 where the same run varied by up to twofold, and a quiet one with AVX2, where a frame cost about twice as much.
 
 ## What helped

@@ -30,7 +30,7 @@ fell so low that a swing of 45% was called for the rest of the stay.
 
 We recorded every look of 200 to 2,000 changes on each of 23 cases, for the hit rate alone, with the likelihood under each kind of
 roughening kept apart. Any rule could then be tried at once. A random search fitted each family to all cases together, with the deadlines and
-false verdicts as constraints. The constants are rounded from several such searches. The figures in [docs/verdicts.md](../docs/verdicts.md) are from another seed.
+false verdicts as constraints. The constants are rounded from several such searches. The figures in [docs/reference/verdicts.md](../docs/reference/verdicts.md) are from another seed.
 
 | Rule | Median, 10% over 0.5 s | Late by 1.5 s: that jet; with 16% drift | False: slow; turns slow |
 |---|---|---|---|

@@ -9,7 +9,7 @@
 | Gain stage in a dataset of its own | Strong pixels kept 9% | 100% |
 | Open in SWMR mode; beam centre outside the chain | Refused | 4 of 4 indexed |
 
-**Cause.** The reader knew a few names in three groups. `adapters/files/fields.py` now finds fields in one way, and `scaling.py` and `companions.py` apply or refuse each. The table is in docs/files.md.
+**Cause.** The reader knew a few names in three groups. `adapters/files/fields.py` now finds fields in one way, and `scaling.py` and `companions.py` apply or refuse each. The table is in docs/how-to/files.md.
 
 **Found by going through the formats.** A geometry's `flag_*` and `max_adu` were compared with values that the file's scale had already changed. A CXI `mask` was ignored unless the
 geometry named it. So were an unapplied flat field or count-rate table, `data_dark`, `counts_per_joule`, NXdata's older `scaling_factor`, listed storage cells, imgCIF's `linearity`,

@@ -1,7 +1,7 @@
 # Integrating and merging live
 
 **State: built and tested on one small simulated beamline. It has not been reviewed, and not been run at scale.**
-The science has its own entries: integration.md and merging.md. The user's page is docs/quality.md.
+The science has its own entries: integration.md and merging.md. The user's page is docs/how-to/quality.md.
 
 ## The problem
 

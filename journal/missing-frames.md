@@ -54,7 +54,7 @@ rate, and a lane that has lost more than all its hits cannot hide more than its 
 | **It delivers well under its blanks alone**, by six deviations, counting only frames dealt in runs of up to three | Needs no moment of death, and covers a lane that is only slow |
 
 The first two rows are arithmetic. What a failing lane lost then counts like a loss in blocks. The figures are in
-[docs/verdicts.md](../docs/verdicts.md).
+[docs/reference/verdicts.md](../docs/reference/verdicts.md).
 
 To test it we added a case in which half the hits go missing *as* the lanes die. It found two faults that were older than
 the rule, and one of the rule's own:

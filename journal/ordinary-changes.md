@@ -33,7 +33,7 @@ The whole rule on another seed had 5.6% of twofold changes late where the record
 - **A smooth return that a longer look no longer shows is forgotten.** Waits in vain on 38% over 18 s went from 28% to 25%, which is within the noise. False verdicts rose by 0.1 point at most.
 - **One fear of a rough jet**, for every jet, in place of two. A first move from 30% to 50% over 3 s is called 15 times in 300, against 17. On 30% over 0.5 s, 38% of 150 twofold changes are later than 5 s, against 31%.
 - **Smooth returns from 1.2 s on are learnt**, not from 2.5 s. The final sweep found 12.8% false on a jet that sinks to half by 0.7 s. The old rule had the fault too (7 in 150, against 10).
-  Then 0 of 540 were false. The false shares in docs/verdicts.md are from before this change, which only adds waits.
+  Then 0 of 540 were false. The false shares in docs/reference/verdicts.md are from before this change, which only adds waits.
   Afterwards, still with fading, on seeds 904417 and 904418 with fewer looks: 99.8% of 450 twofold changes in 3 s, 97% of 225 of 1.5 times and 72% of 900 of 1.3 times in the stay, and 81% of 450 in 5 s on the drifting jet.
 - The shares added up to 5.25% with the tags. Yield alone and the tags now have 0.125% each.
 

@@ -43,7 +43,7 @@ when one outcome takes ten times as long as the other.
 We considered comparing the share that has succeeded by the same age in both epochs, which would not wait for failures at
 all. It holds only while indexing takes equally long in both, which a brown-out or a busier centre breaks. We did not build it.
 
-That table was made with the verdict rule of release 0.1.0. Today's times are in [docs/verdicts.md](../docs/verdicts.md).
+That table was made with the verdict rule of release 0.1.0. Today's times are in [docs/reference/verdicts.md](../docs/reference/verdicts.md).
 
 ## How credits shaped it
 

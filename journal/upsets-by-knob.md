@@ -24,7 +24,7 @@ With both mended, 0 of 602 were false, on a fresh seed.
 
 ## Before and after
 
-False verdicts with `upset_s = 1.2` declared, which is wrong for these jets. Seed 771203; 400 moves before, and 200 after, without the two mends above. docs/verdicts.md has the final figures.
+False verdicts with `upset_s = 1.2` declared, which is wrong for these jets. Seed 771203; 400 moves before, and 200 after, without the two mends above. docs/reference/verdicts.md has the final figures.
 
 | Jet | 0.4.0 | After |
 |---|---|---|

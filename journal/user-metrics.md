@@ -1,7 +1,7 @@
 # A metric of one's own
 
 A scientist wants the mean of their own function for each epoch. That function may be slow, may fail, and may be edited during the shift.
-None of that may reach the saving of frames or a verdict. [The manual](../docs/user-metrics.md) has the rules.
+None of that may reach the saving of frames or a verdict. [The manual](../docs/how-to/user-metrics.md) has the rules.
 
 ## Where it runs
 

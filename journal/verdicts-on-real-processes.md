@@ -10,7 +10,7 @@ of them late, and a round trip that was timed with probes. We wanted 300 changes
 `benchmarks/verdict_drill.py` pools drills, and notes for each late verdict what its epoch held at the deadline. That tells a
 late pipeline (few frames in) from an unlucky jet (all in, and a ratio well under two). Of 9 late changes in 360, one was the
 jet, which is about what virtual time predicts. Eight came at or just after 60% hits, on machines of 8 cores that also ran the
-simulator and fell seconds behind. The figures are in [docs/verdicts.md](../docs/verdicts.md).
+simulator and fell seconds behind. The figures are in [docs/reference/verdicts.md](../docs/reference/verdicts.md).
 
 One of those drills reported `better` for a halving, which we took for a wrong verdict. A rerun on four cores showed the same,
 and its record of moves showed why. The overload had delayed the drill's commands, each of which is retried on its own, so

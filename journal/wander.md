@@ -89,7 +89,7 @@ jet rough *and* slow stays open: a swing of 30% that lasts 3 s is a change for a
 getting under 5% takes a p99 of about 4 s.
 
 An epoch's own intervals have no deadline, so they give the rough jet as much weight as the old one for good. That took their
-coverage on the slow jet from 84% to the figure in [docs/verdicts.md](../docs/verdicts.md).
+coverage on the slow jet from 84% to the figure in [docs/reference/verdicts.md](../docs/reference/verdicts.md).
 
 Not built: the end of the old epoch says where a continuous wander starts in the new one. Used only in the alternative, that
 could not add false verdicts, and on paper it halves them on the slow jet. But it would meet the deadline only where the

@@ -9,7 +9,7 @@ DOCS = Path(__file__).parents[1] / "docs"
 
 def test_every_link_between_pages_leads_somewhere():
     broken = []
-    for source in [DOCS.parent / "README.md", *DOCS.glob("*.md")]:
+    for source in [DOCS.parent / "README.md", *DOCS.rglob("*.md")]:
         for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", source.read_text()):
             target = source.parent / path if path else source
             titles = (
@@ -24,7 +24,7 @@ def test_every_link_between_pages_leads_somewhere():
 
 
 def test_the_manual_names_every_expected_failure_and_only_tests_that_exist():
-    manual = "".join(page.read_text() for page in DOCS.glob("*.md"))
+    manual = "".join(page.read_text() for page in DOCS.rglob("*.md"))
     named = set(re.findall(r"`(\w+/\w+::\w+)`", manual))
     tests, expected_failures = set(), set()
     for path in Path(__file__).parent.glob("*/test_*.py"):

@@ -13,7 +13,7 @@ changes that are mostly twofold. Limits come from a search that favours no size.
 
 We recorded every look of 17 cases for the hit rate alone, with each kind of upset and roughening kept apart, and
 searched for the weights offline. The weight of an upset that holds for 2 s came out large, because it also covers the
-first swing of a slow, rough jet. The figures in docs/verdicts.md are from another seed.
+first swing of a slow, rough jet. The figures in docs/reference/verdicts.md are from another seed.
 
 **Test.** `tests/verdicts/test_upsets.py`. The flickering case on real processes gave 0 of 70.
 

@@ -1,4 +1,4 @@
-"""The example of docs/user-metrics.md on a simulated beamline, through every interface."""
+"""The example of docs/how-to/user-metrics.md on a simulated beamline, through every interface."""
 
 import asyncio
 import re
@@ -24,7 +24,7 @@ from beamloop.sim.site import Secrets, scenario_nodes, write_site
 from beamloop.sim.stage import staged
 
 ROOT = Path(__file__).parents[2]
-GUIDE = (ROOT / "docs/user-metrics.md").read_text()
+GUIDE = (ROOT / "docs/how-to/user-metrics.md").read_text()
 TABLES = re.search(r"```toml\n(.*?)```", GUIDE, re.DOTALL)[1]
 
 

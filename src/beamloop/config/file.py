@@ -32,7 +32,7 @@ def read_cluster(path: Path) -> Cluster:
     except UnicodeDecodeError as error:
         raise InputError(f"{path} is not UTF-8 text ({error}). Save it as UTF-8.") from None
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise InputError(f"{path}: {error}. docs/operating.md lists the keys.") from None
+        raise InputError(f"{path}: {error}. docs/how-to/operating.md lists the keys.") from None
     for role, least in _NEEDED.items():
         if (count := len(cluster.nodes(role))) < least:
             raise InputError(
@@ -41,7 +41,7 @@ def read_cluster(path: Path) -> Cluster:
     if (count := len(cluster.nodes("metric"))) > 1 or (cluster.metrics and not count):
         raise InputError(
             f'{path} has {count} nodes with role = "metric", and [metrics] needs exactly one, at the hutch. '
-            "docs/user-metrics.md has an example."
+            "docs/how-to/user-metrics.md has an example."
         )
     return cluster
 

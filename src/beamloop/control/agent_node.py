@@ -45,7 +45,7 @@ RATE_POLL_S = 1.0
 READ_AHEAD_EVERY_S = 10.0
 OTHER_PAST = (
     "witness: {} changes to the epoch map are of another past, as when the hutch was put back from a backup. They "
-    "and the runs that they began are kept, but are in no result. See docs/experiments.md."
+    "and the runs that they began are kept, but are in no result. See docs/how-to/experiments.md."
 )
 
 

@@ -18,7 +18,7 @@ EDGE_THREADS = 8  # For a node with a machine of its own.
 
 _HEAD = """\
 # One file for both sites. Copy this folder to every machine as `beamloop init` said, and run `beamloop up` there.
-# Paths are relative to this file. docs/operating.md lists every key.
+# Paths are relative to this file. docs/how-to/operating.md lists every key.
 credentials = "credentials"
 data = "data"
 
@@ -33,9 +33,9 @@ rate_hz = {rate_hz}
 
 [instrument]
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
-{standby}# counter_lag_s = 0.25    # How old its count may be. A DECTRIS gateway needs this: see docs/dectris.md.
+{standby}# counter_lag_s = 0.25    # How old its count may be. A DECTRIS gateway needs this: see docs/how-to/dectris.md.
 
-# A knob that a scientist may steer. docs/steering.md has the choices.
+# A knob that a scientist may steer. docs/how-to/steering.md has the choices.
 # [instrument.knobs.distance_mm]
 # limits = [80.0, 300.0]
 # upset_s = 1.2           # The longest that a move upsets the jet. Without it, the first verdicts wait longer.

@@ -1,4 +1,4 @@
-"""What a lane and an edge node say to each other, on the node's second port. docs/sender.md describes it."""
+"""What a lane and an edge node say to each other, on the node's second port. docs/how-to/sender.md describes it."""
 
 import math
 from typing import Annotated, Literal, NamedTuple

@@ -7,7 +7,7 @@ import msgspec
 from beamloop.model.exclusions import LeaveOut
 from beamloop.model.indexing import Reindex
 
-# Programs decide by these codes, never by the sentences beside them. docs/steering.md says what each one means.
+# Programs decide by these codes, never by the sentences beside them. docs/how-to/steering.md says what each one means.
 RejectionCode = Literal[
     "invalid",
     "id_reused",

@@ -2,7 +2,7 @@
 end.
 
 A batch is a header, its table (rows, then details) and its pixels. Each has its own checksum, so the table
-can be read, kept and trusted without the pixels. docs/storage.md gives the layout.
+can be read, kept and trusted without the pixels. docs/reference/storage.md gives the layout.
 """
 
 import struct

@@ -112,7 +112,7 @@ class Endorser:
         if lasting and self._host.now() < self._refused_at + ALARM_FOR_S:
             return [
                 "witness: The compute centre keeps sending batches that are malformed, or that the hutch has not "
-                "signed. They are turned away. docs/control-store.md says when they may be trusted."
+                "signed. They are turned away. docs/reference/control-store.md says when they may be trusted."
             ]
         return []
 
