@@ -38,3 +38,29 @@ The RunEngine's `state_hook` fires before the cleanup. Bluesky does not tell a d
 `verdicts.follow(engine)` would have left every existing script wrong. So `Knob.set` finds the engine among its callers, and wraps
 the hook until the plan ends. A plan that fails with an exception changes no state before its cleanup. Its move runs on
 meanwhile, as that of any Bluesky motor does.
+
+## When a lag begins
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Knob | Its lag runs from |
+|---|---|
+| One that a command names | The first rest after the order, or after `confirm` |
+| A motor record | The last change that its monitors or a reading showed, or the end of a second without a reading |
+| A gateway's knob whose stamp or readback changed | The next rest of all the gateway's knobs |
+| All of a gateway's knobs, after its restart, or if one moved while the agent was replaced | The same |
+
+## Bluesky's moves and stops
+
+Moved from the manual, as it stood before release 0.5.0.
+
+There is one for each knob with limits. A move is a steering command: it is logged, checked and opens an epoch. It is done
+when the new steady epoch has begun, and fails with the reason if it is rejected or the motor stalls. Knobs that are moved
+together move one after the other. Pausing or aborting a plan stops the move that is under way, and those that wait are
+never sent. Nor are they if an earlier one fails, or if the plan stops only that one: they then fail. A plan that is resumed makes its moves again. A new target for a knob stops that knob's earlier move,
+which then counts as done. Other motors run on, unless the instrument's gateway lacks `stop_knobs`. Then a stop halts all motors, and a new target waits for the earlier move to end.
+
+An aborted move is stopped before the plan's cleanup. For that, the knobs wrap the RunEngine's `state_hook` from a plan's first move to its end. Your own hook is still called.
+
+A knob's position is its readback during a move, and after a stop it is where the motor came to rest. Reading it waits up to 30 s for an answer.
+A move that follows within 1 s, as a relative one does, fails if that position turns out to be outdated.

@@ -84,3 +84,37 @@ or tokens off.
 - One question from the dashboard ended the ledger's process, through a signature that had changed under it. A viewer's
   GET reaches the ledger, so a system test now asks every question about open, closed, transition and absent epochs, with
   the largest numbers allowed.
+
+## What the client issues a command against
+
+Moved from the manual, as it stood before release 0.5.0.
+
+`steer` draws the command's id, names the previous command in `after`, and retries for `timeout_s` (10 s) under the same
+id. However short that is, one whole try is made, which takes up to 8 s at an address that hangs. If the reply is still `unknown`, call `retry()`: a new command is rejected if the last one never arrived.
+A command with the `id=` of an earlier one, from any process, is issued against that one's epoch, and so gets its reply.
+
+| Command | Is issued against, unless you pass `epoch=` |
+|---|---|
+| A move, or a trial | The newest steady epoch that `current`, `watch`, `follow`, `wait_for_verdict` or a trial has returned to you. Only this client's own commands, and after them a restart of the detector, advance it. So it is rejected if somebody else has moved since you looked: call `current()` to look again |
+| `confirm` | The request that this client made or returned to you, so it is rejected if another has taken its place |
+| `stop`, `reindex`, `accept` | The newest epoch. That does not count as having seen it |
+
+A client that has returned no result yet takes the present one. If another experiment has begun at the same address, the
+client follows it, and a move is rejected until it has looked.
+
+A stop needs no result and no ledger, goes to all addresses at once, and may come from another thread. It first withdraws
+this client's undecided commands, and a trial that has not begun. The client never sends those again, even if the stop's reply is `unknown`; `retry()` then goes on
+with the stop, and so does `wait_for_move`. Without `epoch=` or `id=`, it is sent again if it is rejected as outdated.
+It also holds against other clients' moves and trials that are on their way. If the API has just held up a question for over 1 s,
+a stop from that time holds against the next move too. So does any since the client's last move, if no API can count them. The move is then rejected, and can be sent anew.
+
+There are about 20 events a second, all of the current epoch. A version is sent twice only when it turns stale. While
+there is no news, a comment comes every 0.25 s. A process that has lost the control store ends its
+streams once they are stale, so that viewers try another. A reader that falls behind skips results. While a trial runs, and in the epoch that it leaves,
+`headline` is the trial's and has `of_trial`. `clock` is the server's
+monotonic time of sending: its differences tell how long an event lay in buffers. The wait for the first event
+counts in every later age, so open a stream again if it was slow to open. If you allow for the drift of clocks, add twice that allowance to each age, and open the stream again once it has reached 20 ms. The Python client and the dashboard do.
+
+A request from a page of another origin is refused, a command must be `application/json`, and the dashboard cannot be
+framed. The dashboard asks for a token and keeps it in that tab only. Each command is logged by the API process and the
+agent, with the sender's address and the name in `by`. A token is shared, so that name is the sender's own claim.

@@ -77,3 +77,20 @@ Pixels that wait at the edge are safe, and the processor was needed for frames, 
 
 Cutting a batch into slices for the link. Capping a batch at 2 MiB of pixels costs nothing, since one sync covers many
 batches, and needs no second way to read.
+
+## Peak lists through a brown-out
+
+Moved from the manual, as it stood before release 0.5.0.
+
+`python -m benchmarks.brown_out` times every peak list while the link, 40 ms long and full of pixels, runs at a third for
+20 s. Three runs each, on 22 Zen 5 cores or, for the last, on 16 of a busy machine, with every epoch ending `final`:
+
+| Options | To the broker and back, p99 of each run (target 150 ms) | Link used (85%) | Slots busy while hits were shed (90%) |
+|---|---|---|---|
+| `--expensive` | 93, 94, 111 ms | 92 to 98% | 99% |
+| None: 60% hits | 119, 131, 104 ms | 90 to 94% | 96%, in the one run with a backlog |
+| `--hit-prob 0.3 --mbit-s 819` | 108, 145, 125 ms | 92 to 94% | No backlog |
+
+The median is 63 to 67 ms. The slow trips, of up to 271 ms, come as the link slows, behind pixels that were already on their way. The wait for
+a slot comes on top: with slots to spare the p99 is then 141 to 160 ms, and without, the median wait is up to 185 ms. A hit that no verdict waits for may wait
+seconds.

@@ -63,3 +63,47 @@ sockets are real; the indexer sleeps.
 A broker pays by the packet. Dealing in strictly even shares sent one hit a packet, and took 0.28 of a core for 2,000 hits a
 second. Giving a many-slot worker up to eight at once gave the first row, at 2,600 a broker, though on quieter cores. Slow
 hits end one by one, so their answers cannot share packets.
+
+## Time limits, scheduling and plug-ins
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Reason for a failure | Meaning |
+|---|---|
+| `NO_LATTICE` | The indexer ran to its end and found nothing |
+| `OTHER_LATTICE` | The same, but the peaks lie on a lattice of some other cell. The built-in indexer examines one failure in eight for this, which feeds the `second_cell` warning |
+| `HUNG`, `CRASHED` | Three tries each ran past their time limit or killed the indexer. Retries go to other workers, if there are any. With several brokers, a crash is tried again at a second, and so is a hang at a broker whose workers have stopped answering |
+
+A try's time limit is the longest of `timeout_s`, 40 times what a hit usually costs on that worker, and twice the slowest hit that it has lately
+finished. Time spent starting a plug-in, and tries during which the worker was paused, do not count. Until a worker has finished any hit, the limit is three times `timeout_s`. A hit's last try gets three times the limit. So with a quick
+indexer, a hit that hangs fails after 60 to 100 s. With one that takes 4 s a hit, that takes up to 13 minutes, or twice that if a second broker tries it too. Raise `timeout_s` if an honest hit may take over a minute while the others are quick.
+
+The slots of the built-in indexer are threads, and a part of each hit holds Python's lock. So on a large machine run
+several workers of about four slots. A plug-in has a process for each slot.
+
+| Situation | What happens |
+|---|---|
+| A broker is lost, or starts late | Its workers spread over the others, and return within 10 s of its answering again |
+| A new epoch arrives behind backfill | Each priority has credit of its own, and goes first at the broker and at the worker |
+| Every slot holds slow backfill | If urgent hits would wait over 0.2 s, the newest tries are stopped, and done again later. A hit is stopped only once, and none is if a plug-in takes longer to start than a hit takes |
+| A hit is overdue (4 times the usual cost, plus 0.3 s) | A second worker gets it too, and the first answer counts |
+| A machine is over 4 times slower than the rest | It gets nothing that a verdict waits for |
+| A try runs 8 times the usual cost | It goes on, but no longer takes up a slot |
+| The ledger's core is full | It gives out fewer hits, down to 1,000 a second, so that results stay fresh. The gauge `hits_allowed_hz` then falls from 60,000 |
+| An edge node is silent | Shed hits are fetched from the other copy after 0.15 s. Those with no copy in reach wait |
+| Hits cannot be done, for want of their peaks or their indexer | After two attempts they get only room that no other hit wants. One goes first every 2 s, and more as soon as those succeed |
+
+It runs in a child of the worker, in the cluster file's folder, and stays alive between hits. It is entered again when
+the cell changes. What it prints goes to the worker's log. An exception or a crash costs that try, and the child is
+replaced. The time that it takes to start counts against no hit. If it cannot start, or not within 10 minutes, the
+worker ends with the reason, and no hit is marked as failed. If it only refuses the cell of some sample, that sample's hits wait with the
+alarm `indexing`, and the cell is offered again every 30 s. beamloop works out the
+resolution from the bases, so it means the same for every indexer.
+
+`indexamajig` must be on the workers' `PATH`, built with ZeroMQ and MessagePack, and beamloop needs its `dectris` extra
+for ZeroMQ. Each slot keeps one `indexamajig` running, and sends it peaks on a flat virtual detector that reaches at
+least 63 degrees from the beam. A plug-in is sent no pixels.
+
+It was run against the real program, CrystFEL at commit 80f24855 with xgandalf, both alone and inside a running
+cluster. Those tests skip where `indexamajig` is not installed. That version passes on a result only about every half
+second, so a slot answers at most two hits a second: with a quick method, give a worker several slots for each core.

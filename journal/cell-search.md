@@ -35,3 +35,27 @@ after the correction. With the centre 10 pixels and the distance 2% off, 51 of 5
 - The same labelling bias is why a strain under 0.7% counts as symmetry, [unless nearly every crystal shows it](bugs/7-nearly-symmetric-cells.md). Otherwise a lattice within about 0.5% or 0.3 degrees of a higher one is reported as the higher one.
 - A lattice is not a space group: tetragonal P says nothing about screw axes or the Laue class.
 - Edges from 10 to 420 angstrom are sought. Those over 200 were not in the benchmark.
+
+## When a cell is offered
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Warning | Meaning | On offer |
+|---|---|---|
+| `distance or cell` | The edges come out over 0.5% off, and a wrong distance would do the same. Few hits, or peaks only at small angles, cannot tell which | Nothing |
+| `cell` | The edges are over 1% off and the distance is not the cause. Or the given cell indexes under a tenth of the hits, and another over twice as many | In the second case, that cell |
+
+| Until a cell is accepted | |
+|---|---|
+| Verdicts | Are on hit rate: "More hits; no yield without a cell". `steer --wait` and `wait_for_verdict` wait for that. Trials are refused |
+| Yield, indexing rate, resolution, the best setting | Are absent, not zero |
+| Hits | Are saved, archived and exported as always, without lattices. They count as shed, and raise no alarm |
+| Epochs | Become `final` once every frame is included or missing |
+
+Accepting the cell indexes the sample's earlier epochs too. Peaks without a lattice get no cell. What is found is a Bravais lattice with edges of 10 to 420 Å, and not a space
+group. A lattice within about 0.5% or 0.3° of a higher symmetry is given as the higher one, unless 25 or more crystals in varied orientations nearly all show the difference.
+Sharp peaks to 2 Å show 0.25% or 0.2° (`science/nearly_symmetric_cells::an_asymmetry_that_no_single_crystal_shows_is_kept`). With two forms the commoner is offered: to use the other, save it and
+run `beamloop reindex --cell FILE`.
+
+No cell is offered unless it indexes two fifths of the hits that show a lattice, or all forms together two thirds. So a long edge that is always near the beam,
+as in plates on a chip, may give no cell while the hits have few and rough peaks. Give the cell of such a sample, or tilt the chip.

@@ -98,3 +98,35 @@ that machine at a load of about 70. Periods of 15 s with and without a viewer as
 | The same of the centre's | 0.26, 0.23, 0.29 | 0.24, 0.22, 0.28 |
 
 The first answer took 6 s. With the cores that busy, later ones were up to 23 s old.
+
+## The rules of the prediction
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| `predicted.outlook` | Meaning |
+|---|---|
+| `enough` | Every shell has reached both targets |
+| `rising` | It takes about `crystals_needed` in all, with the detector where it is now. That is null, and no time is given, while it would be over three times the crystals so far and a preferred orientation could double it |
+| `levelled_off` | Some shell would take over 30 times the crystals that evenly spread orientations need, so no time is given. The crystals have a preferred orientation, and the support must be tilted; or a mask hides reflections of the first shell |
+| `out_of_reach` | Some shell that is not full lies beyond the crystals' resolution, or beyond the detector's edge at its present distance |
+| `unknown` | It is not enough, and the prediction has under ten crystals from where the detector now stands. No time is given |
+
+`target_indexed` is the number of indexed frames, of all tags, at which the aim is met. `beam_time_needed_s` is what the
+summary gives for that target, so hits that are still shed count as already taken, at the indexing rate of the hutch's sample if the centre has few outcomes. It assumes the latest rate of indexed frames: that of the last 10 s, or of up to five minutes while the rate holds steady. Its interval is that of this rate only, and it is null while the rate may be zero.
+The time under the dashboard's coverage is the same sum for a number of frames that you choose.
+
+| Matter | Rule |
+|---|---|
+| Crystals | Every lattice of the outcome that counts, once. The hutch's sample and transitions are left out |
+| Resolution | Each crystal to its own limit |
+| Width | The distance from the sphere that holds 95% of a crystal's indexed peaks, as the median of about a hundred crystals |
+| Detector | The panels and bad regions of the epoch's geometry, at the epoch's distance. Mask files are not used |
+| Photon energy | That of a frame at most 8,192 frames or one second earlier |
+| Over 60,000 indexed frames | A fair sample of 30,000 to 60,000, and fewer if they are spread thinly over hours. `crystals_used` says how many. The figures are scaled up from it, but a completeness that has levelled off hardly is |
+| A cell over about 80 times the resolution | A regular sample of its reflections |
+
+### Where it runs, and what happens when something fails
+
+Nothing is done unless somebody has asked within 10 s. The active ledger then reads the crystals from the edge nodes, and any
+broker fetches them and predicts in a child process. That needs no archive and no setting. The child takes up to 600 MB, and only the
+processor time that others leave, so predictions are slow while workers fill the broker's machine.

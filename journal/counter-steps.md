@@ -49,3 +49,41 @@ frames are being saved a reading gets no more than time allows. Only those frame
 | **Doubt them only while frames are being saved** | None of 24, and no transition. At 1.5 times, with lanes 1 s behind, the watermark trails by 1 s until the rate is known |
 
 **What is left.** A creep is believed while no frame is saved, as between two trains, or if it gains under a tenth. A glitch within one block is believed, or within 0.25 s of frames if it comes with a burst. So is one of up to 2 s that falls on a successor's first reading.
+
+## The thresholds for steps and leaps
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Frames under a run that has not begun, or ahead of the counter, are saved like any others. A ledger keeps up to 64 MiB of their
+records in memory, and reads the rest again from the edge nodes if the epoch map reaches them. They then count. Meanwhile it goes on with
+all other frames. If they are over 10 s ahead of a counter that was just read, or lie behind it in no epoch, its alarm `identity` names their lane.
+
+The counter **leaps** if it rises by more than 131,072, and by ten minutes of frames more than the time since its last reading allows.
+At most an hour of that time counts. An agent that takes over counts it from the last frame's clock time, and at an experiment's first start it is zero. If the new reading lasts for 0.65 s, the gap becomes a transition whose result has `leap` set.
+Its `captured` includes the numbers that were left out, and they are listed as missing, in ranges. It has no windows, and costs the same
+whatever its size. Frames that arrive for it are counted and indexed. A smaller step is taken for missing frames.
+
+A steady epoch grows only as far as elapsed time or a saved frame allows. A reading may be ahead of them by 0.25 s of frames, but by at least 16 and at most 1,024,
+and by any frames that it reports as late. A larger step waits for the edge nodes:
+
+| They save | Then |
+|---|---|
+| Frames that have made the step too, as in a pulse train | It is believed once they are within 0.25 s of frames of the counter |
+| Frames that have not, at least one every 0.65 s | The count goes only as far as they do. Results are as old as the last reading that they have reached, and beyond 2 s the agent has an alarm |
+| Nothing for 0.65 s | Unless time catches up with it within 2 s, its unsaved part gets a transition like a leap. That lasts until a frame from beyond the step is saved, or the counter has rested for 2 s |
+
+If the counter then falls back, it goes on under numbers that have their epoch already. Until it has caught up
+or the detector is armed again, results are stale, the epoch has the warning `counter`, and every move is rejected.
+
+## When the image counter's PV is believed
+
+Moved from the manual, as it stood before release 0.5.0.
+
+`counter_pv` names a PV that counts the images of the present acquisition from 0, and `counter_ioc` its IOC. `counter` is still needed: it tells
+one acquisition from the next, and passes the run to the lanes. `captured` is the greater of the two counts, so frames
+that never reached the gateway show as missing. `counter_lag_s` is required, and must cover the PV's update period. The PV is believed only from a moment at which the gateway got a punctual image of
+the series, and only while it is too high to be the count of a new one: above twice what `rate_hz` gives in `counter_lag_s` and the time since its last reading. Otherwise, as in a shorter series, the gateway's count stands. While the PV cannot be read, results are stale, and frames are still saved.
+
+A counter of your own may leave `captured` at `first_frame`, and all counting to the PV. The PV is then believed once it shows 0 or changes,
+or once a frame of the series is saved. Set `ended`, and wait `counter_lag_s` before the PV is reset. If the last count of a series was not read, its run ends
+with a transition, which takes the remaining frames and has no `fraction`.

@@ -100,3 +100,38 @@ entry remembers only its winning record. And an outcome that lost both copies st
 show it. Keeping every origin in the entry would cost memory for each frame of every shift, for an event that should
 never happen. Counting again from nothing would forget which frames were lost. So the ledger reads the logs once more in
 the background, and changes only the entries concerned.
+
+## Counts and losses, exactly
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Field | Meaning |
+|---|---|
+| `coverage.captured` | Frames that belong to the epoch for good, by the detector's own counter. While the epoch is open this trails the counter by the instrument's declared lags |
+| `edge.coverage.included` | Frames counted |
+| `edge.missing` | Frames not included whose resend window, and one more second, has passed, which no gateway holds and no edge node has saved. One that turns up later is still added |
+| `edge.hits` | Included frames that were stored as hits, less disputed numbers and those whose peaks are only ice, salt or a streak. A frame that was taken for ice or salt is indexed too, and is a hit once any version finds a lattice in it. Such hits are in the yield, but not in the hit rate |
+| `edge.pixels` | The hits, by the copies of their pixels: `two`; `one`, while a full network holds up the second; `pending`, while only the row is saved and the sender may still hold them; and `lost`. An epoch with `one` calls none `lost` yet. Only those with `two` count for "Have we enough?", and all enter rates and verdicts |
+| `edge.disputed` | Included numbers under which different frames arrived: their times differ, or both are hits without hot pixels, reduced with the epoch's settings and photon energy, and have different numbers of peaks. They are neither hits nor blanks. Each new one may lower `hits`, `hits_refined` and `indexed` by one |
+| `remote.hits_refined` | Hits with an outcome. `indexed` of them have a lattice |
+| `remote.hits_pending`, `hits_shed` | Hits on their way through the indexers, and hits left for backfill. With `hits_refined` they add up to `edge.hits` |
+| `remote.coverage.included` | The frames that the remote estimates rest on: in each 50 ms slice, the blanks and answered hits up to its last answered hit, in the order of sampling. All of them count once every hit in the slice is answered, and no frame is still awaited |
+
+Both coverages are functions of the stored records that no further record can lower, so they also hold when the control
+store and every ledger lose their disks together. That a frame is no longer awaited is the one fact that no frame's record
+holds. The ledger saves it on two edge nodes before it shows it, so frames turn `missing` only while the edge can save.
+It first asks the edge nodes what they hold. All but one must answer, or all but one rack or machine that has been silent for 10 s. It must have counted every frame that they name, which for a
+dead node's share takes until repair has copied it. With more silent, nothing turns `missing` until they return or are retired.
+
+`remote.age_s` is the age of the centre's yield, indexing rate and resolution: the time since the capture of the oldest hit that is newer
+than every answered one, to within a slice. If no such hit waits, it equals the edge's age. Over 5 s, `remote.stale` is set,
+and the terminal says CENTRE SILENT, or YIELD IS STALE if the hutch's sample stands still too. That happens when the link or the workers are down, and with an indexer that takes longer than that.
+Both fields age on their way and in the Python client, as the edge's do.
+
+The first two rows are judged over the whole epoch and, while it is open, over its last four seconds too.
+
+When every edge node has answered twice, 4 s apart, without a batch that was counted, and the archive is not known to hold
+it, its frames are **lost**. They stay in `included`, since coverage never falls. The epoch gets a `lost` warning, and its
+list of lost frames names each one. A lost hit that had no outcome ends as a failure with the reason `lost`, and stays out of
+the verdicts. If the records come back, all of this is undone. The ledger then reads the edge logs once more: a frame that
+was also saved in another batch is no longer lost (unless it was a hit, and only a blank is left), and a hit whose outcome is gone is indexed again.

@@ -69,3 +69,47 @@ before its trigger, and may pause within a run. So the agent adds a pair of fram
 The timeline's bands and labels come from the list of epochs that the page holds anyway. Its dots come from at most about 400
 pages of windows, whatever the span. Labels first carried ▲ and ▼, but slanted triangles could not be told apart in a screenshot,
 so they carry the word.
+
+## The parts of the page, and its replies
+
+Moved from the manual, as it stood before release 0.5.0.
+
+The line in italics under the headline is the quick statement: the yield has changed, but that may not last. Then come how sure the
+verdict is and on how many frames, indexed frames a second now and over the stay, and whether waiting can help. A line such as "⚡ yield halved at 14:02:10, and nothing was moved" is news
+of the jet, and no verdict on your move.
+
+**Is it fresh?** The top right corner gives the age. Beyond 1 s, or without a connection, a striped red banner says STALE or
+DISCONNECTED and the results turn grey. They are then true of the past, but say nothing of now. A single part, such as the
+table of epochs, turns grey when it has not been refreshed for 3 s. YIELD STALE means that
+frames are counted but no hit is being indexed, so only the hit rate is fresh. CENTRE SILENT means that the link or the compute
+centre is down. Yield is then still live, from a sample that is indexed at the hutch. The line under the metrics
+says where the verdict's hits were indexed, and (h) marks the hutch's figures in the table of epochs.
+
+| Part | Shows |
+|---|---|
+| Hit rate and yield | Any part of the shift, by the clock: drag across it, or use its buttons. Each change is named by knob, value and verdict; where there are too many, point at one. Dots are single seconds, or samples of 16 s in a span over 15 minutes. Bands are each epoch's interval, and grey is time without a steady setting |
+| Epochs | Every setting so far, with when it began. The arrow keys lead from row to row. ★ marks the best for the current sample: the highest yield that is certain, among the settings that no other beats. **Use** puts that setting in the steering form |
+| Compare | A verdict between any two epochs. Its factor rests on the seconds nearest to the moves, so it need not be the ratio of the two epochs' values |
+| Yield against each knob | Filled points are comparable: the other knobs were as they are now |
+| Live view | Why nothing hits, in words; the newest frame, a mean image, the solvent ring, and what other thresholds would find |
+| Diffraction | For any epoch: the latest hit with its peaks (○) and predicted spots (□), the virtual powder pattern, peakogram, radial profile and unit cell |
+| Nodes | Which answer, their alarms, the link, the archive's backlog, and when the edge disks will be full |
+
+Under the coverage is the beam time still needed for 100,000 indexed frames, whatever their completeness. For another target, add `?target=20000` to
+the page's address. The page needs no internet. Clock times are in the time zone of the machine that shows them.
+If another experiment begins at the same address, the page loads itself again.
+
+### Steering
+
+Type new values, or steps such as `+=2` and `-=2`, and press **Move**. Write decimals with a point. If any field cannot be
+read, nothing is sent. You may type the next value while your own move is under way. **Go back to the best setting** fills in
+every motor, or else the knobs that a person sets; nothing moves until you press Move. Beside each field is where that knob is, also while it moves. **Stop**, at the
+top right, halts the motors, and withdraws what you have sent that has no answer yet. It works however many tabs are open.
+ Give your name above the form, so that colleagues can see who moved.
+
+| Reply | Meaning |
+|---|---|
+| Accepted | It is carried out at most once. The same line then says whether it has settled or failed, or that Stop came too late |
+
+| Rejected | Nothing moved. The reason follows: a limit, a move still under way, or somebody else's change since you began to type, with who moved what. After such a change Move rests for 2 s: look, and press it again if you still want it |
+| No answer yet | It may have moved. The page keeps asking, and it cannot move twice. Stop, a reload or 30 s without an answer withdraws it if it has not been accepted, and the page says which it was |

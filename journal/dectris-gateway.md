@@ -190,3 +190,70 @@ gateway now watches its sockets' events, and redials after a disconnection that 
 
 Sorting a backlog by series number put the series after a detector's reboot before the old ones. A test had been changed
 to rising numbers, which hid it. A number that falls within one socket now marks a reboot, and the test has its old order.
+
+## Failures and odd streams, case by case
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Option | Default | Meaning |
+|---|---|---|
+| `--receivers N` | one for each edge node, or for each 500 Hz of `rate_hz` up to 16, if that is more | Sockets. The detector deals its images out among them, and each is a lane with a reducer of its own |
+| `--cores N` | all that it may run on | The cores that the receivers share for expanding and reducing. Each has one thread at least |
+
+All gateways take images. One serves the counter. The others report to it, and learn each series' run and saturation
+from it, so it does not matter who receives `start`. They keep a copy of what it knows, and one with an address takes over.
+
+Each arming becomes one run, whichever gateways see it, and `image_id` is the frame number. It is counted from image 0, so
+images from before the gateway joined are listed as missing. `saturation_value` comes from `start`.
+Everything else comes from the geometry file, the photon energy included: to change that, steer a geometry or a knob `photon_ev`. Pixels over `saturation_value`, or at the type's two highest values, are masked.
+
+The gateway expands and reduces each image itself, and sends only its record to the edge nodes. So its machine needs the cores
+(figures). With four or more, the receivers run in worker processes, which the gateway starts and stops.
+Above about 80 images a second for each receiver, an image waits up to 12 ms for others to be saved with.
+For the first seconds, until a receiver has the edge nodes' reducer, it sends them the chunks as they came.
+
+| Failure | Result |
+|---|---|
+| An edge node fails | Nothing is lost: the gateway sends its images to another |
+| No two edge nodes can save, or a series has no run | The gateway fills its buffer with any number of series, then stops reading, and the detector's own buffer fills. Images are lost only if that overflows. Results are stale |
+| Images come faster than they can be saved, or the edge's disks have room only for rows | The buffer fills, while results stay fresh. Then images wait in the detector, and results are stale. Once the gateway has fallen 10 s further behind, it reads on and drops the pixels of counted frames, or else whole images, with an alarm, and results are fresh again. It drops none in an outage, or while it stops |
+| The gateway is stopped | It catches up with the stream, hangs up, and saves its buffer: see below |
+| One of its workers is killed | What that one held, and what the detector had queued for it, is lost. The others carry on, and it is started again |
+| The gateway or its machine dies | Its buffer is lost. Restarted with the same data folder, it carries on the same run |
+| The gateway that serves the counter dies, pauses or is cut off | A standby carries on the same run within a second, or within two if only the agent is cut off. A series that is armed in the next 5 s is counted after a delay. Without a standby, results are stale and further gateways stop reading |
+
+The detector queues messages for each socket, by ZeroMQ's default up to 1,000, and **drops that queue when the socket hangs up**.
+So a gateway that is stopped first reads on until its sockets are empty or their images are punctual. Only then do all its sockets hang up,
+so that the detector turns to another gateway or keeps its images. `beamloop up` stops the gateway before the nodes. On several
+machines, stop those with a gateway first.
+
+| When it is stopped | It takes | Lost |
+|---|---|---|
+| It is keeping up | Under a second | Images that are on their way at the instant of hanging up |
+| It is behind, and catches up within 60 s | That long, and the time to save its buffer: 120 s at most | The same |
+| It is still behind after 60 s | Up to 120 s | All that the detector has queued for it, and what is unsaved at the end. It logs an error |
+| Nothing is saved for 10 s, or it is killed or signalled again | No longer | That queue and its whole buffer |
+
+Images are punctual if they come within 0.1 s of the end of their exposure, or of `stream_delay_s`. Undated ones never are. To lose nothing, end the series first.
+
+Images that a gateway still holds are not missing, however long it holds them, unless it has been silent for ten minutes. Its
+images, and any that are lost later, are listed as missing only then. If it is a standby or serves the counter, a closed port ends that wait after 5 s.
+Lost images stay in the captured count, and are listed as missing. The one exception is a series'
+very last images.
+
+### When the stream misbehaves
+
+| Case | Result |
+|---|---|
+| `start` or `end` is early, late or missing, or `end` comes twice | Every image counts once. A series closes 1 s after its `end` and last image, or when the next one begins |
+| `start` is over 0.5 s late, or missing | Until it comes, images are saved with the geometry's `max_adu` |
+| The series ends before `number_of_images` | Captured is what arrived. A `series` warning says that it was cut short or has lost its last images |
+| The stream falls silent | The epoch stays open and turns stale. A change of setting or a new series closes it |
+| The pixel type or compression changes | No restart is needed |
+| A second client takes images | They are missing from the coverage, and a `detector` warning names the cause |
+| Images arrive late | See late images |
+| A paused gateway wakes with news of earlier series | Their images join their runs. A series that no other gateway saw gets its run once the running one has ended, or has had no image for 10 s, and goes to a transition |
+| A chunk is damaged, or the reducer fails on an image | That image is lost and listed as missing, and an alarm gives the error. The others of its block are saved. LZ4 has no checksum, so a chunk that still decodes to a whole frame is taken as it is |
+| One `image_id` is over 131,072 beyond the count | The image is saved, but not counted. If a second id lies near it, the count leaps |
+| A message is damaged, is Stream V1, or has the wrong frame size | The gateway logs the cause and goes on. A message over 512 MiB breaks that socket's connection, which is then made again |
+| Images of one series arrive after the next series has begun | They count, since a new series waits until every receiver has reached it or has an empty socket. Those that the network held back for longer go to a transition, which ends every series that is short of its `number_of_images` |

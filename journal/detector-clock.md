@@ -64,3 +64,17 @@ an earlier frame of known clock time. A series that began in the outage has no r
 
 **A viewer's ages.** What is allowed for drift now counts as age. Counting it once passes with equal clocks, but a server's clock that is 500 ppm fast
 would still hide 10 ms before the stream is reopened, so it counts twice. Ages are up to 40 ms higher just before a reopening.
+
+## Dating with and without the clock
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Each image was taken at its `series_date` plus its `start_time`, by the detector's clock. Every gateway that can serve the counter
+reads that clock six times a second, at `/detector/api/1.8.0/status/time`. So it knows how late each image is, though the clock be wrong or be
+set meanwhile. A time without a zone is taken to be in the gateway's.
+
+With `stream_delay_s`, the gateway reads no clock and ignores all dates. It still sees images fall behind the promptest of their series. It applies the delay only to a series
+that begins while it has been waiting for a second, so after a restart or takeover, images are undated until the stream pauses for 0.3 s. A backlog in the network that holds up a series from its first image on breaks your declaration, and goes unseen.
+Keep `counter_lag_s` 0.1 s above it.
+
+A gateway that joins a long series midway can misjudge its delay by the drift of the timestamps so far: 0.07 s an hour at 20 parts per million.

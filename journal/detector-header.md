@@ -29,3 +29,21 @@ move may name any distance along it.
 The error from a wrong beam centre is the shift over the spot's radius, which has no bound near the beam. A crystal's
 resolution comes from its outer spots, but the agent does not know how far out they are. A quarter of the way to the
 farthest corner is an assumption, not a measurement.
+
+## The limits of a disagreement
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Each epoch keeps the distance, beam centre, pixel size and photon energy of its series' `start`, and is checked against them. They never
+replace the geometry, since a header is often out of date. Values that are zero or impossible are ignored.
+
+| Value | Disagrees beyond | Largest error of resolution |
+|---|---|---|
+| Distance, against the knob `distance_mm` or else the camera length, plus the panel's `coffset` | 0.2% | The relative difference |
+| Beam centre | 1 pixel | The shift, over a quarter of the way from the beam to the farthest corner. Crystals that diffract less far may be off by more |
+| Pixel size, photon energy | 0.2% | The relative difference |
+
+A disagreement raises a `detector` warning that gives both values, and a change of resolution that it could explain gets
+no verdict. So a detector that went from 100 to 103 mm unannounced is not called sharper. Correct the geometry, the knob or
+the detector's setting. A move of `distance_mm` during a series is no disagreement, but the next series must start with
+the new distance. A move during a series that no knob shows cannot be seen.

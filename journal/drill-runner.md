@@ -44,3 +44,16 @@ own sockets without privileges, so those two are approximated, as docs/how-to/dr
 
 A rollback needs the disk as it was, and copying gigabytes would stall the node under test. Segments only grow, so the copy is
 a hard link and a length.
+
+## Details of drills on several machines and of the simulator
+
+Moved from the manual, as it stood before release 0.5.0.
+
+- The `drill` machine runs the instrument and the clients, writes the record and exits. It reads the copies back over
+  the network, and fetches only the sample's pixels. The other machines run until they are stopped.
+- Lanes that are still sending a backlog when `drain_s` is over give it up, and the last results are taken 3 s later.
+
+Each hit has a fresh orientation, and shows the reflections nearest to the Ewald sphere as Gaussian spots, all bright
+enough to detect. Intensities are random, so the frames cannot be merged into a structure. Backgrounds come from a pool of
+256 MB in each lane.
+Spots keep their old distance until a move of the detector has settled.

@@ -62,3 +62,42 @@ The old epoch grows meanwhile, so a command loses no beam time by it.
 A transition is exported with a geometry if it has that of the steady epochs on both sides, at the same distance. That alone misses a
 detector that is moved away and back by hand, so the agent also marks a transition in which any readback of the distance differed or
 was missing. Transitions go into a folder of their own, so that `export/*.stream` means what it did.
+
+## The steps of a change of reduction
+
+Moved from the manual, as it stood before release 0.5.0.
+
+1. Every edge node that answers loads the change. If one cannot, their files differ, or the silent ones are not all in one rack (or machine, where there is only one rack), the command fails with the
+   reason, and the next steady epoch has the old setting.
+2. One of those nodes stores the mask and the calibration, and the change is committed with the geometry. From here on, `stop` does not undo it.
+3. A transition opens, and those nodes switch between two blocks of frames. It lasts until all but one rack have, or until a `stop`. Any other node follows when it is back.
+4. A steady epoch opens. Its setting shows the changed values.
+
+Until step 3 the old epoch goes on growing, so a large file costs no beam time. It is outdated all the same, and every command against it
+is rejected. A `stop` that is rejected so halts nothing, but its reply's `epoch` is the coming transition, which any second stop opens, and against which one is accepted; `beamloop steer`, the Python client and the
+dashboard send that by themselves, unless you gave them an epoch or an id. If a knob, a new run or an edited cell file end the epoch early,
+the transition lasts until the nodes have loaded the change. If the store, the agent or an edge node fails during step 2 or 3, the transition also takes the frames
+of that outage, and a `stop` waits for the switch.
+
+Every row and every epoch carries a version: 16 bits of a digest of the geometry, mask, calibration and thresholds as
+they were really loaded. Settings whose bits collide with any of the last 1,024 get the next free version.
+Rows of another version than their epoch's are counted, but stay out of verdicts. Steered values
+outlast restarts and take precedence over the cluster file, and a node that was down loads them when it starts.
+
+An edit takes the same steps, as the command `reload=1`. It needs only more than half of all edge nodes to have the same files, or else all that answer.
+Its epoch has a `reduction` warning. Any other command of this kind reads the files again too.
+
+A node always starts with the settings in force. If its files give others, it raises an alarm and builds the reducer from what the epoch has stored.
+
+### What an epoch keeps
+
+Each epoch keeps its geometry, cell, thresholds, mask and calibration, as the edge nodes had loaded them. They are on two edge
+nodes before the epoch opens, and go to the archive as frames do. Screening, indexing, backfill, plots, `audit` and `export`
+take them from the epoch, so you may edit or delete the files later. A node still needs the files that its cluster file names in order to start.
+A result's `geometry` is a digest of the geometry's content, so two epochs with the same name have the same geometry. Only
+indexing again gives an epoch another geometry or cell.
+
+An epoch that release 0.3.0 stored with a distance that is no number is read as a transition, and one whose cell cannot be read has none.
+Each says so in a warning.
+
+Release 0.2 stored no geometry. Its epochs get the first one that a later release starts with, and follow the file until then.

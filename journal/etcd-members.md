@@ -117,3 +117,37 @@ new, not even the seal. Its node doubted itself, as it should, but took the word
 A node now takes that word only after its own member has applied a fresh write. One that cannot is treated as having no quorum, and is replaced after 10 s.
 Comparing revisions with the neighbour was the other option; it was not built, since the two histories can pass through the same numbers.
 The first two versions of the test passed without the fix. The third member has to be paused for the election, or it wins and nothing is lost.
+
+## What a store node does as it starts
+
+Moved from the manual, as it stood before release 0.5.0.
+
+beamloop needs etcd 3.4.16 or later, and is tested with 3.4.23 and 3.5.16. Its options and calls were checked against the source of 3.6.14, but that
+version has not been run. It uses only the JSON gateway's range, transaction, watch, compaction, status, member and leadership calls.
+A watch that repeats or loses an event, as some releases do, is noticed and begun again.
+
+Heartbeats are 30 ms apart, an election starts after 300 ms, and history is compacted every minute. A node whose
+syncs take over 0.15 s, and four times as long as another's, hands over the leadership and sends its clients there.
+
+A member takes clients only on a Unix socket in `DATA/NAME/etcd`, which only its owner can enter. With credentials,
+members talk TLS and must show the cluster's certificate. Without credentials they meet on loopback, where a small process in front of each
+admits only the cluster's own user and root. On a machine that others use, give the cluster credentials all the same: nothing else keeps another
+user from taking the port of a store node that is down.
+
+Every entry has a checksum. A store node that finds a wrong one sets its member's disk aside, and joins again. In front of an existing
+etcd it turns to the next endpoint, and raises an alarm while it finds no sound one.
+
+Never run `etcdctl member`, and never restore a member's folder. A store node that starts does this by itself:
+
+| It finds | It does |
+|---|---|
+| Another node with a quorum | Sets its own disk aside, and joins as a new member that has no vote until it is current |
+| No quorum for 2.5 s and at least one other node, or both others and no quorum for 2 s | Starts from its disk. The store is sealed |
+| Still no quorum after 12 s, or after 2 s if one node is away and another has no vote yet; or no disks at all | One node sets its disk aside and founds an empty cluster. The store is sealed, and filled from the witness |
+| No other node | Waits |
+
+A node that has just started takes about 2 s to get its vote. Until then the loss of a second one stops the store: for as long as
+that loss lasts, or until the store has been sealed and opened, which takes several seconds.
+
+etcd compacts the history of all its keys at once. So the store nodes compact it, every 10 s, only while it holds no keys but
+theirs. On a shared etcd they raise an alarm until it has been compacted once, and again if it holds over 1 GiB.

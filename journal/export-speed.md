@@ -108,3 +108,47 @@ All on four cores of a busy Zen 5, old and new alternately, with the nodes alrea
 
 A hit now takes about 5.4 ms to convert: 1.8 for the Huffman codes, 1.3 for Zstandard, and 0.6 for the runs. Writing takes 2 ms more, on one thread, so one
 task cannot pass about 500 MB/s. Beyond that, run several. What is left of the start-up is imports: 0.6 s, and 0.3 s more when numba loads its first kernel.
+
+## An export's corner cases
+
+Moved from the manual, as it stood before release 0.5.0.
+
+`export` reads from the running cluster, on any machine that has the cluster file and its credentials. If the cluster has
+stopped and its data is on this machine, it starts the store, edge and archive nodes for as long as it needs them. That folder may be
+full or read-only, and a store that is old or empty is completed from the witness.
+If an edge node is then silent for 10 s, the hits beyond the last watermark that the others can vouch for are unplaced.
+
+**Exit status 0 means that every hit that was acknowledged before the command began is in a file**, of the epochs that were asked for. It fails while
+any edge node is silent, since that node may hold the only copy of a batch if another disk is old. If the node is gone for good, retire it, or add `--without NODE`. It also fails, with the count, if a hit, its lattices or a stored file
+cannot be read from any node. Whatever else can be written is written first.
+
+| File | Holds |
+|---|---|
+| `unplaced/run_0001_from_5000.cxi` | Hits that lie in no epoch, so that their setting is unknown and their `epoch` is -1: those beyond the watermark of a cluster that stopped while frames flowed, and those under numbers that went astray. A later export removes the file once its hits are all in their epochs' files |
+| `unplaced/epoch_0008_of_327680_pixels.cxi` | Hits whose frames have another size than their epoch's geometry |
+
+A transition's hits are marked by `header/int/transition = 1` in the stream and by `/entry_1/beamloop/transition` in the CXI file.
+After a change of sample they may be of either sample, and were indexed with the earlier one's cell. If the detector moved, its readback
+was silent or the geometry was changed, no one geometry fits them. Such a transition has no `.geom` and no stream, its `geometry_known` is
+false, and `--no-pixels` leaves it out and says so. The same goes for unplaced hits, and for an epoch at an impossible distance. Epochs stored by 0.2 have no thresholds, mask or calibration to export.
+
+The table and the report cover every epoch that has been exported into that folder. They are kept as they are if they count more frames or outcomes
+of an epoch than its result does now, as after the loss of the store's disk. An open epoch is exported as far as it
+has come. `--no-pixels` refuses to put a stream beside a CXI file that holds other hits.
+
+An export reads only the records of its own epochs, one part at a time, on up to 16 cores. A part's peaks go through a file in `TMPDIR`,
+and so does a copy of a stopped etcd member. A folder that holds an epoch of another past under the same number is refused.
+Pixels come from the archive, unless the command runs on an edge machine. Records that 0.2 stored are read whole once, to
+index them.
+
+**To resume, run the same command again.** Each finished part leaves a receipt in the folder's `.progress`. It is written again only if
+it has gained hits or lattices, if its geometry, its cell or the release has changed, or if one of its files is gone or has another size.
+A file is replaced only by one with all its hits, which may not be found while nodes are away. That goes for a stream that was written without pixels too. Delete `.progress` to write everything anew.
+
+Any scheduler that runs a command will do, such as Dask with `client.submit(subprocess.check_call, command, pure=False)` for each worker.
+Each task takes the next free part. At the end it waits for the others and takes over from any that died, so a task that succeeds
+vouches for the whole export. More tasks than parts gain nothing.
+
+- The cluster must be running, or served.
+- The file system must share `flock` between machines, as Lustre does with its `flock` option. Otherwise tasks repeat each other's
+  work and may fail, but no file is mixed up.

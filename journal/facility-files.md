@@ -59,3 +59,75 @@ only ever used to refuse: the maps are chosen by `daq_rec` or by the user.
 DECTRIS's 2024 layout follows only its documentation, which does not say whether the module's offset repeats the
 detector's translation. Both readings are handled. The high-gain mode, and NXmx with several detectors, were tested only on
 files that we wrote.
+
+## What calibration and replay read, in full
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Each writes `calibration.npz`, with `pedestal` (ADU) and `gain` (ADU/keV) of shape (1 or 3, rows, columns),
+`photon_energy_ev`, and the format's `version`, which is 1. A file without `version` is read as version 1, and any other
+version is refused. Several files are modules, stacked along the rows in the order given. Photons are counted at the geometry's energy,
+or at a frame's own, so one calibration serves any. With `per_photon`, which `replay` sets for `adu_per_photon`, a frame's own is ignored. `photon_energy_ev` counts only for a geometry that has none.
+
+| Input | Form |
+|---|---|
+| Dark frames | Any file that `replay` reads, at least 10 frames for each gain stage, in any order. `--geom` says where they lie, if not in a usual place. Words that say nothing, and frames that are far brighter or darker than the others, are left out. Pixels that are stuck or five times noisier than most are masked. Frames of several storage cells are refused, here and in a replay with a calibration |
+| JUNGFRAU gain | A module's `.bin` of 3, 4 or 6 maps of 512 x 1024 float64, an `.npy`, or HDF5 as for pedestals |
+| JUNGFRAU pedestal | An `.npy`, or HDF5 with `gain0` to `gain2`, or with `gains` and an optional `pixel_mask`. Means of whole words and of 14-bit values are both recognised |
+
+A JUNGFRAU file of four or six maps serves two modes: after G0, G1 and G2 come HG0, or HG0 to HG2. The mode is taken from
+the darks' `daq_rec`, as SwissFEL writes it, or from `--gain-mode normal` or `--gain-mode high`. Without either, such a file is
+refused. So are gains that do not fit the mode, here and in a replay of frames that record theirs.
+
+`replay` starts a cluster on this machine, sends it the frames, waits until every hit is refined, and lists the frames.
+Without `--cell` it finds the cell, and corrects the geometry if that needs it. If under half of 25 or more hits index, it waits for the advice on why.
+`--json` prints a line for each frame, and then the final result. `--out` keeps the cluster's folder, for `export`.
+`--calibration`, `--mask`, `--min-peaks` and `--lone-pixels` are as in reduction.md. Pixels are
+scaled once, by the first of these that is there: `--calibration` or `--adu-per-photon`; the geometry's `adu_per_photon` or `adu_per_eV`; the
+file's own scale or gain. A file that shows that its pixels are not photon counts is refused without any. An HDF5 file that is still open in SWMR mode gives the frames written so far.
+
+| Files | Frames | Without `--geom` | Masks |
+|---|---|---|---|
+| `.cbf`, also `.gz` or `.bz2` | One each. Several arrays are modules, stacked along the rows, or side by side if the geometry has them so | imgCIF's table of axes, or else the PILATUS header, unless that is of a curved or swung-out detector | Counts over `Count_cutoff` or beyond imgCIF's overload and underload, its undefined value, and a photon counter's negative ones |
+| NXmx master | The NXdata's signal, its linked `data_000001` and on, or the detector's own `data` | The modules' `depends_on` chains. Without modules, the beam centre, pixel size and distance. The centre also counts if the chain leaves a lone module's corner in the beam | The low 16 bits of every `pixel_mask`, for all frames or for each; counts beyond `saturation_value`, `underload_value` or the count cutoff |
+| CXI and other HDF5 | The geometry's `data`, or `/entry_1/data_1/data`, or `/data/data` | Not possible | The geometry's `mask`, for all frames or for each |
+
+All frames of one replay must share a distance and, without `--geom`, a beam centre. Their photon energy may vary.
+In the geometry's paths for frames, headers and masks, `%` stands for the group of each shot.
+
+CBF compressions other than byte offset need `pycbf`, which the `files` extra installs on x86-64 Linux up to Python 3.13.
+An image that fails its checksum is refused.
+
+### NXmx
+
+Groups are found by their class, whatever their names.
+
+| In the file | What happens |
+|---|---|
+| Several thresholds | The channel of `default_slice`, or else the first, is read with its own mask and limits |
+| Data of (frames, modules, rows, columns); several detectors with their own `data` | They are stacked along the rows |
+| A spectrum in `incident_wavelength` | Its weighted mean counts. `incident_energy` stands in for a wavelength that is unset |
+| Data of four dimensions that names neither channels nor modules | Refused, unless the geometry's `dim1 = 0` picks the first layer |
+| Pixels declared wider than they were written | They keep the flags of the narrower type |
+| Several entries | Refused, until the geometry's `data` chooses one |
+| An axis that moves the detector during the run; `data_stride` | Refused, unless `--geom` gives the geometry |
+
+### Frames that were never written
+
+A master lists the frames that were planned. Those that its data files do not hold are left out, with a note, and the
+others keep their numbers. So are frames that SwissFEL's `is_good_frame` rejects, and frames of nothing but zeros at the
+end of a master's run. A module that is missing from a frame is masked.
+
+A data file that is absent is refused by name, because it may only not have been copied. `--skip-absent` goes on without
+it, and also without an absent file of masks. The option is not needed if the last data file that is present ends early,
+since that shows that the run was stopped.
+
+### Headers that are not believed
+
+| Value | Possible | Otherwise give |
+|---|---|---|
+| Camera length, with the panels' `coffset` | 1 mm to 20 m | `--distance-mm` |
+| Photon energy | 100 eV to 10 MeV | `--photon-ev`. If only some frames lack one, they get the others' median, with a note |
+| Pixel size | 0.1 µm to 10 mm | `--geom` |
+| Beam centre of a flat detector | Within one width of its edges, and not (0, 0) or (-1, -1) | `--geom` |
+| Highest count | Above zero | Nothing: no limit applies |

@@ -108,3 +108,35 @@ is flagged like one on known rings, and teaches them.
 
 These rings are not those of the earlier table, and every frame here is salt. We expected oriented crystals to suffer, since their Laue circles recur too. None was lost
 of 8,000 such patterns of 12 to 24 peaks at three distances, 4,000 randomly oriented ones, or 80,000 random patterns of 12 peaks.
+
+## The rules of screening
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Warning | Found by | Effect on the counts |
+|---|---|---|
+| `ice`, `salt` | Far more peaks on the rings of hexagonal ice, or on any narrow rings, than chance puts there | Not a hit if over four fifths of its peaks lie there and fewer than two thirds of `min_peaks` are left, unless they, or the 16 nearest the beam, lie on a lattice, as those of a crystal with an axis along the beam do. Unless it is plainly ice, two other recent hits must have looked alike. A frame with too few spots to show rings by itself is judged by the radii of the hits before it, beyond 10 angstrom: at most a sixth of `min_peaks` may lie elsewhere. It is still stored and indexed, and a lattice makes it a hit. Beside 30 spots of salt, the built-in indexer finds 86% of simulated plates of 15 spots, 99% of 18 and all of 20; 7% of the first kind are neither hits nor indexed |
+| `streak` | Lines of light, or most peaks on one or two lines through the beam | The line gives no peaks; its knots count like ice, whether they move or stay |
+| `detector`: hot pixels | A peak that keeps coming back in one place | It does not count towards `min_peaks`. A frame that is a hit only with such peaks is stored whole, so twelve stuck clusters make every frame cost as much as a hit until you mask them. `beamloop status` gives the places |
+| `detector`: pedestal drift | Pixels no longer lie at whole numbers of photons, starting from zero, on the whole detector or on one panel | None: the background takes it up |
+| `detector`: dark module | A block of 256 x 256 pixels gives only flags, or under a tenth of the background | None. Fewer peaks lower the hit rate |
+| `jet off` | In two blanks in a row, a steady solvent ring has fallen under 30% of its recent height, at a distance where the detector can see it. Once no trace of it is left, it is judged by its greatest height, which shows a jet that has drifted out of the beam | The frames that follow, hits and blanks alike, are left out of the rates until a blank shows the ring again, or ten hits with no such gap show that sample still comes. Drop-outs that recur enter verdicts |
+| `jet unknown` | A weak ring is left, but the crystals stopped when it fell. Or a lane or node has seen no ring since it started, and no hit in 100 frames (in 1,000 after its first, and until its tenth) | As for `jet off`, until a ring or a hit shows the sample |
+| `beam off` | The beam monitor reads zero | The frame is left out of verdicts |
+
+Each lane and each edge node learns hot pixels, the height of the solvent ring, whether salt or streaks recur, and where the salt's rings lie, from its own frames, afresh after a restart or, except for the ring, a change of
+settings, and writes its conclusions into the rows. A recount therefore agrees. On a detector that is tilted, or whose panels lie at different
+depths, it also learns from the salt's rings how far away the detector is. After a move, that takes up to about 100 hits.
+
+| A peak in one place that is | Is hot after |
+|---|---|
+| A bright, sharp-edged cluster, in frames that hold little else | 4 sightings. A block of frames is learnt before it is judged, so blocks of 8 or more let none through |
+| Bright, in frames that are not hits; or a single pixel in any other hit | 12 sightings |
+| Faint, or in hits whose spots have no clear tails. With `lone_pixels`, single pixels count as such spots in a hit that repeats the one before it | About 250 sightings, if it is in more than one frame in eight |
+| In hits whose spots have tails, as a crystal that stays in the beam gives. Faint or sharp spots show theirs in the mean of their sightings, down to half a pixel across | Never |
+
+A place recovers within 1,500 frames once it goes dark. A frame's own pixels never decide whether it is left out as
+`jet off`, because a crystal can give a hit a ring that the blanks lack. So single frames that miss the jet count as
+blanks. Ten hits during `jet off` end it, unless they are far rarer than before. So does a ring that stays over 5% of its greatest height for 320 frames, unless the crystals
+stopped when it fell. Drift can be seen only where single photons are resolved, and a drift of whole photons only on a
+background of under two photons a pixel.

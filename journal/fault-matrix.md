@@ -120,3 +120,11 @@ In the first two, no acknowledged frame was lost or miscounted, but backfill had
 
 With lanes that reduce their own frames, all nine columns ran on 16 Zen 5 cores and lost no frame. Half the rate on 8 cores should have been the same load, and was not:
 six columns failed. The hosts were busy, and the thirty or so processes have costs that do not fall with the rate. We did not measure which mattered more.
+
+## Faults of the store in a drill
+
+Moved from the manual, as it stood before release 0.5.0.
+
+SQLite and etcd open their own files. On a store node, `power_loss` therefore drops no writes, `disk_full` and
+`disk_error` are a limit on file size, `disk_slow` stalls the process, and `partition` also freezes its etcd. Real
+power loss and partitions of the store need several machines.

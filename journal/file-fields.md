@@ -24,3 +24,37 @@ geometry named it. So were an unapplied flat field or count-rate table, `data_da
 **Not checked.** No real file of these kinds was at hand. That DECTRIS multiplies by its flat field was from memory; yamtbx's script for uncorrected EIGER files does so too. EXtra-data gives `cellId` no fill value, so an absent module's is 0.
 The one rule for all masks [failed on three facilities' ordinary files](bugs/masks-of-facilities.md).
 A mask for each frame whose unknown bits first appear late is refused only when the replay reaches that frame.
+
+## The keys and fields in full
+
+Moved from the manual, as it stood before release 0.5.0.
+
+- A frame is one two-dimensional array. Where `dim1` numbers the modules, they are stacked along the rows.
+- Line ends, spacing, comments after `;` or ` #`, the case of keys and units, and exponents make no difference. Keys of other
+  programs are skipped, but a likely slip such as `cofset` or `coffest` is refused, as is anything else that is wrong, with its line.
+
+| In the geometry | What happens |
+|---|---|
+| `saturation_map` | A pixel over its value is masked. With a three-gain calibration it is refused, since those words flag themselves |
+| A `mask` or `saturation_map` without a file of its own | Applied to HDF5 files in a replay. A live detector sends no such file, so edge nodes refuse to start. A `mask` under `[detector]` takes the place of such a mask |
+| `adu_per_photon`, `adu_per_eV` | Scales a replay, but `adu_per_eV` is not applied to a CBF of a photon counter. The placeholder `adu_per_eV = 1` is refused for frames of integers. Unless a photon is within 25% of 1 ADU, a live cluster needs a `calibration`, and edge nodes refuse to start without one |
+| `bandwidth`, `group_` and `rigid_group_` lines | Passed on to exported geometries and streams |
+| Panels that overlap or lie in separate datasets; another `clen` between two panels; `scanv_beamxy`; a `rail_direction` off the beam; a `photon_energy_scale`; an `adu_bias`; a `detector_shift_x` or `_y` that is not a number | Refused |
+| `dim` lines that put the frames anywhere but first, or pick a channel other than the first | Refused when an HDF5 file is read |
+
+`distance_mm`, and a knob of that name, take the place of `clen`. Each panel's `coffset` is still added.
+A CBF has no paths, so its header's distance stands in for one, unless the panels' median `coffset` is over 1 mm. Then give `--distance-mm`.
+
+Each is applied, or the file is refused by the field's name. `--ignore-field NAME` does without an HDF5 field. They are looked for beside the frames,
+and in the detector's group and its subgroups. The geometry's value flags and saturation maps apply to the stored values.
+
+| Field | What happens |
+|---|---|
+| `data_offset` or `offset`; `data_scaling_factor`, `scaling_factor` or `adus_per_photon` | Applied. Any other scale than 1 takes the place of the factor, and a calibration that of both |
+| `countrate_correction_lookup_table`, `flatfield` | Applied if the file says that the detector has not, unless there is a calibration. Only DECTRIS's flat field is known to multiply, so another is then refused |
+| `data_dark`, `pedestal`; an `offset` or `scaling_factor` outside NXdata | Refused without a calibration |
+| `units` of ADU, eV or keV; `counts_per_joule`; SwissFEL's `conversion_factor` if it is unset; a constant `gain` other than 1 | Refused without a scale |
+| A `gain` for each pixel and frame, or `daq_rec`, beside unsigned frames | They are raw JUNGFRAU frames, and need a calibration of three stages |
+| A `mask` or `pixel_mask` beside the frames, which the geometry does not name | A pixel is masked by 0 in SwissFEL's converted files, by the bits 0x16DF in Cheetah's, and by any bit but 22 in European XFEL's. In other files the bits 0x06FF do, and the mask is refused if a pixel has only other bits, or if most pixels are masked |
+| Negative integers | Are a photon counter's flags. They are counts if there is a scale, a calibration or a mask beside the frames, or if `underload_value`, `flag_lessthan` or `flag_equal` is under -2. Those two keys do the same for live frames |
+| imgCIF's `linearity`, with a scaling, an offset or a curve | Refused |

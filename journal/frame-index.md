@@ -36,3 +36,12 @@ On a busy AMD EPYC, with made-up index files for 92 million batches of 32 stream
 | The same, if backfill has made every later file reach back to the shift's start | 0.31 to 0.54 s, off the event loop |
 
 The first export of an epoch from 2.1 million frames of 0.2.2 took 9.5 s, and the next 3.9 s.
+
+## What the notes cost
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Each node notes which frames lie in each block of 64 batches, and about where each batch lies, so `export` and `audit` read only the batches that they need
+(`beamloop.storage.frame_range`). The notes lie in `000000.frames` and on, at 3 to 21 bytes a batch, and only save time. A batch
+that they do not cover, after a crash, damage or an upgrade, is in every answer until the node has read it. That takes 5% of
+the node's time, or all that it can give once somebody has asked for a range.

@@ -33,7 +33,7 @@ A lane's Python is only a tenth of its CPU time, but it is serial. The frames lo
 lanes of 14 threads lost 3.4% with 8 cores idle, which fits 180 a second for the busiest. Both are inferred from totals. A block cannot hold more than 16 such frames, so the cure is
 more processes: a drill can now have several lanes for each edge node, and the benchmark has sixteen, one for each of the design's edge nodes.
 
-With sixteen lanes, Zen 3 held 70% in two runs of three, and failed in the one where the host withheld 7.4 cores ([figures](../docs/reference/performance.md#the-whole-pipeline-on-one-machine)).
+With sixteen lanes, Zen 3 held 70% in two runs of three, and failed in the one where the host withheld 7.4 cores ([figures](measurements.md#the-whole-pipeline-on-one-machine)).
 Eight lanes were not run beside them, and storage had become cheaper too, so the gain of the lanes alone is not known. Zen 5 was not measured again.
 
 ## What was changed or tried

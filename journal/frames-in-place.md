@@ -115,3 +115,33 @@ A repeat at 2,200 frames/s lost frames at the same pace before the outage as aft
 At 4,000 frames/s on Zen 3 with steal of at most one core, neither the old rule nor the new one lost a frame, in three alternating runs each. So the 1.4% that started this needed
 the 6.4 cores that the host had withheld in that run, and the gain of the new rule is shown only in virtual time. The new code's three runs failed two other checks, through a fault in the
 drill's own reading of hits, which has since been fixed.
+
+## When a lane sends raw frames
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Every block ends in exactly one of the two callbacks. A block that ages out while a node has it waits up to 2 s for the answer. The
+ledger has the last word on one that is reported as lost. All calls belong on the event loop's thread.
+
+Pixels that were read after the window had passed are never saved. The lane also compares a sample of each frame before and
+after it is reduced, and gives up a block that was written to. That catches a buffer that is reused early, but not every stray write.
+Where that sample is nearly uniform, eight rows are hashed, or the whole frame if they have fewer than 20 single photons.
+
+Each block holds Python's lock for 1 to 3 ms, so a process reduces at most about 200 a second, and sends the rest raw. At higher rates use larger
+
+The lane sends raw frames, which the edge node reduces, in these cases. That takes about four times the CPU in all.
+
+| Case | Note |
+|---|---|
+| Its threads have fallen 0.1 s behind | Only as many blocks as the nodes have room for, after all records. It ends when the lane has caught up. Frames that take over 640 KiB to send go only to a node on another machine |
+| `threads=0` | Always. For a sending machine whose cores are needed for other work, or a program that a crash in the reducer must not end |
+| It does not have the reducer yet | For a second or two after its start, or after a change that it has missed |
+| A block has frames from both sides of a change, or from before the lane's first reducer | Only that block |
+| It cannot build an equal reducer | The edge node raises an alarm with the reason |
+| Its reducer fails on a block, or has not finished it after 10 s | Only that block, if its window has not passed. The node says what is wrong with it. A thread that hangs is replaced, and raises an alarm. It may keep a core busy until the program is restarted |
+
+To a node on the lane's own machine, a block of over 640 KiB goes raw only if its frames are smaller than that and about one in ten is a hit.
+
+Records are small, so a lane outlasts an outage of every edge node: at 2,000 frames/s and 2% hits, 30 s take 1.4 GB. Afterwards it sends them as fast as
+the nodes take them, but not while a lane on a node's machine is behind with reducing: new frames have seconds, and records a minute.
+Records that are 48 s old, or that fill 80% of `max_bytes`, do not wait.

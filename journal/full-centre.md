@@ -7,7 +7,7 @@ In a drill with 25,600 slots and hits of 5 s, indexing fell from 5,200 hits/s to
 
 The drill needs 20 cores, so we first built `benchmarks/centre_load.py`. It runs real ledgers, brokers and workers in virtual time, and holds
 each ledger and broker up for the CPU time that its callbacks really took. Release 0.2.2 gave 1,122 tries a second there, with the ledger's core full.
-[docs/reference/performance.md](../docs/reference/performance.md#a-centre-of-full-size) has the figures before and after.
+[measurements.md](measurements.md#a-centre-of-full-size) has the figures before and after.
 
 All timings are from a shared machine of 32 AMD EPYC cores at a load average of 25 to 140, with under 1% steal. A fixed Python loop took from
 0.07 to 0.21 s of CPU time, so figures of different runs can differ twofold for no other reason.

@@ -31,3 +31,25 @@ standard error was 0.006 to 0.02% with 200 hits. The answer says "distance or ce
 Statistical errors are tiny, 0.005 pixels, so nearly every real geometry is "significantly" wrong. The authors' CPV geometry is 0.22 pixels and 0.2% from
 our optimum, and the same frames index at both. So a correction must also exceed 0.4 pixels or 0.5%. None of 100 right geometries was offered one.
 Made-up peaks show a bias of the distance of 0.03%, about twice its standard error. We did not find its cause, and it lies far below that threshold.
+
+## Which epochs an offer corrects, and when advice runs
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| An earlier epoch | Is corrected if |
+|---|---|
+| That has advice of its own | That asks for the same cell, and for a shift of which the offer makes at least half |
+| That has none, as when it was short or another ledger published it | No geometry, distance, sample or cell has changed since, all epochs in between are corrected, and it does not index well as it is |
+| Of the same sample, without a cell | A cell is offered |
+
+`offer.epochs` lists the newest 1,000 steady ones. `offer.stretches` has the first and last of each run of older ones, up to 200 runs and 20,000 epochs in all. To correct others, name them to `beamloop reindex`. Nothing is offered unless it indexes more of the sample.
+
+An offer names the geometry, distance, sample and cell that it was measured on. The agent rejects it unless the current epoch has all four, so it never applies
+twice, nor after any of them has changed.
+
+| | |
+|---|---|
+| Where | In one child process of the ledger that publishes, at idle priority, with about 300 MB of memory. It needs neither the link nor the compute centre. On a machine with no idle time, advice comes late |
+| On what | The epoch's newest 200 hits that show neither ice nor salt |
+| When | From 2 s into a steady epoch: at 25 hits, whenever they have tripled, at 200, and then every 5 minutes. With fewer hits, once frames stop. Meanwhile the epoch shows the last advice that still applies |
+| Cost | At most 5% of one core over a shift, after a first 2 minutes of CPU time. Beyond that the newest epoch goes first, and any but the last 16 are passed over. A search for cells is repeated only after 5 minutes, or with twice the hits |

@@ -34,3 +34,17 @@ sooner gets the lease, once. A holder that cannot reach the standby keeps the le
 
 It kept its lease. Releasing it on suspicion would flap when all have lost the path, so it now writes its fitness into the lease, which standbys poll anyway.
 In virtual time the standby has taken over within 3 s, and nobody does when all lose the path for 1.3 to 7.4 s.
+
+## The paths and their times
+
+Moved from the manual, as it stood before release 0.5.0.
+
+A holder that has lacked a path for 1 s, while a standby has it, hands the lease to that standby. If all lack it, the lease stays where it is.
+A standby agent has a path once eight probes in a row have been answered. No agent hands over within 1.5 s of writing a move's target to a motor record.
+
+| Role | Paths, each outweighing the later ones | From the fault to the handover |
+|---|---|---|
+| Agent | The store, two edge nodes, the number of motor records and gateways, any counter | About 2 s. Steering goes on at once, unless a motor record's move may be in flight |
+| Ledger | Any broker. Fresh counts come first | About 3 s |
+
+The holder must reach the standby to learn this. A standby agent raises a `network:` alarm for a path that it has lacked for 3 s.

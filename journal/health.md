@@ -54,3 +54,26 @@ A drill with moves between 100 and 130 mm raised the warning in both transitions
 carries its target as its setting, so its hits were indexed at a distance at which they were not taken: 2 of 322 and 1 of
 114 indexed, against two thirds in the steady epochs, and the rest lay on "another lattice". The warning was true of the
 vectors and said nothing about the sample. The same holds for ice, salt and the solvent ring, which are also placed by distance.
+
+## When each state and alarm is shown
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| It shows | Meaning |
+|---|---|
+| `silent` | The node does not answer. For a worker of the cluster file: no broker that answers has it |
+| `starting` | It answers, but cannot do its job yet |
+| `stuck` | A worker has held hits for 5 s, and for eight times the usual cost of one, without answering any |
+| `left` | A broker or worker that is not in the cluster file has gone in the last ten minutes, or one that is has been replaced by another allocation. That is no fault |
+| `joining`, `draining`, `retired` | An edge or archive node is being added or retired. That is no fault |
+| The ledger's alarm `indexing` | Hits have waited as long, and no outcome has been counted. It says whether brokers, workers or their answers are missing |
+| The ledger's alarm `hutch` | It cannot index its sample, and says why. Yield then waits for the compute centre |
+| The ledger's alarm `identity` | A sender's run or frame numbers are wrong. It names the lane |
+| The ledger's alarm `lane` | The lane that it names has saved nothing for 2 s of frames, and for eight of its usual gaps (3.5 s at most if it has a tenth of the frames), and the absent frames have risen by half its share. A lane that this ledger process has never heard cannot be named |
+| The alarm `network: Large packets` | Between the two nodes that it names, 10 kB failed four times in a row while small packets passed. Ledgers probe the hutch's nodes, and archive nodes, while no pixels arrive, the edge and each other |
+| An archive node's alarm `archive` | It came back empty in the last minute. It says so if nothing is lost |
+| An archive node's alarm `lost` | Pixels that the edge has trimmed are on no archive node that answers. It gives their number and their first and last frame |
+| The alarm `frames` | An edge node has rejected a block in the last 30 s, and says why |
+| The alarm `corrupt` | Three packets or batches within a minute were damaged |
+| The alarm `disk: … keeps failing` | Trimming, sealing or another chore has failed four times in a row |
+| Restarts | Those of the last hour, and whether the node died or was stopped in order. Each node of the cluster file notes its starts beside its log, in `NAME.starts`, so a replaced machine shows none |

@@ -70,3 +70,28 @@ On real processes, four changes with the link down were each called in about 0.8
   sample. While the indexer was never idle, the evidence stood still: with the link down, up to 6 of 84 changes in a row of the benchmark were never called.
 - On an overloaded machine, a verdict rested on 3 hits at the hutch while the centre had answered 492. A hutch sample of
   under 100 hits now gives way to a centre that has twice as many.
+
+## When each indexer's verdict is shown
+
+Moved from the manual, as it stood before release 0.5.0.
+
+The centre's verdict replaces the hutch's once the centre has answered 90% as many hits as the hutch in the slices of the
+5 s on either side of the move. With a healthy link and the built-in indexer, that takes about a second. If it then falls
+below 75%, as when the link fails just after a move, the hutch's verdict returns. The centre's is also shown where the
+hutch has under 100 hits and the centre twice as many, and where the built-in indexer finds no lattice in either epoch but the centre's does. A call may change
+when the centre takes over, if its indexer disagrees.
+
+`compare` follows the same rule. The best setting is chosen by the centre's figures, unless the hutch prefers a setting for which the centre has none.
+The hutch measures resolution as for a plug-in, so its figure can differ a little from the centre's.
+
+### The sample and its cost
+
+The sample is the first 20 hits of each 50 ms slice, in the order of sampling, for the first 2 s of a setting, and the first 5
+from then on: 400 hits a second, and then 100. Frames of salt or ice take some of those places. They are indexed one at a time in a child process of low priority, for at most
+half of the time. Only while a verdict waits for it, in the first 2 s of a setting, may it take a whole core. If hits cost too much for that, each slice gets fewer. A hit that
+kills the child, or takes over 2 s, stays unanswered, and widens the limits. If the child cannot start, the ledger raises the alarm `hutch`.
+Its gauges are `hutch_hits_total` and `hutch_hit_cost_s`.
+
+The hutch's outcomes are not stored as records. They add nothing to `remote.coverage` or `hits_refined`, and their hits are
+still sent to the centre, or listed as shed and backfilled. A standby ledger indexes the same sample, so it takes over with its
+own, and a ledger that restarts has it in its checkpoint.

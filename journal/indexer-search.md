@@ -80,3 +80,38 @@ claims. That also brought the last row of the table above down to 7, 2 and 58.
 
 Compiling takes 11 to 16 s on a busy machine, once. Leaving out numba's Python wrappers for the inner kernels changed
 nothing that could be measured.
+
+## The indexer's steps and limits
+
+Moved from the manual, as it stood before release 0.5.0.
+
+1. It scans a shell for one real-space vector that fits many peaks, a cone about that for a second, and a small box for
+   the third. Each edge may be 2.5% off the given one, and a free angle about a degree.
+2. It refines orientation, cell and beam centre. The error widths along and across the Ewald sphere, and the share of
+   spurious peaks, are learnt from the frame, so there are no tolerances to set. The cell is restrained towards the
+   given one, and more strongly towards its symmetry. If it still ends up over 1.2% away, a free origin and a free cell are tried too.
+3. It accepts the crystal if the evidence against "no lattice" is strong, and if the fit is not a streak or a single
+   plane by the beam. The lattice must also beat chance in every direction: peaks that lie on its rows, but anywhere along
+   them, belong to a crystal that shares only two vectors with the cell. And peaks whose indices along one edge are all even, or all multiples
+   of three, belong to a smaller cell. So do those with only multiples of three along a face's diagonal.
+4. It repeats on the remaining peaks, for up to six crystals. The one with the most peaks comes first.
+5. If many peaks are left over and fit two vectors of the first crystal, the frame is one crystal of another cell, and
+   is not indexed.
+
+The answer depends only on the cell and the set of peaks. A first crystal needs 5 peaks, and a further one 10.
+
+### Limits
+
+- A crystal of another cell can still be indexed if the given cell explains three quarters of its peaks, or all but six.
+  Of crystals that share one or two edges with the cell, up to 3% get a false lattice in simulated stills, and up to 6% in real
+  lists of 10 to 50 peaks. A doubled edge indexes a few stills too: up to 4%, or 15% if the peaks are as wide as its spacing.
+  Shown by `science/false_lattices::short_lists_of_a_cell_that_shares_two_edges_get_no_false_lattice` and `science/false_lattices::rough_stills_get_no_false_lattice_from_a_doubled_edge`.
+- A crystal is not indexed if its peaks are too few and too rough to show its longest edge. With an edge of 350 Å, and errors of a
+  sixth of the spacing that it gives, that is nearly half of the stills.
+- Where crystals differ from the given cell by more than that differs from a higher symmetry, peak positions cannot tell the axes apart. The
+  lattice is right, and the labels are those that agree best with the given cell. Like any indexing ambiguity, that needs
+  intensities and is left to the merging program. No count or verdict depends on it, and the advice says when a cell is such.
+  Shown by `science/nearly_symmetric_cells::crystals_that_vary_by_more_than_their_asymmetry_get_the_right_axes`.
+- The detector's distance and tilt are not refined for each frame. An error in them shows as an error in the cell.
+  So does a beam centre that is off by about the distance between spots, which gives up to one still in 16 a false lattice, or one that is strained by 2 to 3%.
+  The advice measures the centre and the distance from many frames. Shown by `science/false_lattices::a_centre_that_is_off_by_a_spacing_gives_no_strained_lattice`.

@@ -98,3 +98,49 @@ the same peaks and the true geometry, indexes 301 too.
 The edge found those peaks under the wrong centre. That cost nothing: the same 1,200 frames were reduced under both geometries, on
 detectors of 256, 512 and 1,024 pixels a side. The true geometry then indexed the very same 398, 403 and 410 frames from either set of peaks,
 where the wrong one indexed 42, 72 and 66.
+
+## Corrections and versions in full
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Write the geometry for the current epoch, or for the newest that you name. Its `clen` replaces the one that this epoch had, in every epoch that had the same. Epochs at
+another distance keep theirs, and `photon_energy` works alike. To correct every distance by the same amount, use `coffset`. That is also the way where the distance
+is a knob or stands under `[detector]`, since `clen` is ignored there.
+
+| Situation | What happens to `clen` and `photon_energy` |
+|---|---|
+| The edge nodes restart, or load the same panels with other values | The correction goes on: a value that was replaced is replaced again, and any other is taken as it is |
+| They load the corrected file, or panels that lie elsewhere | The correction ends, and the file is taken as it is |
+| You steered a file with new panels first, and now give it to `--geometry` | If a value differs from that of the last epoch before it, that may have been a move, and the command is rejected. To correct it, name only those earlier epochs |
+| You steered it first, and now give no file | Each epoch keeps its own |
+
+A knob `photon_ev` replaces the geometry's energy, in indexing, screening, advice and exports. A geometry that changes the energy by over 0.1% is rejected
+without `--energy-from`. The option also works alone. It goes to the epochs whose geometry has the current one's energy, or to those that you name, and
+lasts until you change it. Either way, an epoch has an `energy` warning if the mean of 50 or more of its frames is over 0.2% from the geometry's.
+
+A calibration turns keV into counts at a frame's own energy, or else at the knob's, or else at that of the geometry which the edge nodes have loaded. Until the
+knob has settled, it takes the lower of start and target, or 80 to 90% of the lowest readback of a turn by hand, so that no hit is lost. Exports give that as `counted_at_ev`. If you correct the energy by over 1%, the exported `.geom` gives the ratio as `adu_per_photon`.
+
+| | While the new version is incomplete | Once it has answered every hit |
+|---|---|---|
+| The epoch's result and windows | Keep their figures, verdict, `cell` and `geometry`. The state is `closed`, and `indexing.next_hits_refined` shows the progress. An epoch that had no outcomes changes over at once | Change over in one step. `indexed` may fall, if the new version indexes fewer |
+| Remote coverage | Counts hits that any version has answered, so it never falls | Is whole |
+| `export`, `audit` | Use the version of the result | Use the new one. An export into the same folder replaces the files |
+| The current verdict | Goes first, as always. A sample of the epoch before is indexed again at once, at the hutch too | |
+| Frame stories, lists of shed hits, cell histograms | Show the new version | |
+
+Earlier epochs take their turn with other backfill, oldest first. Their peaks come from the edge nodes, which never trim peaks. The figures that they keep meanwhile
+are on two edge nodes already if the epoch was `final`, and otherwise within a second. So they outlast the loss of the control store and every ledger.
+
+Two epochs that were indexed differently are compared by hit rate at most, under the headline "Not comparable". Only those indexed like the newest can be the best setting.
+
+| What differs | Yield, indexing rate and resolution |
+|---|---|
+| The indexer or its options | Are judged by the hutch's sample if there is one, and otherwise not at all |
+| Where the panels lie, or a distance corrected by `reindex` | Are not judged |
+| The cell of one sample | Are not judged |
+| The cells of two samples; the camera length or photon energy of a steered geometry | Are judged, since that is a move |
+
+Hits are found and screened only once. So a correction changes no hit rate, and no `ice` or `salt` finding, of an earlier epoch, and the edge nodes go on finding peaks
+with the geometry that they have loaded. A wrong geometry lets ice pass as hits. So such an epoch has a `screening` warning, its hit rate's limits reach down to its yield and its indexing rate's up to 100%. Between epochs that were screened with different geometries the hit rate and
+the indexing rate stay undecided, and `detail` says why. Yield and resolution are judged once both are indexed alike.

@@ -90,3 +90,60 @@ best setting is then the surest high yield that no such comparison beats.
   no longer called `same` in 30 s. The spread now leaves the first belief as it is.
 - We hoped to make the full sweep quick by looking less often. It still takes longer than before, because it has half as many
   cases again, stays of up to 90 s and two indexers. The sweep for the hit rate alone takes about half an hour of one core.
+
+## The rules of a verdict in full
+
+Moved from the manual, as it stood before release 0.5.0.
+
+A verdict is about what the move did. It sets the level that the move leaves against the level just before it, and allows for
+what the jet may have done while the motor ran. No verdict comes while the move may still be upsetting the jet, which is at least 1.2 s. On a jet that drifts, the nearest second or two count most. On a steady one, up to
+30 s on each side count alike, or as long as it takes to find 1,000 hits. So a verdict can disagree with the two epochs' own
+figures, which are means over each whole stay.
+
+A lone drop-out of the jet stays out too. Drop-outs that recur count as frames without a crystal in an epoch's hit rate and yield. A verdict counts them once their share in the later stay
+surely differs from that in the minute before the move. Until then a call must hold both with and without them. The `detail` gives both shares.
+
+Frames that screening takes for salt or ice are sampled with the hits, a quarter as densely. Those with a lattice count in yield and resolution, so yield can exceed
+hit rate times indexing rate. Those two are called only if such crystals cannot explain their change. Without a cell, the screen alone decides.
+
+The 5% is shared out: 4% for the hit rate, 0.5% for resolution, 0.25% for the indexing rate, and 0.125% each for yield and the tags (`verdicts/risk.py`). Once the hit rate or the indexing rate has been
+called, yield inherits the hit rate's share. A call stands until the change is within 0.7 standard errors of none, so it does not flicker. A verdict also has:
+
+| Field | Holds |
+|---|---|
+| `change` | For each metric, the ratio of new to old, with its limits, which exclude 1 only with a call. A metric is left out while its limits are over a thousandfold apart, and if the old setting had none of it |
+| `headline` | A few words for the wall. When yield and resolution disagree it does not choose: "Sharper, but fewer". While yield is undecided it gives the likely change, in steps: "Undecided: likely about 50% more" |
+| `detail` | How long a call has held, and whether the change has gone back. While yield is undecided: whether waiting will help or may help. If not, why, and what would: a quicker move, a longer stay before it, or a trial |
+
+A jump of the hit rate or the yield while nothing is moved is news of its own, in the result's `jet_steps`: "yield halved at
+14:02:10, and nothing was moved". The verdict on the move rests only on the frames before the first step, and the next move is judged
+against those after the last. A step within 4 s of a move may be the move's doing, so the verdict must then hold on both sides of it.
+So it must for a step in the last 1.5 s before the move, which may have been a burst.
+
+What the jet did during a long move or lag is unknown, so the change must exceed what this jet has been seen to do in such a time. That allowance narrows the longer the jet holds steady.
+With a lag of 60 s, stays of 30 s and 400 frames a second, 70% of 200 threefold changes of a steady jet were called, half of all within 15 s (`python -m benchmarks.verdicts long-lags`).
+On a jet that steps once in 120 s, 1.5% of 200 such moves without effect were called, and 3.5% with another seed.
+
+An interval is about the setting, not about the frames seen. It stays open at full coverage, because the same setting
+would give other counts next time. After 20 minutes at one setting, its own intervals rest on one second in two, four or eight
+and so on, chosen by a hash, 10 to 20 minutes in all, and stop narrowing. Counts stay exact, and verdicts still use every frame near a move.
+
+| Source of error | How it is allowed for |
+|---|---|
+| Counting | Beta quantiles, so zero hits has an upper limit |
+| One crystal in several frames | Measured from pairs of neighbouring frames, and from runs of hits with the same outcome |
+| A jet that wanders or drifts | Both are learned from 50 ms slices, and carried from epoch to epoch, so the first moves of a shift are the slowest to judge. An epoch's own intervals leave out drift: they are about the jet as it was during that stay |
+| A move that upsets the jet or the crystals for a moment | The filters fit upsets that die away over 0.35, 1 or 3 s, or hold for 2 s. Slices that are plainly upset count less, and the rest of the upset is taken out of the change. An epoch's own values keep it, and their limits reach to the level without it. A kind of upset that recent moves have made is expected of the next, and a call must rule out a slow one in any case |
+| A move that makes the jet rough | A call must hold even then. A rough jet seldom swings by a factor of two, so such a change is mostly called within 3 s, while a smaller one waits until the jet has shown that it is still calm. |
+| Hits that are still being indexed | They count as failures for the lower limit and as successes for the upper |
+| Frames missing in irregular gaps | Each frame of a gap of up to 3 may have been a hit, and a gap of up to 64 may hide one hit beyond its share. A verdict allows for the excess of one epoch's loss over the other's, less what a dark or failing lane lost |
+| Frames missing by lane, in longer gaps, or in a pattern that repeats within 128 frames | They may be the richer pulses. Rates are learned by lane, by place in the train and by frame number modulo 12, and a verdict compares like with like. An epoch's own limits reach to what a full mix would give |
+
+`python -m benchmarks.verdicts` runs the real tallies, review and verdicts in virtual time, so its figures do not depend on the machine. Cases that test
+the centre, the link or a failover also run the real fold, scheduler and hutch sample. `--trace FILE` adds a recorded run. A case of 1,000 changes takes about 7 minutes of one core.
+
+The detector runs at 10 kHz with 2% to 60% hits, and stays last 15 s. Times are in seconds from the setting having settled, and include 0.23 s for the wires.
+The figures are from `shift-speed --changes 400 --seed 640217`, a seed that was first used for them. Shifts have 50 moves, and the knob declares no `upset_s`. Every result from
+1.2 to 3.2 s is looked at, and then one each time the stay has grown by 15%. Each row has 360 changes of yield, and 40 among the first five moves. None got a wrong verdict.
+It was measured with knobs that were trusted after five moves. That takes ten, so moves six to ten of a knob without `upset_s` are about as slow as the first five.
+The observer knows the jet and the size, fears nothing of the move, and looks once.

@@ -66,3 +66,20 @@ saves 16, and wakes as soon as home falls silent. That gave 90% with 7 connectio
 left is on machines whose hosts took up to a quarter of their CPU time; on that network their lanes have nowhere to go.
 A faster checksum was the next guess, and wrong: ISA-L's and zlib-ng's CRC-32 took 0.14 ms for a cached frame and
 0.25 to 0.27 ms for a cold one, against 0.11 and 0.27 ms for XXH3.
+
+## When a lane turns to another node
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Event | The lane |
+|---|---|
+| A block has waited 50 ms for the preferred node | Lets any healthy node take it |
+| A node that has a block is silent for 0.2 s, or the block is unanswered for 1 s | Sends it to another node, and gives the late one nothing new until it answers. If all answers are slow, this time grows, up to 1 s. A node whose second copies are crossing a full network is not silent. One that is short of disk or network bandwidth has 5 s for a block |
+| It has fallen more than 0.3 s behind | Works on the newest frames first: see below |
+| A connection closes, or a node refuses a block | Sends it to another node at once |
+| A node reports a full or failing disk, or has no partner | Sends it no pixels to save until it recovers |
+| A node rejects a block, such as for its size or because the reducer failed on it or had not finished after 10 s | Tries three times in all, then calls `on_lost` with the node's reason. The node raises an alarm |
+| Three nodes in a row die, or fall silent for good, just after they were sent a raw block | Calls `on_lost`, since that block may be what crashes them. The third try waits until no connection has been lost for 0.25 s, or for up to 1 s if they are lost one after another, and until every node that is still connected has spoken since. It waits for at most 70% of the window |
+
+A lane gives a node only as many bytes as it answers within 0.15 s, or longer if its syncs are slow. Other nodes than the best get what they answer
+within 0.06 s, and nothing if they are no quicker. A lane stays connected to three healthy nodes. For raw frames it has as many connections as the node has `threads`.

@@ -93,3 +93,28 @@ The run of 432 million frames ended before its wipes, on the second mistake abov
 
 - A lost store, or backfill of old epochs that was cut off by a full restart, still makes the first result wait for the history.
 - The verdict and yield of a current epoch of over 90 s stand still until all is read. Summaries are refused until then.
+
+## What waits while the history is read
+
+Moved from the manual, as it stood before release 0.5.0.
+
+A ledger that is over 5,000 batches behind, as after the loss of its disk or an upgrade, counts new frames at once and reads the
+stored ones behind them. It takes the two epochs of the current verdict first, or their last 90 s, and then the rest from the
+start. Its alarm `history` and its gauge `history_batches_left` show how far it has got. Until an epoch is read:
+
+- Its counts never fall, and those of the current epoch go on rising. None of its frames is newly declared missing.
+  Nor is any other frame, while some stored frames that no ledger has published are unread.
+- Its verdict, yield and resolution stay as they were published. If reading it brings no new record, they stay so afterwards.
+  An epoch that closed while no ledger ran starts at zero coverage.
+- Its frame lists, frame stories and comparisons are refused, and so are the summaries of all later epochs. Its shed hits wait.
+  `best_epoch` is not updated.
+
+A setting that has been kept for over 90 s is read whole only at the end, but the move after it gets its verdict on time.
+
+If the control store was restarted too, it may have forgotten results that people have seen. The first result then waits until the
+ledger has read every record that the stored results lack, and the one-second windows that those touch. That takes a moment after an orderly stop. If the
+store was lost, the ledger goes by the copy of the results that is saved on the edge nodes every 30 s. The wait can be as long as the whole history if
+a `reindex` was under way at the last copy, or if the edge nodes have lost records too.
+
+An epoch that was `final` stays so, and keeps its verdict, whichever of these disks are lost. Each result is saved on two edge nodes before it is shown as
+`final`, or under a new indexing version. Until two can save, it stays `closed`.

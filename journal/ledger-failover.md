@@ -69,3 +69,20 @@ rewrote only what differed from the store, and after its first head. Now every r
 remote coverage fell, because it depended on the order of arrival: a late hit with a low hash hid a finished sample from a
 ledger that counted again. A first fix only bounded coverage by the records, and left holes. See
 [monotone-coverage.md](monotone-coverage.md).
+
+## The ledger's faults, case by case
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Fault | What happens |
+|---|---|
+| The active ledger dies, pauses or is cut off | A standby takes the lease after 0.6 s, or after 0.15 s if the process has ended. It publishes once it holds every batch that its predecessor counted. One that has just lost the lease while taking over waits twice as long each time, up to 20 s |
+| It lags, or hears fewer edge nodes than a standby | It hands over once that has lasted a few tenths of a second. For a lag, its counts must be 0.5 s old, or 0.8 s within 30 s of the last handover, or 3 s if both have stood down in that time |
+| It is too slow to notice that | A standby with fresh counts takes the lease once results have been over 0.5 s old for 0.4 s, and are 0.8 s old. One that has led in the last 30 s does not |
+| A ledger restarts | It reads its checkpoint, which is taken every few seconds, and then only the newer records |
+| Its disk is empty, old, damaged or from another beam time | It copies another ledger's checkpoint, which takes about as long as sending that folder. With no other ledger ahead of it, it reads the history again, and publishes meanwhile |
+| Its disk is full or failing | It counts on in memory, with an alarm. At 768 MB unsaved, about 25 minutes at 10 kHz, it stops counting and hands over |
+| The control store is lost or rolled back | The ledgers write back every result and window before the next new one. They first read all edge nodes but at most one, and count records that are left on one copy, since those may have been published |
+| The shift has over 1,500 epochs | The best setting is searched for in the background, so `best_epoch` lags. After a takeover it is empty until the first search has ended |
+| No ledger published for many epochs | The current epoch catches up by 90 a commit, so the list of epochs never has a hole |
+| Both copies of some records are lost | See below |

@@ -84,3 +84,18 @@ The three changes of the second row were not measured apart. The later half is f
 On real processes, a stay of 25 s at 50 Hz is called 25.0 s, and the forecast is 1,400 s against a true 1,406 s. After a change within a series,
 up to 35 s of frames keep the old rate in their epoch's duration. Their clock times stay within 2 s. These still use the declared rate, since they only size or order
 work: a lane's periods in an overload, lending between ledgers, the order of reading history, and the margins for stray frame numbers.
+
+## Which rate an epoch gets
+
+Moved from the manual, as it stood before release 0.5.0.
+
+The detector may still run at another rate. The agent measures it from the counter, and gives each epoch its own. Durations, clock times, forecasts, the waits of verdicts
+and the turns of trials all use that. Pauses of over 2 s are left out, so a rate under 0.5 Hz is not measured, and closer pulse trains have their mean rate.
+
+| The rate | Result |
+|---|---|
+| Is within about 3% of `rate_hz` | `rate_hz` stands |
+| Has `rate_hz` as its mean, over trains that lie 2 to 60 s apart | `rate_hz` stands, from the second train that an agent sees. It may misjudge their time by up to half of their gaps |
+| Is another from the start of a series | It is known after about a second, or up to 16 s if frames come unevenly. Until then, the last series' rate is used |
+| Changes within a series | It is known within 35 s. A lasting change by over a quarter begins a new epoch then. The open epoch takes a smaller one if that makes its whole duration truer, but not after its first hour or a change of agent |
+| Differs from `rate_hz` by a quarter | A `rate` warning. Windows keep their number of frames, so at under a twentieth of `rate_hz` results can turn stale: start the next experiment |

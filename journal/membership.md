@@ -86,3 +86,42 @@ All of this ran on two or three Zen 5 cores of a machine whose load was 24 to 43
 - A process whose file lists only nodes that are switched off, on a machine with no node's folder, finds nobody to ask. Agents and ledgers are told anyway.
 - Two nodes that are retired as dead, but are only cut off together with a lane, go on acknowledging its frames. Those count once the nodes are back and have handed them over.
 - The check of room takes each node to have a disk of its own, and ignores racks.
+
+## Adding and retiring, case by case
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| State | Meaning |
+|---|---|
+| `joining` | It takes nothing until it has answered and listens on both ports, every node that answers knows of it, and most edge nodes have saved that |
+| `draining` | It takes nothing new, and copies its batches until two other nodes hold each. `drain_left_batches` counts them. Its own copies count meanwhile |
+| `retired` | Two other nodes hold each batch that it reported, in two racks where there are two. It is safe to switch off, and nothing on it was deleted. `retire`, `status` and `handed_over` in `/nodes` name the folders that were copied. Those under an earlier `data` or name were not. After `--dead`, `--powered-off` or `--keep-disk`, its disk may hold records that no other has: `status` then says to keep it, and `/nodes` sets `keep_disk` |
+
+An added edge node takes second copies at once, and is the home of the lane with the next number. What is
+stored already stays where it is. The lanes of a retired node all go to one other, which needs the room for their frames.
+
+| Case | What to do, or what happens |
+|---|---|
+| The command is interrupted | The change goes on. Give the same command again to follow it. `--no-wait` returns at once |
+| Two changes at once | Both go on. A node that is leaving does not count among those that stay |
+| The node is dead, or its disk hangs | `retire NAME --dead`. It ends once every node that stays has answered, and repair has made the second copies. So of two dead nodes, retire both. Keep its disk: a node that was only cut off may hold frames that no other has, and hands them over when it is back |
+| A second edge node is dead | Switch it off, and give `--powered-off` in place of `--dead`. Two nodes that are only cut off with a lane go on acknowledging frames |
+| All that stay would be in one rack, or without racks on one machine or one disk of the archive | `retire` is refused, unless you accept that with `--one-rack`. An archive in one rack lets the edge trim nothing |
+| Fewer than two would stay, one of them is silent, or they lack room for two copies, in two racks where there are two, and a quarter more | `retire` is refused. Add or start a node first |
+| A wrong address | `retire` it, which takes no time if it has never answered, and `add` it again |
+| A malformed address, a name or port that a node or the instrument has, or a role that the name does not have | `add` is refused. A retired node keeps its name and ports for this experiment |
+| You change your mind | `add` it again, with the same role and address, while it drains or afterwards. It keeps its machine, rack and quota unless you give others. A new quota counts from its next start |
+| You go back to an experiment that had retired a node, which has served another since | Its disk is no longer called safe. Add it and retire it again, which hands that experiment over |
+| A retired node starts again | It learns so from the others, and takes nothing. If it holds a batch that they lack, it hands that over, with the alarm `retired` |
+| A process was down or cut off, or has an older file | It learns the change from the first edge node that answers it |
+| A machine missed a change before `experiment new`, so its file lacks a node | The agents compare the files, and tell it. A node that was retired must still be taken out of that file |
+| The control store or every agent is down | Changes wait. Frames are still saved |
+
+The changes belong to the experiment. `beamloop experiment new` writes them into the cluster file for the next one, and `beamloop cluster save`
+does so at any time. Run that, and copy the file to every machine, before you retire the last edge node that the file lists: a sender that starts
+afterwards, on a machine without a node, would find nobody to ask.
+
+A node hands over its part of each earlier experiment too. The nodes that stay become nodes of that experiment, and each of its batches
+is copied until two of them hold it, in two racks where there are two. So `experiment serve` is then run on their machines, and not on the retired node's.
+If the nodes lack room for this, or the earlier experiment had other nodes under their names or ports, `retire` waits and says why.
+If room is short, an edge node leaves out the pixels that archive nodes in two racks say they hold. Otherwise raise a taker's `disk_gib`, which counts from its next start. Or delete the experiment on every machine, or give the command again with `--keep-disk`. That hands over no earlier experiment, and never calls the disk safe. Repair still makes the second copies that it has room for.

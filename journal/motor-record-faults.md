@@ -68,3 +68,41 @@ That read opened three holes, each shown by a test in `tests/control/test_stops.
   calling that silence would end all epochs.
 - Processing a record also starts a target that somebody else left in it while it was disabled. Ours follows at once.
 - A first guess, that `DISP` reads as a number everywhere, was wrong: caproto serves it as empty text.
+
+## Each field's use, and the rules for a lost agent
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Field | Use |
+|---|---|
+| `VAL` | The absolute target is written once. A command fails unless the IOC lets the agent write to both `VAL` and `STOP` |
+| `RBV` | The position. A change beyond `tolerance` ends the epoch |
+| `DMOV` | 0 means moving |
+| `LLM`, `HLM` | A target outside them fails the command, and no knob of it moves |
+| `SET` | While it is on, a command fails, since the write would redefine the position and move nothing |
+| `SPMG` | At Stop or Pause a command fails, since the motor would move only later |
+| `DISP` | While it is on, a command fails, since the record ignores writes |
+| `DISA`, `DISV` | While the record is disabled through `SDIS`, a command fails, since the motor would move only later. Its position is still believed |
+| `SEVR`, `STAT`, `MSTA` | `INVALID`, a communication error or the driver's problem bit (`MAJOR`, `STATE`) counts as silence: the epoch stops growing, after 2 s a transition begins, and a command fails. A stall does not |
+| `PROC`, `STUP` | A record at rest is processed before each move, and once after a fault. That reads `SDIS` and asks the driver for its status, which must come within 1 s |
+| `LVAL` | A record that holds a target which it has not begun is not processed, since that would start it. After a fault it counts as silent until the next `stop` command. The record's own `STOP` would keep that target, so `stop` first sets `VAL` to `LVAL` if the record is disabled, and to `RBV` if it is moving. A target that waits for `SPMG` to be switched to Go is left |
+| `STOP` | Written once for every record, to all at once, by `stop` and when a move times out. A stop with `only` goes to its move's records alone. A record whose IOC is away or silent gets it if it is moving within 0.2 s of its return, also from a successor. The stop fails if a record is still moving that is disabled, or whose `STOP` the agent may not write |
+
+Any write to a record, even a stop, clears the alarm of a communication error. So after a fault the agent believes the
+record again only when the driver has given a fresh status. If the alarm was cleared before the agent started, the fault
+shows at the first move. An agent that may not write to `PROC` has to take the record's fields as they are.
+
+A channel that has been away for 5 s is searched for afresh, so the agent finds an IOC again however long it was silent. On Linux, a
+connection is dropped if the IOC's machine takes over 1 s to acknowledge a write, so no write arrives after an outage of the network.
+
+A record cannot tell a deposed agent from the active one. Three rules stand in for that:
+
+1. Just before each write of `VAL` or `STOP`, an agent commits under its lease. So a move that times out is stopped only while the
+   store and two edge nodes answer.
+2. That commit says that the move is about to be written. A successor sends an accepted move only if there is no such commit.
+   Otherwise it reads the record, and opens an epoch where it is.
+3. If that write may still be to come, moves of records are rejected until the old agent answers as a standby.
+   Epochs, results, `stop` and other knobs carry on. If its machine is gone, make sure that it is off, and run
+   `beamloop steer --confirm`.
+
+A successor cannot know what the records did before it looked, so a takeover opens a new epoch with the same setting.

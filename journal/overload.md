@@ -108,3 +108,27 @@ number of threads to the time of a block was considered, and left out: heavy blo
 
 A gateway that is full stops reading, and the detector's buffer saves a burst or an outage whole. In a lasting overload that only makes results older until
 the buffer overflows. Those images cannot be sent again, so the gateway drops some only after it has fallen 10 s further behind while frames were being saved.
+
+## A lane's order of work
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Frame numbers are cut into periods of 0.36 s at the cluster file's `rate_hz`. A lane that is behind begins each new period
+at its start, and gets as far as it can. So all lanes save the same stretch of it, and the rest ages out untouched. The
+length of a period makes every part of a pulse train equally likely to be kept, unless trains come at a multiple of 2.764 Hz.
+If the cluster file has a pattern of tags by frame number that would keep in step with it, lanes take a period up to 10% shorter or longer.
+
+| The lane's backlog | Goes first |
+|---|---|
+| Will be cleared within half of the window, or in time by spare capacity alone | The newest period |
+| Is larger | The first 40 ms of the newest period, then the oldest blocks |
+| Is shrinking, but is past 80% of the window | The oldest blocks. Results are stale meanwhile |
+| Has kept losing frames for a second, though others were saved | The block that lies least deep in its period. So all stretches end at the same depth, also where hits slow the work down. Beyond the first 40 ms, each third of a period has a stretch of its own, so that frames wait less |
+| The same, but bytes go as fast as they come again | The newest period |
+| Is shrinking, but would lose frames even if all new ones waited | The last second's blocks, in order if they are few, and then the newest of the rest |
+
+While frames are being lost, each stretch is continued to 28 ms before the next begins, since a shorter one does not count as fresh.
+Beyond about twelve times the capacity, the stretches are too short.
+
+Give the lanes of a machine no more `threads` in all than it has cores. In an overload every thread is busy, so more of them
+only make each block slower, and take the time of a ledger on the same machine.

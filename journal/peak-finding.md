@@ -240,3 +240,35 @@ taken in another order, which shows only if its terms span over seven decades. A
 On Intel's Emerald Rapids, prefetching the frame's words past the cache doubled the time: 4.3 ms against 2.15 with a plain prefetch. On this Zen 5, on
 2048 x 2048 with three gains, it took 0.93, 0.99, 1.04 and 1.10 ms against the plain one's 0.98, 1.04, 1.16 and 1.09. It had also helped on 32 Zen 3 cores.
 So Zen keeps it, and every other processor gets the plain one. The new code was not run on Intel.
+
+## The steps of the search
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Bright peaks on the rim of a patch of saturated pixels are joined into one. A saturation map, or flags that differ between panels, cost an extra pass over each frame.
+
+Two kinds of pixel are stored as they are, but take no part in peak finding:
+
+- Those that read further below zero than noise and drift can take them, as after a correction for the wrong gain stage.
+- The wide pixels between the chips of a JUNGFRAU, an AGIPD or a CSPAD. They are known by the geometry: panels that adjoin in the array,
+  and lie about two or three pixels apart. A panel of 512 x 1024 pixels of 75 µm is taken for a whole raw JUNGFRAU module, though only a panel for each chip
+  puts its pixels in their right places. A spot on such a seam is placed up to a pixel or two aside.
+
+### How peaks are found
+
+1. **Background.** 48 pixels in each ring, one pixel wide, give that frame's mean and variance, with spots clipped out.
+   Neighbouring rings are pooled, except across a sharp feature such as an ice ring.
+2. **Scan.** One pass lists the places where the sum of 3 x 3 pixels stands out.
+3. **Measure.** Each is calibrated exactly and compared with its own surroundings. It is a peak if a 2 x 2, 3 x 3 or
+   21-pixel sum is too high for photon noise, and it is neither one bright pixel nor part of a line. A close call must
+   also stand out from wider surroundings.
+4. **Broad spots.** Where those surroundings are lit too, pixels are added up in blocks of 3, 5 and 8 a side. Light that falls off
+   on every side, by a quarter of the background or more, is a peak. That finds spots of up to about 30 pixels across at half height.
+   On a broad ring, it must also add one and a half times the ring's own height.
+
+A shadow, a gradient, a broad streak or a panel of another gain makes the pixels of one ring differ by more than neighbouring
+pixels do. Where that adds a fifth to the variance, the frame's radial profile is not used. Each sum is then compared with the eight
+around it, and each candidate with a plane through its surroundings, with the ring or the edge that it lies on, and with the bright side of a step. Such a frame costs about
+2 ms for each million pixels, so mask a shadow that holds no useful spots. Spots within a few pixels of a sharp edge may be lost.
+
+Spots three pixels apart or less are found as one. A frame keeps its 4,096 brightest peaks, and hot pixels get only the room that is left.

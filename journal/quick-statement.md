@@ -42,3 +42,18 @@ A wrong guess: that the surest split between two levels gives the time of a retu
 
 "No loss larger than 2%" stood over a rise of 60%, and its number changed twice a second. The headline now names one of eleven factors, shrunk by its error, and keeps its words until
 the estimate is nine tenths of the way to the next. The limits are in the detail, rounded outwards to tens.
+
+## When the statement is held back
+
+Moved from the manual, as it stood before release 0.5.0.
+
+The band is about three deviations of what the jet has shown. It widens to hold *sham moves*: moments of the last ten steady minutes at which nothing was moved.
+A direction comes only in a stay's first 5 s, and only in an epoch's own verdict, not in `compare` or for a tag. It is held back:
+
+| When | Then |
+|---|---|
+| The steady time so far is under eight times the move and the new stay together, or all stays are under about 2.5 s | Only a change of well over twofold is stated |
+| The stay before was under 7 s, or may still have been upset | The rate must also differ from the levels before that stay, so an undo is not stated |
+| Indexing is starved: under seven crystals were due in its sample | No fall of the yield is stated |
+| The stay before was under 1.2 s | Nothing is stated |
+| The jet varies by over 50% in that time, so it may run empty | No fall is stated |

@@ -136,3 +136,49 @@ would have had one range for each. Giving each kind its own stream, with the kin
 `run_seed` in `tests/storage/test_repair.py` gives every edge and archive node two overlapping faults while trimming
 runs, then damages or wipes one disk. The first 300 seeds, and 300 more on later code, all ended with every acknowledged frame on two edge and two
 archive nodes.
+
+## The order and pace of upkeep
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Repair copies what the archive lacks first, at full speed. It shares the node with new frames, unless lanes are losing frames
+to an overload anyway: then it goes first. For what the archive has lately said it holds twice, it copies only rows, peaks and outcomes, one
+chunk at a time, and rests longer the busier the node is.
+
+The **scrub** reads everything again and again, past the page cache, for 1% of the time at the edge and 5% in the archive, so that damage does not
+pile up. It also renews parity that is damaged or missing.
+
+Repair, the scrub and that gauge cover earlier experiments too. Their scrub takes as large a share of the time again. Once
+every node of the tier answers, what only one can read is copied to another, and a replaced disk gets its folder of the experiment back. An alarm says
+what is in the way. A damaged file is written anew only when that loses nothing, and not while the experiment is served.
+
+A node's folder of each experiment keeps to `disk_gib`. All the copies that it is given during one experiment take no more space than they leave free.
+
+An edge node is **short** of processor, disk or network while its second copies keep waiting for the network, a lane says that it is losing frames, a lane on its machine is 0.1 s behind with reducing, or eight saves in a row take over
+0.12 s and four times as long as its quickest. That lasts until 2 s after the last sign. Other work is then slowed, but never stopped:
+
+| Work | While the node is short |
+|---|---|
+| The archive's pull, once the signs have come for 1.5 s and until they stop for 1 s | One fetch of 4 MiB or one batch, and then a rest of eight times its duration, from 0.5 to 5 s. Full speed again once half of the disk cannot be trimmed |
+| Export, audit, backfill | Each fetch waits 0.1 s |
+| The scrub | 4 MiB every 4 s |
+| Repair of a last copy, trimming | Not slowed |
+
+Archive nodes dial the edge and pull what it holds and they do not. Each pulls the streams of some edge nodes and
+passes them to its partner, so pixels cross the link once. There is no cursor, so a transfer resumes after any break.
+If a node drops out, or cannot reach an edge node, only its own streams there are dealt to the others. A partner that is merely slow is waited for.
+An archive node without a partner goes on pulling, but the edge hears only of what is held twice: in two racks, or on two
+machines where no racks are given. An archive on a single machine needs two disks, unless the edge nodes are there too. Partitions and volumes of one disk
+count as that disk, and a ZFS pool or a file server as one. What a RAID controller or a hypervisor hides cannot be seen. If all its nodes are in one rack or
+on one disk, they raise the alarm `racks`, and nothing is trimmed.
+
+An edge node keeps new batches in memory for the archive, for 1.5 s and up to 1 GiB. Pixels have connections and threads of their own. Their window follows the round trip of small probes, and aims at 15 ms of queue
+on the link. Nothing new is asked for while a probe is 40 ms late. Machines that are short of processor time delay the probes
+too, so pixels then wait at the edge.
+
+When it has filled half of its space, or 64 GiB, an edge node **trims** its oldest segments, but only those that the archive
+holds twice in full: it rewrites them without the pixels. Until then the archive can pull again whatever it loses. The archive's word
+counts for 5 s, so nothing is trimmed while the link is down, and an outage has only the space that was free when it began.
+Rows, peaks and outcomes are never trimmed, so results
+can be rebuilt and shed hits indexed without the link. They take about 64 bytes a frame and 12 a peak, twice; give each
+beam time an experiment of its own. With no archive nodes, nothing is trimmed.

@@ -127,3 +127,17 @@ Resting the reducer again was not tried: the earlier lane counted only 25 to 61%
 
 `edge.pixels.one` was a sum over batches, a second old. It counted a hit twice that two nodes had each kept, and went on counting one that had got its second copy.
 Books now hold the frame numbers, and count those whose entry is a hit with only its row, whenever that page changes.
+
+## What each shortage does
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| What is short | What happens |
+|---|---|
+| Anything, so that a record is unsaved for 0.1 s | The lane sends rows and peaks alone, on another connection. It holds up to 256 MiB of them, also of pixels that it has given up |
+| The network between the edge nodes | The lane's node syncs records alone, and makes second copies as room allows, new ones first. They can be exported meanwhile. The alarm `network` says so. After 60 s the lane calls `on_lost`, but the copy is still made |
+| The disks, or their room | Records wait in the lane, for 60 s or until `max_bytes`. Beyond that, pixels that a function reads wait in the sender for `window_s`, unless `on_reduced` is given. Then the alarm `lost pixels` names the bottleneck |
+| Either, for a raw block | The node saves its rows, and hands its record back to the lane |
+
+If rows would take over a seventh of the bottleneck, only those of 40 ms in each period go ahead, which keeps results fresh. With 2 KB for a hit
+of 1.15 MB, that is beyond 80 times the capacity. The other frames are counted with their pixels, or once there is room.

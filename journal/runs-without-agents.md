@@ -63,3 +63,10 @@ A DECTRIS gateway that started or took over in an outage saved nothing. Its own 
 control log and the highest saved run from the edge nodes, and begins 100 above. That is too low only if none of its predecessor's last 100 series has a saved frame yet.
 An agent chooses no run for a gateway that has reserved none, since without a store it could not tell the gateway.
 A gateway whose rival is silent still waits: the map may be passing its runs, and that needs the first option above.
+
+## Limits of a counter that numbers series
+
+Moved from the manual, as it stood before release 0.5.0.
+
+While the agents or the control store are away, `serve_counter` does that itself after 0.5 s, for up to 10 series a second, provided
+that an agent has read it since it started. Runs only rise, and some are left out when another counter takes over.

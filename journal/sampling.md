@@ -73,3 +73,22 @@ counts is that a new epoch never queues behind an old one; see [fifo.md](fifo.md
   was never called `worse`. Yield now takes the hit rate's upper limit in that case.
 - Calls flickered several times a second near the threshold, which showed at once in the demo. A call now stands until
   its odds fall below 3. That cannot add a false verdict, since the call had to be made first.
+
+## The shares of the credit
+
+Moved from the manual, as it stood before release 0.5.0.
+
+When the compute centre cannot keep up, the remote metrics rest on a sample. Within each slice, hits are taken in the order
+of a fixed hash of their identity, and slices are weighted by their exact hit counts.
+
+| Priority | Hits | Share of the credit |
+|---|---|---|
+| Urgent | The current epoch, until its yield is called or for 6 s; the epoch before, if fewer than 600 of its hits were sampled | All, but one hit in 20 is backfill |
+| Sample | The current epoch, evenly over its slices | 40%, of which a quarter is backfill |
+| Backfill | Everything else, oldest first | The rest |
+
+A hit is `pending` while it is on its way, and `shed` until then. `GET /api/v1/epochs/{n}/frames/shed` lists the shed ones.
+Remote coverage counts the frames, blanks included, whose hash lies within their slice's finished sample. With nothing
+indexed it is 0.
+
+A ledger that takes over needs nothing from its predecessor but the saved outcomes. Calls that were published stand.

@@ -106,3 +106,51 @@ The slow readings were at least partly the audit's: its gateway shared an event 
 | With the wait, and a prompt gateway | 0.024, 0.041 and 0.016 s |
 
 So a gateway that stays slow can still pass the 150 ms. Reading the counter and the knobs in separate loops would save one more round; it was not tried.
+
+## The rules of commands and epochs in full
+
+Moved from the manual, as it stood before release 0.5.0.
+
+| Key | Default | Meaning |
+|---|---|---|
+| `move_timeout_s` | 120 | A move that takes longer is stopped, and so is the loading of a mask. The time begins anew, once, if the knobs settle short of their targets. One that could not be sent in that time is given up, but never a stop |
+
+Boundaries are right as long as the declared lags are upper bounds. A lag declared too long only lengthens transitions.
+With a gateway that answers within 20 ms, a transition takes in at most 150 ms of settled frames, beyond the declared lags at each end of each motion. A rest that is
+shorter than those lags, or than two readings (about 15 ms), cannot be proved, and stays in the transition. If readings are late,
+a move waits for fresh ones, up to 0.3 s beyond `readback_lag_s`, and its epoch is outdated meanwhile, as during a load. The end of a transition needs two readings, so a gateway that stays slow lengthens it.
+
+A command has exactly one of `set`, `step`, `stop`, `confirm`, `reindex` and `withdraw`. It is checked in this order:
+
+1. A known `id` gets its original reply again. The same `id` with other content is rejected.
+2. The command named in `after` must have been decided, either way.
+3. `epoch` must be the current one. Accepting a command makes that epoch outdated, so of several racing commands one wins.
+4. During a transition only `stop` is accepted, and `confirm` if it waits for a person. In a steady epoch `stop` is rejected if
+   a readback of the last 0.2 s shows that nothing moves. Otherwise it is accepted, and waits for the knobs to answer. It is always accepted in an epoch that a trial opened.
+5. Knobs must exist, and targets must lie within their limits.
+6. A move must not have been overtaken by a `stop`. In an epoch in which a stop was rejected, it must show that it is newer: by `decisions`, or by naming that stop in `after`.
+
+A motor's move waits for a reading of the knobs before it is decided, unless they fell silent within the last 2 s, and for another before each try to send it.
+If by then any knob rests neither where it was nor at its target, the move is not sent, and fails as `outdated`. If it may have been sent already, and its knobs rest on the way to their targets, it fails as `missed`.
+A turn that this reading does not show yet is undone. That is one within `readback_lag_s`, or during the commit before a motor record is written.
+
+### What ends an epoch
+
+| Event | Result |
+|---|---|
+| A command | A transition, then a steady epoch at the target |
+| A motor stalls, is stopped or times out | A steady epoch at the real position. A missed target gives a `readback` warning |
+| A knob is turned by hand | A transition from the last frame that a readback vouched for, then a steady epoch with a `readback` warning |
+| The knobs rest, and move again | A steady epoch, once the rests of a transition add up to 80 ms. A commanded motor that is short of its target may pause for 0.25 s each time, or for as long as its reading is `tentative` |
+| The agents restart with an edited cell file or indexer | A new steady epoch |
+| The knobs are silent for 2 s | A transition until they answer again. No lag applies if a gateway's stamp is still the same |
+| The detector is armed again, or restarts | A new run and a new epoch. The old run's last frames go to a transition unless a readback vouched for them. If a motor's rest is just being confirmed, the new run waits for that, 1 s at most |
+| The counter has forgotten the series before | The frames that it finds already taken go to a transition. No knob's lag applies unless one has moved |
+| The series ends | The epoch closes. Knobs can still be moved, which makes epochs without frames |
+| The detector has paused 511 times in one epoch, for over 2 s each, or has changed its rate | A new epoch of the same kind and setting. A steady one has the cause `restart` |
+| The counter reports frames late | A transition, if they may be older than the epoch |
+| The counter leaps | A transition that holds the gap, then a steady epoch. Leaps within 10 s of each other share one |
+| The counter falls back below the watermark | Moves are rejected until it has caught up or is armed again, with the warning `counter` |
+| The counter is silent | Nothing: results go stale, and catch up when it answers |
+| The cluster starts for the first time | A transition of the longest lag, since any knob may just have moved |
+| The agent is replaced | Nothing, if the gateway shows that no knob has moved meanwhile |

@@ -75,3 +75,23 @@ cause, but its logs were not kept, and a run beside eight simulation processes d
 Asking the other nodes at the start changed the random draws of `test_a_node_leaves_a_partner_whose_link_alone_is_narrow`, which then gave 0.799
 against its limit of 0.8. Seeds 0 to 9 give 0.71 to 0.95 on 0.4.0, and 0.76 to 0.92 with the question, so the limit lies within the noise.
 That test's cluster has no agent, and such a node now asks nobody, as in 0.4.0.
+
+## How settings reach lanes and nodes
+
+Moved from the manual, as it stood before release 0.5.0.
+
+An edge node sends the lane the geometry, mask, calibration and thresholds that are in force. The lane builds a reducer from
+them, and uses it only if its digest equals the node's. A change takes effect once the lanes, too, have loaded it.
+A silent lane is waited for for 10 s at most. Its rows carry the version that really made them, so they stay out of verdicts.
+
+A frame is reduced with the settings of its capture, however long it has waited: a change applies from a frame number on, and lanes and nodes keep
+the two reducers before the present one. For a frame that is older still, or after a restart, the node builds its epoch's reducer from the stored files, and refuses
+the frame meanwhile. It needs no control store for that, since the witness has the epochs too. If that fails, the frame gets the reducer of the node's own files, stays out of verdicts,
+and keeps its pixels even as a blank.
+
+Only an agent's command changes the settings, and no lane or node goes back to older ones. A node starts with the newest
+that its folder, the control store or another edge node has. If it misses a change, its partner says so with the next second copy. The node then refuses
+the raw blocks that it has just reduced, and the lane sends them again. Saving never waits for an agent, so a lane or a rack that is cut off from all others
+goes on with the old settings.
+
+An edge node reads new files in a separate process first, so a damaged one only fails the command.

@@ -78,3 +78,34 @@ small file and not the log, where 40 batches a second would be replicated and re
 One pair of drills on a busy machine (512 x 512, 2,000 frames/s, 30% hits, real disk) gave 50 and 75 ms from capture to
 viewer before, at the median and 99th percentile, and 53 and 90 ms after. Another seed gave 65 and 121 ms before, so the
 cost is within the noise of so few runs.
+
+## Sealing and opening in full
+
+Moved from the manual, as it stood before release 0.5.0.
+
+A disk that was rolled back looks healthy. So the edge nodes keep a second record, the **witness**:
+
+- Each change to the epoch map and each decided command is synced on two edge nodes before it is committed.
+- Each watermark is synced by two edge nodes, in a small file of their own, before it is committed. Twice a second one
+  also goes into the log, and so to the archive.
+
+The store **seals** itself whenever it cannot vouch for its past: SQLite at every start and after a disk error; etcd
+after no store node has had a quorum for 2 s, when its revision falls, or when beamloop's keys have been deleted. A damaged SQLite file is renamed to
+`control.sqlite.damaged`, and the store starts empty. A store node that has been without a quorum serves again only once its etcd member
+has applied a new write, and holds the same revision of every key as the node that vouches for it. A member that does not, because the others came back with older disks, is replaced.
+
+A sealed store answers only agents. One of them has all edge nodes but at most one refuse every earlier agent, reads the witness from them, adds what the
+store lacks, ends all leases, and opens it. Viewers are shown no new result until the ledger has published again. This needs no operator. A store that is empty, as at the very first
+start, or that is seen to be old, waits for every edge node. If every edge node has just started, it also
+asks the archive.
+
+It can also do without a whole *failure domain*: a rack, or else a machine. Watermarks name the domains that no commit relies on alone, so the other
+nodes can show that the store lacks nothing. Of three or more domains, any one may fail. Of two, one must have been silent for a second before the store was lost.
+
+The agent goes on reading the instrument while the store is away, and its successor commits what it saw. So frames keep their setting, unless that agent is lost too.
+
+Only the hutch. An edge node signs each witness batch as it saves it, with the hutch's secret and the experiment's identity.
+When both edge copies are lost, it takes back from the archive only batches with such a signature. Batches from before 0.3,
+or from before a change of secret, are covered by a signed list of their digests, which the edge nodes save when they next start.
+
+Frames and outcomes come back only if they are well formed, and signed by an edge node of this experiment. Those from before 0.4, or from before a change of secret, are listed by stream.

@@ -72,3 +72,23 @@ Without tags, before and after the first two changes, on a Zen 5 at a load avera
 - In the same epoch two tags took 60 to 150 ms to weigh. Half of that was three dot products, which wake the threads of BLAS. Without them it is 25 ms.
 - Putting the tag into `row_rank` moved its bit for blanks, which the drills' read-back decoded by itself. Every real drill failed for twenty minutes.
 - `model/epochs.py` came to import numpy, which `beamloop status` must start without.
+
+## False calls and cost, by case
+
+Moved from the manual, as it stood before release 0.5.0.
+
+`python -m benchmarks.verdicts.tags` plays moves at 10 kHz in virtual time, with stays of 8 s and 10% hits. Of 200 moves without effect in each case:
+
+| Jet and tags | False on all frames | With the tags | False contrast |
+|---|---|---|---|
+| 10% over 0.5 s: 2 tags; 8 tags | 0; 0 | 0; 0 | 1.0%; 2.0% |
+| 30% over 0.5 s, 8 tags | 2.0% | 2.0% | 1.5% |
+| 80% over 26 ms; 38% over 18 s. 4 tags | 2.5%; 0 | 2.5%; 0 | 0.5%; 0.5% |
+| Turns of 100 frames, and crystals that stay for 8 | 3.0% | 3.0% | 1.5% |
+| Slow failures at the centre | 0 | 0 | 3.0% |
+| 30% and 6% hits, and half the hits go missing | 0 | 0 | 1.0% |
+
+With `--moves 60 --only Twofold`, it times twofold changes in one tag or both. Like any verdict, a tag's takes at least 1.2 s.
+
+At 10 kHz and 30% hits, a ledger took 0.54 cores without tags, 0.60 with two and 0.68 with eight (`benchmarks/ledger_load.py --tags`, one run each on a busy Zen 5).
+In a stay of 20 minutes, each tag takes about 25 MB more, and about as much again with indexing at the hutch.

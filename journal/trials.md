@@ -62,3 +62,41 @@ In the demo on 8 cores of a busy AMD EPYC machine (steal under 0.1%), at 4 kHz, 
 real processes may be slower than it; four trials cannot say. Two trials between equal settings ended undecided at their limit.
 While a browser starved the workers of a three-core demo, no stay was read for 8 s. A pair whose hits never reach the indexer is now left out, not bet
 against, and a trial uses the hutch's sample when the current result does.
+
+## The test and the way back, case by case
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Stays come in pairs, and a fair coin picks which setting goes first. The times of both stays are fixed before the coin is tossed, so
+the trial also waits when no move is needed. If the settings are alike, each order is as likely to have given the higher
+yield, whatever the jet does. A sequential randomisation test turns that into an interval for the ratio, with no model of the jet.
+Yield takes 4.5% of the risk, and resolution 0.5%. No answer can come before six pairs.
+
+A stay lasts 0.3 s, or long enough for 100 indexed frames, and at least half a move. Stays grow as a trial goes on, up to a fiftieth of its time limit.
+
+| Trouble | How it is allowed for |
+|---|---|
+| One setting makes the jet swing, with the same mean | For some seconds it then really is better or worse. The interval takes in every mean about which the ratio may be swinging by 30% over 3 or 30 s, until the pairs show that it holds still |
+| Hits that are still being indexed | A stay is read once they are answered, or after 8 s. Those left count against whichever direction is being tested |
+| A compute centre that is cut off or behind | A trial rests throughout on the indexer that the current result rested on when it began, the hutch's or the centre's. A pair is left out if none of a stay's hits reached that indexer |
+| Frames missing in irregular gaps | Likewise: they may have been hits, as far as one stay of a pair lost more than the other |
+| Drop-outs of the jet | A lone one is left out. If they recur, yield is also tested with them as frames without a crystal, and that test decides once it has a direction or the two shares surely differ. Until then a call must hold both ways. The report gives both settings' shares if they differ by 10 points |
+| Frames without beam | They are left out, and so is a pair in which a stay has hardly any others. The report says so if they pass 10% |
+| Resolution | The same test, on each stay's median. A yield verdict waits for it while it seems to differ by over 3% in a way that would change the choice |
+
+An API process runs the trial, and keeps its state in the control store. Each move is an ordinary command with the id
+`try-ID-N`, issued against the epoch that the trial itself opened. The last ends in `won`, `kept` or `back`, and is sent again as
+`back2` and so on if it is rejected. The trial reads where the knobs are from the epoch map, so its way back needs no ledger.
+
+The agent accepts these moves only between two marks in the log of commands, `try-ID-begin` and `try-ID-end`, and only
+until it decides anybody else's command. That outlasts a lost or rolled-back store. The report comes after the second mark, and waits up to 10 s for results that are behind. Until then Cancel leads back, unless the move to a winner has been sent.
+
+| Event | What the trial does |
+|---|---|
+| Its process is silent for 4 s, or the store loses the trial | Another process, or the same one after its restart, goes back and reports |
+| The detector restarts, or the agent cannot vouch for the knobs, which then prove to be where they were | It goes back |
+| It cannot go back within a minute of its last turn | It leaves the knobs alone, since people have got used to them, and reports where they are. A process that has just started takes that minute from the wall clock |
+| Its commands cannot be decided then, as with one of two edge nodes down | The report says that the setting is unknown, and names it once the cluster is back. The agent gives up a move that it could not send within a minute |
+
+`python -m benchmarks.trials` runs the product's turns and test in virtual time, on many kinds of jet and fault, with the default limits and, unless a row says otherwise, for a knob that declares `upset_s = 0`. The detector runs at 10 kHz with
+2% to 60% hits, and a move costs 0.6 s from stay to stay. With a new setting that swings by 30% over 30 s, at 700 Hz, 2.5% of 200 trials got a false verdict (seed 60137).

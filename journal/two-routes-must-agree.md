@@ -29,3 +29,23 @@ Both give the same frames, so no choice can be right. Beyond 12 moves, the strai
 ## Cost
 
 A true gain that fading has hidden is undecided, and a setting that broke up can leave no best setting. Ranking 400 stays took 7 ms in place of 3, before only the yield's totals were read.
+
+## The rule and its figures
+
+Moved from the manual, as it stood before release 0.5.0.
+
+`beamloop compare A B` has two routes: straight across the gap, or along the jumps at the moves in between, however many. They differ by what happened within the stays in between,
+which may be the jet's own doing or may have ended with those settings. So a change is called only if both routes agree on it. On a drifting jet they seldom do: visit the two settings one after the other, or use a trial.
+
+The best setting is the one whose yield has the highest lower limit, among those that no other beats in such a comparison. One
+setting beats another by a `better` yield, or by being sharper with about the same yield. The dashboard, the summary and the report all
+use this rule, and every setting competes, however long the shift. No setting is named while the moves put an undecided rival ahead of that one, by the margin
+and a standard error: the leader may then owe its yield to a jet that has faded since.
+
+`python -m benchmarks.verdicts.far_apart --seed 918377` compares all pairs of 20 stays, in 40 shifts with one twofold change each:
+
+| Jet | Equal pairs called | Twofold pairs called | Wrong best | No best |
+|---|---|---|---|---|
+| 10% over 0.5 s | 0 | 74% | 0 | 0 |
+| 16% over 29 s; with steps | 0; 0.2% | 12%; 10% | 0 | 2%; 12% |
+| 38% over 18 s | 0.1% | 1% | 0 | 15% |

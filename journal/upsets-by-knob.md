@@ -59,3 +59,30 @@ Moves were recorded once, at 2 kHz in shifts of 24, and rules were tried on the 
 With both, 60 of the 336 are never called, and 21% are later than 5 s (0.4.0: 22%).
 The mixed knob is still over 5%. Its 16 shifts had only 11 moves without effect each, so one unknowable first upset in each would already be 9%. Longer shifts were not measured.
 That guess was wrong: [smooth-upsets-and-the-level-after.md](smooth-upsets-and-the-level-after.md) has the cause and the cure.
+
+## How upsets are learnt, and what no rule can do
+
+Moved from the manual, as it stood before release 0.5.0.
+
+A move may upset the jet or the crystals for some seconds, after which all is as before. Until it ends, an upset looks just like a real change. So a verdict waits for the
+longest upset that any of the moved knobs may make, and is about the level after it. The jet may have changed by itself meanwhile, so the call must also hold on the
+level during the wait, as far as this jet could have gone in that time. On a jet that often steps, a change that shows only after the wait is therefore not called.
+
+Each stay is watched for up to five minutes, to see whether the move's jump goes two thirds of the way back. A jet also undoes some real changes by itself. So returns
+count as upsets if those in one direction, at about the same time, are more than this jet would make alone. One is enough on a calm jet, or if it is a step within 10 s.
+A return after more than 30 s must come three times, and after two thirds of the knob's jumps.
+
+Of knobs that move together, those with the longest wait answer for an upset, or all if it outlasts that wait. A steered threshold waits 1.2 s. An epoch with nothing changed waits as if every knob had moved.
+If you move on before a wait of over 1.2 s has ended, the next call must also hold against the level before both moves.
+
+`python -m benchmarks.verdicts.observer` gives the share of halvings that the best observer calls, who knows the jet, has only one harmless move to rule out, and may
+be wrong about that 5% of the time.
+
+| The harmless move | By 2 s | 3 s | 5 s |
+|---|---|---|---|
+| Halves the rate for 2 s | 5% | 100% | 100% |
+| Halves it for 3 s | 5% | 5% | 100% |
+| Halves it, to come back over 3 s | 90% | 99.8% | 100% |
+| Halves it, to come back over 10 s | 27% | 54% | 94% |
+| Halves it, to come back over 3 s, on 38% over 18 s | 51% | 62% | 71% |
+| The same on a fast, bursty jet, after a stay of 3 s | 31% | 58% | 92% |

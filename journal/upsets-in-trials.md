@@ -38,3 +38,14 @@ One that has not is slower: 74 s, and only 20% called. Late pairs were dropped a
 They are in commit 30027706.
 
 Not tried: beginning without waits on a rough jet, and waiting only if the answer is within the bound. A twofold change on 38% over 18 s takes 69 s, and could take a fraction of that.
+
+## When a knob counts as calm
+
+Moved from the manual, as it stood before release 0.5.0.
+
+A knob is calm if verdicts trust it, and its stays begin alike after upward and downward moves. That takes at least five stays of 4.5 s in each direction, whose first half seconds
+surely differ by under 16% in yield. An answer must then be larger than the difference that they leave possible.
+After a wait, it must instead not be fading: the stays must show six sevenths of the difference that the waits showed. Otherwise the trial stays undecided, and says why.
+
+Between equal settings, with an undeclared one-way upset of 5 to 50%, at most 2% of quick trials named a setting. It was about 5% if the upset was of 10% or less after 50 moves, or halved the yield and wore off over 6 s.
+A jet of 38% over 18 s is too rough to show a knob to be calm.

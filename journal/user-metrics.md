@@ -63,3 +63,22 @@ The indexer plug-ins still do that.
 So with a spare core the time to verdict is the same within the noise, and without one it is about 0.15 s longer. Each edge node used up to five
 more points of a core. It reads a whole batch to give one frame's pixels, which is the likely cause of the longer tail; that was not measured apart.
 Neither the highest frame rate nor frames of megapixels were measured with a metric.
+
+## Sampling and its noise
+
+Moved from the manual, as it stood before release 0.5.0.
+
+Go back to the old setting and look again before you trust a small difference. Tags that alternate quickly share the same jet,
+but a sampled mean is still noisy: from 200 of 1,200 hits, `bright_pixels` differed by 30% between two tags that were alike.
+
+A function has 0.6 s for each second of frames, or up to 10 s if single calls are slow. If that is too little, it gets a random sample of that second.
+If it falls behind, it gets one second at random out of several. Each value is weighted by the frames that it stands for, so
+frames and seconds on which the function is slow keep their share of the mean. A function that takes `photons` nearly always gets a sample.
+
+| Field | Meaning |
+|---|---|
+| `missing` | Frames that have not arrived. The newest 128 seconds of an epoch that lack some are read again at doubling intervals, and what has come is added |
+
+| Event | What happens |
+|---|---|
+| You save a change to its file | It gets a new `version` within seconds. All its values are dropped, and every epoch is done again, newest first, from 32 to 64 of its seconds if it has more. Changes to other files that it imports or reads are not noticed, so change its own file too |

@@ -48,3 +48,12 @@ neighbours either, and their rows stay at the edge.
 
 A folder of release 0.2.2 is not moved into volumes. Its upkeep no longer grows, but its start and memory do. Nothing was measured with a cold cache or spinning
 disks, where a start at 200 TB makes about 6,000 small reads, 16 at a time, and reads up to 3,000 indexes.
+
+## When a summary counts
+
+Moved from the manual, as it stood before release 0.5.0.
+
+A volume that has stopped changing gets a **summary**, `0000001.summary`, of what each of its segments holds. A start reads only its first
+piece, and compares it with the sizes of the files. Memory keeps the rest for four volumes at a time. A summary only saves time. It names the inode and change time of
+its folder, and counts only while they are the same. So the first start after a node's folder was copied reads every index, and takes about
+a second for each volume. Every 2 s, one summary is also compared with the sizes of its files.

@@ -29,4 +29,4 @@ real changes. Shorter stays then get none. A step of the jet that happens to und
 | A slower memory of the kinds of upset | 21% false on the drifting jet, for 15% |
 
 **What is left.** The first such upset of a shift is called, and up to three if they are smooth. See
-[the bound](../../docs/reference/verdicts.md#what-no-rule-can-do).
+[the bound](../upsets-by-knob.md#how-upsets-are-learnt-and-what-no-rule-can-do).

@@ -1,4 +1,4 @@
-"""A new beamline, set up as the manual says: `init`, `up`, and the gateway of docs/how-to/steering.md as printed."""
+"""A new beamline, set up as the manual says: `init`, `up`, and the gateway of docs/how-to/instrument.md."""
 
 import json
 import os
@@ -64,7 +64,7 @@ def site(tmp_path_factory):
         assert "Traceback" not in ran.stdout
         return ran.returncode, ran.stdout
 
-    gateway = re.search(r"```python\n(.*?)```", (DOCS / "how-to/steering.md").read_text(), re.DOTALL)[1]
+    gateway = re.search(r"```python\n(.*?)```", (DOCS / "how-to/instrument.md").read_text(), re.DOTALL)[1]
     with running(folder, *BEAMLOOP, "up") as up:
         read_until(up, "Ready")
         unarmed = run("status")

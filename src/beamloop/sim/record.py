@@ -1,4 +1,4 @@
-"""The record of a drill: what the detector, the instrument and the clients saw. docs/how-to/drills.md lists its files.
+"""The record of a drill: what the detector, the instrument and the clients saw. docs/reference/drill-file.md has more.
 
 Nothing that is checked comes from the pipeline's own counters. `t` is seconds since the first frame.
 """

@@ -1,7 +1,7 @@
 """A drill file: what the instrument, the people and the machines do, and what the pipeline must report.
 
 Every field has a default and an unknown one is an error. A `Scenario` that exists is consistent, whether it
-came from a file or from code. Times are seconds from the first frame. docs/how-to/drills.md explains the fields.
+came from a file or from code. Times are seconds from the first frame. docs/reference/drill-file.md explains the fields.
 """
 
 import math
@@ -504,7 +504,7 @@ def parse_scenario(text: str, source: str = "The drill", folder: Path = Path()) 
             fields["tune"] = [fields["tune"]]
         return _with_traces_found(msgspec.convert(fields, Scenario), folder)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise InputError(f"{source}: {error}. docs/how-to/drills.md lists the fields.") from None
+        raise InputError(f"{source}: {error}. docs/reference/drill-file.md lists the fields.") from None
 
 
 def _with_traces_found(scenario: Scenario, folder: Path) -> Scenario:
