@@ -110,6 +110,5 @@ top right, halts the motors, and withdraws what you have sent that has no answer
 | Reply | Meaning |
 |---|---|
 | Accepted | It is carried out at most once. The same line then says whether it has settled or failed, or that Stop came too late |
-
 | Rejected | Nothing moved. The reason follows: a limit, a move still under way, or somebody else's change since you began to type, with who moved what. After such a change Move rests for 2 s: look, and press it again if you still want it |
 | No answer yet | It may have moved. The page keeps asking, and it cannot move twice. Stop, a reload or 30 s without an answer withdraws it if it has not been accepted, and the page says which it was |

@@ -9,7 +9,7 @@ DOCS = Path(__file__).parents[1] / "docs"
 
 def test_every_link_between_pages_leads_somewhere():
     broken = []
-    for source in [DOCS.parent / "README.md", *DOCS.rglob("*.md")]:
+    for source in [DOCS.parent / "README.md", DOCS.parent / "journal/README.md", *DOCS.rglob("*.md")]:
         for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", source.read_text()):
             target = source.parent / path if path else source
             titles = (
