@@ -248,3 +248,13 @@ def test_a_verdict_says_how_long_it_must_wait_and_how_long_it_has_held():
     assert (held.yield_, held.held_s, held.detail) == ("better", 12, "The change has held for 12 s.")
     gone = go_on(hand, level(0.1, 5)).verdict
     assert (gone.held_s, gone.detail) == (12, "The change held for 12 s, and then went back.")
+
+
+@pytest.mark.parametrize("move_s", [0.3, 20])
+def test_nobody_is_sent_back_to_a_setting_that_had_no_hit(move_s):
+    review = calm_review()
+    stay(review, 0, level(0, 0.05))  # The blanks that count before the jet is known to be out.
+    stay(review, 1, level(0, move_s), "transition")
+    detail = stay(review, 2, level(0.01, 70)).report().verdict.detail
+    assert "the earlier setting had no hit in the 500 frames that count" in detail
+    assert "Go back" not in detail and "beamloop try" not in detail

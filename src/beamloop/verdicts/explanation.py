@@ -166,6 +166,11 @@ def _cause(question: Question) -> str:
             )
     if _loss_hides(ratio):
         return "frames went missing that could have been the hits. Find the cause, then make the move again."
+    if (whole := question.earlier.mean).estimates["hit_rate"].none_seen:
+        return (
+            f"the earlier setting had no hit in the {whole.frames:,} frames that count, so its jet may have been out. "
+            "The later setting's own figures say more."
+        )
     rates = [each.estimates["index_rate"] for each in (earlier, later) if "index_rate" in each.estimates]
     if any(math.exp(it.log_value) < FEW_INDEXED and it.variance > ratio.variance / 4 for it in rates):
         return "too few of the hits index. `beamloop advice` checks the geometry and the cell."
