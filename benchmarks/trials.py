@@ -152,10 +152,14 @@ def caution_of(row: Row, seed: int, number: int) -> Caution:
     for move in range(row.earlier_moves):
         upward, from_s = bool(move % 2), move * stay_s
         early = beam.stay(upward, from_s, ONSET_S, moved=True)
+        rest = beam.stay(upward, from_s + ONSET_S, PRESUMED_UPSET_S - ONSET_S, moved=False)
         late = beam.stay(upward, from_s + PRESUMED_UPSET_S, PRESUMED_UPSET_S, moved=False)
         if late.indexed:
-            ratio = max(early.indexed / late.indexed * PRESUMED_UPSET_S / ONSET_S, LEAST_RATIO)
-            onset = math.log(ratio), math.log((early.resolution_a or late.resolution_a) / late.resolution_a)
+            onset = (1.0,)
+            for part in early, rest:
+                ratio = max(part.indexed / late.indexed * late.captured / part.captured, LEAST_RATIO)
+                blur = (part.resolution_a or late.resolution_a) / late.resolution_a
+                onset += math.log(ratio), math.log(blur)
             memory.learn({"knob": {move: Move(stay_s, onset=onset, upward=upward)}})
     return memory.caution(["knob"])
 
@@ -214,6 +218,10 @@ def rows(traces: list[Path]) -> list[Row]:
         "down 10%, back over 2 s": replace(usual, upset=-0.105, upset_s=(2, 2)),
         "down 5%, back over 2 s": replace(usual, upset=-0.05, upset_s=(2, 2)),
         "down 20% for 3 s": replace(usual, upset=-0.22, upset_s=(3, 3), upset_shape="holds"),
+        "sinks by 20% in 1.3 s, and returns": replace(
+            usual, upset=-0.22, upset_s=(1.3, 1.3), upset_shape="swells"
+        ),
+        "down 20% from 0.5 to 2 s": replace(usual, upset=-0.22, upset_s=(2, 2), upset_shape="lags"),
         "halved for 1 s": replace(usual, upset=-0.69, upset_shape="holds"),
         "halved for 4 s": replace(usual, upset=-0.69, upset_s=(4, 4), upset_shape="holds"),
         "halved, back over 0.1 s": replace(usual, upset=-0.69, upset_s=(0.1, 0.1)),

@@ -583,7 +583,7 @@ def test_a_change_behind_an_undeclared_upset_is_found(early, late):
 
 
 def test_a_knob_whose_moves_have_shown_no_upset_is_not_waited_for():
-    calm = [Move(15, onset=(0.0, 0.0), upward=it) for it in (True, False) * 5]
+    calm = [Move(15, onset=(0.0,) * 5, upward=it) for it in (True, False) * 5]
     known, unknown = (trial_with_an_upset(None, 0, 5.0, 0, 200, it, quick=True) for it in (calm, []))
     assert (known.kept, unknown.kept) == ("new", "new")
     assert known.seconds < unknown.seconds / 3

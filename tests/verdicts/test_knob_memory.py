@@ -213,3 +213,30 @@ def test_a_trial_waits_for_a_knob_that_has_only_moved_one_way():
         0,
         3.2,
     )
+
+
+@pytest.mark.parametrize("at_first", [1, 0.8], ids=["begins late", "lasts longer"])
+def test_a_trial_waits_if_the_two_directions_differ_only_after_their_first_moment(at_first):
+    shift = Shift()
+    for factor, step in [(0.8, 0), (1, -2)] * 6:
+        shift.setting = shift.setting | {"jet_um": shift.setting["jet_um"] + step}
+        shift.move("jet_um", np.r_[level(at_first * 0.4, 0.5), level(factor * 0.4, 1.5), level(0.4, 5)])
+    assert shift.review.memory.caution(["jet_um"]).wait_s == 3.2
+
+
+def test_the_indexer_with_the_thinner_sample_does_not_spoil_the_onsets():
+    full, thin = Shift(), Shift()
+    for step in (0, -2) * 6:
+        full.setting = full.setting | {"jet_um": full.setting["jet_um"] + step}
+        full.move("jet_um", level(0.4, 7))
+        number = full.review.newest
+        hand, random = (
+            Hand(thin.review, number, number * 10_000_000, setting=full.setting),
+            np.random.default_rng(number),
+        )
+        hits = hand.capture(random.random(70_000) < 0.4)[::400]
+        hand.answer(hits, random.random(len(hits)) < 0.6, np.full(len(hits), 2.0))
+        hand.report()
+    alone = full.review.memory.caution(["jet_um"])
+    full.review.memory.learn(thin.review.memory.newest())
+    assert alone.wait_s == 0 and full.review.memory.caution(["jet_um"]) == alone

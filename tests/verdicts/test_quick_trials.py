@@ -124,6 +124,7 @@ def test_an_undeclared_upset_in_one_direction_is_seldom_taken_for_a_change(name)
     [
         "declares 1.2 s, to new only, halved, back over 1 s",
         "after 50 moves, to old only, down 20%, back over 2 s",
+        "after 50 moves, to old only, sinks by 20% in 1.3 s, and returns",
     ],
 )
 def test_an_upset_that_hides_from_verdicts_is_seldom_taken_for_a_change(name):

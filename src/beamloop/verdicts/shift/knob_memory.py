@@ -67,7 +67,8 @@ Moves = dict[str, dict[int, Move]]
 class KnobMemory:
     """The moves of every knob, from which `upset_s` follows.
 
-    Of two accounts of one move it keeps the one that saw the jump go back in a step, or else the longer.
+    Of two accounts of one move it keeps the one that saw the jump go back in a step, or else the longer,
+    with the onset that has more weight.
     So accounts from both indexers, from a checkpoint and from another ledger can be given in any order, and again.
     """
 
@@ -110,6 +111,11 @@ class KnobMemory:
             return Caution(max(wait_s, PRESUMED_UPSET_S))
         return caution
 
+    def is_declared(self, knob: str) -> bool:
+        """Whether it has an `upset_s`. `NO_KNOB` has one if all knobs do."""
+        knobs = [knob, *self._knobs] if knob == NO_KNOB else [knob]
+        return None not in map(self._declared_s, knobs)
+
     def _declared_s(self, knob: str) -> float | None:
         return self._knobs[knob].upset_s if knob in self._knobs else 0.0 if self._knobs else None
 
@@ -117,8 +123,8 @@ class KnobMemory:
         for knob, of_knob in moves.items():
             known = self._moves.setdefault(knob, {})
             for epoch, move in of_knob.items():
-                if epoch not in known or _rank(move) > _rank(known[epoch]):
-                    known[epoch] = move
+                other = known.get(epoch, move)
+                known[epoch] = max(other, move, key=_rank)._replace(onset=max(other.onset, move.onset))
 
     def of_epoch(self, epoch: int) -> Moves:
         return {knob: {epoch: known[epoch]} for knob, known in self._moves.items() if epoch in known}
@@ -140,14 +146,15 @@ def for_next_experiment(moves: Moves) -> Moves:
 
 def _doubts(moves: Sequence[Move]) -> list[float]:
     """For yield and for resolution, the most by which the onsets of upward and downward moves may differ."""
-    ups, downs = ([it.onset for it in moves if it.onset and it.upward == up] for up in (True, False))
+    ups, downs = ([it.onset[1:] for it in moves if it.onset and it.upward == up] for up in (True, False))
     if min(len(ups), len(downs)) < FEWEST_ONSETS:
         return [math.inf, math.inf]
-    return [
+    doubts = [
         UNSEEN_ONSET * abs(statistics.fmean(up) - statistics.fmean(down))
         + ONSET_ERRORS * math.sqrt(sum(statistics.variance(it) / len(it) for it in (up, down)))
         for up, down in zip(zip(*ups, strict=True), zip(*downs, strict=True), strict=True)
     ]
+    return [max(doubts[::2]), max(doubts[1::2])]  # A trial's stays may lie in either part of the onset.
 
 
 def _rank(move: Move) -> tuple[bool, float, bool, Move]:

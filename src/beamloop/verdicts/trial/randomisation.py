@@ -31,7 +31,7 @@ SWING_WITH_EFFECT = 0.1  # The weight of each such swing beside a real effect, w
 _SCATTERS = np.geomspace(0.1, 10, 14)  # Of one pair, in usual errors.
 # A ratio that has faded since the waits after the moves may yet fade by this many times as much.
 # See journal/upsets-in-trials.md.
-FURTHER_FADING = 6.0
+FURTHER_FADING = 10.0
 
 
 class Reading(NamedTuple):
