@@ -1,6 +1,6 @@
 """Time to verdict on real processes, sockets and disks: drills of twofold changes, with one in six of no effect.
 
-    python -m benchmarks.verdict_drill [--expensive] [--link-down] [--drifting] [--centre-only]
+    python -m benchmarks.verdict_drill [--expensive] [--link-down] [--drifting] [--centre-only] [--small]
         [--changes N] [--stay-s S] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
 
 Each drill adds a line to the --pool file, and the figures are of all its lines. So files from several machines can be
@@ -36,6 +36,7 @@ MODES = {
     "link_down": "the link fails at about the first move, and stays down until the last frame",
     "drifting": "a jet of 38%% over 18 s, and moves of 0.4 s. It is judged at p95",
     "centre_only": "index nothing at the hutch",
+    "small": "2 kHz with 8 to 32%% hits, two edge nodes and one indexer, which fits four cores",
 }
 
 
@@ -100,7 +101,7 @@ def scenario_of(options: argparse.Namespace, hit_prob: float, moves: list[dict],
 
 def twofold_changes(options: argparse.Namespace) -> Scenario:
     random, moves = Random(options.seed), []
-    ladder = random.choice(LADDERS)
+    ladder = LADDERS[0][2:] if options.small else random.choice(LADDERS)
     level = first = random.randrange(len(ladder))
     for number in range(1, options.changes + 1):
         step = random.choice([s for s in (-1, 1) if 0 <= level + s < len(ladder)]) if number % 6 else 0
@@ -117,6 +118,14 @@ def twofold_changes(options: argparse.Namespace) -> Scenario:
     duration_s, down_s = FIRST_S + options.stay_s * options.changes, FIRST_S + random.uniform(-0.5, 1.0)
     faults = [{"at_s": down_s, "kind": "link_down", "for_s": duration_s - down_s}] * options.link_down
     scenario = scenario_of(options, ladder[first], moves, duration_s=duration_s, checks=checks, fault=faults)
+    if options.small:
+        detector, nodes = (
+            replace(scenario.detector, rate_hz=2000.0),
+            replace(scenario.nodes, edge=2, remote=1),
+        )
+        scenario = replace(
+            scenario, detector=detector, nodes=nodes, traffic=replace(scenario.traffic, lane_weights=(3, 2))
+        )
     return replace(
         scenario,
         nodes=replace(scenario.nodes, hutch_indexing=not options.centre_only),

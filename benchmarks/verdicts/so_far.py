@@ -1,6 +1,6 @@
 """How quick and how true the quick statement is: python -m benchmarks.verdicts.so_far [speed] [trust] [upsets] [ledger]
 
-Shifts have 50 moves and declare no upset. Figures for a shift's first five moves come from further, short shifts.
+Shifts have 50 moves, and mostly declare no upset. Figures for the first five moves come from further, short shifts.
 Beside each share stands that of an observer who knows the jet, looks once, and may be wrong 5% of the time.
 """
 
@@ -98,12 +98,18 @@ SPEED = {
         0,
         3.0,
     ),
+    replace(_case("twofold, declares 1.2 s, stays of 5 s", odd(seconds=5), twofold_hits), declared_s=1.2): (
+        0,
+        1.0,
+    ),
     _case("twofold, steps", odd(step_gap_s=120), twofold_hits): (0, 1.0),
     _case("twofold indexing, calm", CALM, cases.twofold_indexing): (0, 1.0),
 }
 _BEHIND = {
     "halved, back over 1 s, 3 s before": {"seconds": 3},
     "halved, back over 3 s, 3 s before": {"seconds": 3, "upset_s": (3, 3)},
+    "halved, back over 3 s, 4.7 s before": {"seconds": 4.7, "upset_s": (3, 3)},
+    "halved, back over 6 s, 4.7 s before": {"seconds": 4.7, "upset_s": (6, 6)},
     "halved, back over 3 s, 8 s before": {"seconds": 8, "upset_s": (3, 3)},
     "halved for 6 s, 3 s before": {"seconds": 3, "upset_s": (6, 6), "upset_shape": "holds"},
     "halved for 6 s, 5.5 s before": {"seconds": 5.5, "upset_s": (6, 6), "upset_shape": "holds"},
@@ -147,6 +153,12 @@ TRUST = [
     *(
         _case(f"behind: {name}", CALM, partial(behind, odd(upset=-0.69, **it)))
         for name, it in _BEHIND.items()
+    ),
+    *(
+        replace(_case(f"declares 1.2 s, behind: {name}", CALM, step), declared_s=1.2)
+        for name, it in _BEHIND.items()
+        if "upset_shape" not in it
+        for step in [partial(behind, odd(upset=-0.69, **it))]
     ),
 ]
 UPSETS = [

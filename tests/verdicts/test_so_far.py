@@ -24,8 +24,8 @@ from tests.ledger.hutch import RATE_HZ, Hutch
 USUAL = odd(hit_prob=0.2)
 
 
-def shift_after(*settings, seed=0):
-    shift = DirectShift(seed, 2000, every_look=True, declared_s=None)
+def shift_after(*settings, seed=0, declared_s=None):
+    shift = DirectShift(seed, 2000, every_look=True, declared_s=declared_s)
     shift.jet, shift.watching = OddJet(np.random.default_rng(seed), 2000), False
     for setting in settings:
         list(shift.run(setting))
@@ -199,3 +199,13 @@ def test_a_starved_hutchs_few_hits_that_all_fail_are_no_fall_of_the_yield(sample
     shift._index_at_hutch = one_small_round
     assert history(shift, replace(USUAL, seconds=2)) == []
     assert shift.hutch.findings(2).result.hits_sampled == sampled
+
+
+@pytest.mark.parametrize(
+    ("declared_s", "stay_s", "calls"),
+    [(1.2, 6.7, ["higher"]), (0, 5, ["higher"]), (1.2, 3, []), (6, 6.7, []), (None, 6.7, [])],
+)
+def test_an_undo_is_stated_once_the_stay_before_has_outlasted_a_declared_upset(declared_s, stay_s, calls):
+    settings = replace(USUAL, seconds=40), replace(USUAL, hit_prob=0.1, seconds=stay_s)
+    told = history(shift_after(*settings, declared_s=declared_s), replace(USUAL, seconds=1))
+    assert [call for call, _, _ in told] == calls

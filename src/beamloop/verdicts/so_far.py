@@ -25,11 +25,12 @@ from beamloop.verdicts.band import (
 )
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
-from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import UNSETTLED_S, wait_for
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import ratios_between
 from beamloop.verdicts.risk import SO_FAR_DEVIATIONS
 from beamloop.verdicts.shams import GAP_S, SPANS_S, Record, Shams
+from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S
 
 STATED_BY_S = float(SPANS_S[-1])  # No direction is stated later in a stay.
 FOLLOWED_S = 60.0  # What the jet does later than this is news of its own.
@@ -45,6 +46,7 @@ FEWEST_DUE = (
 # A shorter stay may have ended during the upset that its own move made. So may one that is shorter than this many
 # times the age of the next, or than its verdict had to wait.
 UPSET_S, UPSET_AGES = 7.0, 3.0
+DECLARED_UPSET_S = wait_for(PRESUMED_UPSET_S)  # In place of `UPSET_S`. A declaration may be somewhat short.
 YOUNG_S, YOUNG_UPSET_AGES = 60.0, 5.0  # In a younger shift no knob has shown how long its upsets are.
 # For a change to have gone back, the newest frames must differ from those before by this much and these deviations.
 LEAST_RETURN, RETURN_DEVIATIONS = 0.1, 3.0
@@ -66,6 +68,7 @@ class Before(NamedTuple):
 
     evidence: Evidence
     gap_s: float
+    is_declared: bool = False  # The knobs whose move began it all declare how long they may upset the jet.
 
 
 class Stay(NamedTuple):
@@ -137,8 +140,8 @@ def _began_at_the_move(stay: Stay, metric: str, change: float) -> bool:
 
 def _may_be_upset(before: Before, move_s: float, reach_s: float) -> bool:
     """Whether an upset from the move that began this stay may outlast the newest move. Any may last `reach_s`."""
-    earlier = before.evidence
-    return earlier.seconds + before.gap_s - move_s < max(UPSET_S, reach_s, earlier.wait_s)
+    earlier, least_s = before.evidence, DECLARED_UPSET_S if before.is_declared else UPSET_S
+    return earlier.seconds + before.gap_s - move_s < max(least_s, reach_s, earlier.wait_s)
 
 
 def _outside(

@@ -118,5 +118,6 @@ class SoFarReview:
     def _befores(self, number: int) -> Iterator[Before]:
         history, earlier = self._history, number
         while (reference := history.reference_of(earlier)) is not None:
-            yield Before(history.evidence(reference), history.gap_s(reference, number))
+            gap_s = history.gap_s(reference, number)
+            yield Before(history.evidence(reference), gap_s, history.upset_is_declared(reference))
             earlier = reference

@@ -148,6 +148,10 @@ class ShiftEvidence:
         """For how long the move that led to this epoch may have upset the jet."""
         return self.memory.upset_s(knobs, number) if (knobs := self._moved(number)) else 0.0
 
+    def upset_is_declared(self, number: int) -> bool:
+        """Whether each knob whose move led to this epoch has an `upset_s`."""
+        return all(map(self.memory.is_declared, self._moved(number)))
+
     def learn_from(self, number: int, evidence: Evidence) -> None:
         """Tell the memory what became of this epoch's jumps. A short stay teaches nothing unless one went back.
 
