@@ -15,7 +15,7 @@ import pickle
 import tempfile
 import time
 from collections import deque
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
@@ -146,11 +146,12 @@ class MergingSurge(Surge):
         return answer, took_s * self.options.slowdown
 
     async def ask(self, host):
+        ledgers = {node.name: Caller(host, node.address) for node in self.cluster.nodes("ledger")}
         while True:
             await asyncio.sleep(0.2)
             if self.heads:
-                with closing(Caller(host, f"{self.leader()}:1")) as ledger, suppress(BeamloopError):
-                    answer = await ledger.call(QualityQuery(0, Aim()), QualityAnswer, timeout_s=1.0)
+                with suppress(BeamloopError):
+                    answer = await ledgers[self.leader()].call(QualityQuery(0, Aim()), QualityAnswer, timeout_s=5.0)
                     self.reports.append((self.world.now(), answer.report))
 
     async def play(self):
