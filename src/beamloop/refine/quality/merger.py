@@ -35,7 +35,6 @@ MAX_WINDOWS = 8  # Of one data set, at once.
 # A window that the archive lacks a part of keeps its turn so long, which bounds the lists that are made in vain.
 FIRST_RETRY_S = 0.5
 RETRY_GROWTH, LONGEST_RETRY_S = 1.3, 5.0
-PAUSE_FACTOR = 2  # After working out figures, the child only merges for so many times as long.
 TROUBLE_SHOWN_AFTER_S = 15.0  # In which workers have reported nothing else.
 RESTART_AFTER_S = 5.0
 _PASSING = (Unreachable, Refused, Corrupt)
@@ -229,8 +228,6 @@ class _DataSet:
                 self._host.name, plan.key, plan.epochs, plan.at_s, is_whole, question, figures
             )
             await ledger.call(answer, Done, timeout_s=CALL_TIMEOUT_S)
-        pause_s = min(PAUSE_FACTOR * (self._host.now() - began), LONGEST_RETRY_S)
-        await asyncio.sleep(max(pause_s - ASK_EVERY_S, 0))
 
     async def _merge_all(self) -> None:
         while await self._merge.catch_up():
