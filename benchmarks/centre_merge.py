@@ -151,7 +151,9 @@ class MergingSurge(Surge):
             await asyncio.sleep(0.2)
             if self.heads:
                 with suppress(BeamloopError):
-                    answer = await ledgers[self.leader()].call(QualityQuery(0, Aim()), QualityAnswer, timeout_s=5.0)
+                    answer = await ledgers[self.leader()].call(
+                        QualityQuery(0, Aim()), QualityAnswer, timeout_s=5.0
+                    )
                     self.reports.append((self.world.now(), answer.report))
 
     async def play(self):

@@ -231,7 +231,7 @@ class _DataSet:
 
     async def _merge_all(self) -> None:
         while await self._merge.catch_up():
-            pass
+            await asyncio.sleep(ASK_EVERY_S / 10)
 
     async def _ask(self, question: Message) -> memoryview:
         expect(packet := await self._order.ledger.exchange(question, timeout_s=CALL_TIMEOUT_S), Done)

@@ -3,7 +3,7 @@
 import os
 import shutil
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -36,6 +36,11 @@ class _Kept:
     shares: list[Merge]  # One for each thread.
     parts: int = 0  # It has so many of the first `RunningMerge._parts`.
     frames: int = 0
+    running: list[Future[int]] = field(default_factory=list)  # A step, whose frames `frames` lacks.
+
+    def finish_step(self) -> None:
+        self.frames += sum(it.result() for it in self.running)
+        self.running = []
 
 
 @dataclass
@@ -60,8 +65,10 @@ class RunningMerge:
     def __post_init__(self) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
         self._file = tempfile.TemporaryFile(dir=self.folder)  # noqa: SIM115
+        self._threads = ThreadPoolExecutor(THREADS)
 
     def close(self) -> None:
+        self._threads.shutdown()
         self._file.close()
 
     def lacking(self, epoch: EpochVersion, window: int, listed: Table) -> Table:
@@ -112,8 +119,12 @@ class RunningMerge:
             self._append(held)
 
     def catch_up(self) -> bool:
-        """Takes a step in each merge that lacks frames. Returns whether any still does."""
-        return not all([self._step(kept) for both in self._merges.values() for kept in both])  # noqa: C419
+        """Begins a step in each merge that is ready for one, without waiting. Returns whether any is under way."""
+        merges = [kept for both in self._merges.values() for kept in both]
+        for kept in merges:
+            if all(it.done() for it in kept.running):
+                self._step(kept)
+        return any(kept.running for kept in merges)
 
     def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
         """Of the frames of these epochs. All others are dropped."""
@@ -159,13 +170,15 @@ class RunningMerge:
             merges[1:] = [_Kept(seed.tobytes(), cell, [Merge(reference) for _ in range(THREADS)])]
         for kept in merges:
             self._step(kept)
+        for kept in merges:
+            kept.finish_step()
         if merges[-1].frames >= merges[0].frames:
             del merges[:-1]
         self._merges = dict([*self._merges.items(), (space_group, merges)][-MAX_SPACE_GROUPS:])
         return merges
 
-    def _step(self, kept: _Kept) -> bool:
-        """Merges some of the frames that it lacks. Returns whether it then has all."""
+    def _step(self, kept: _Kept) -> None:
+        """Waits for the last step, and has threads begin to merge some of the frames that it lacks."""
 
         def next_frames() -> Table:
             first, size = kept.parts, 0
@@ -175,14 +188,14 @@ class RunningMerge:
             return _joined(self._parts[first : kept.parts])
 
         def add(share: Merge, held: Table) -> int:
-            for some in np.array_split(held, held["size"].sum() // _BYTES_AN_ADD + 1) if len(held) else ():
+            for some in np.array_split(held, held["size"].sum() // _BYTES_AN_ADD + 1):
                 share.add(self._read(some))
             return len(held)
 
-        if kept.parts < len(self._parts):
-            with ThreadPoolExecutor(THREADS) as threads:
-                kept.frames += sum(threads.map(add, kept.shares, [next_frames() for _ in kept.shares]))
-        return kept.parts == len(self._parts)
+        kept.finish_step()
+        kept.running = [
+            self._threads.submit(add, it, held) for it in kept.shares if len(held := next_frames())
+        ]
 
     def _read(self, held: Table) -> Intensities:
         return Intensities.from_checked_bytes(
