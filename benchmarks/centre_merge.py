@@ -6,7 +6,8 @@
 It is `centre_load` with a merge. Ledgers, brokers, the workers' sessions and the merge are real. Ledgers,
 brokers and the merge's child are held up for as long as their work really takes. Stand-ins: the archive, which has each
 batch `ARCHIVE_LAG_S` after the edge, without pixels; the integrator, which takes 10 ms and gives made-up intensities
-to `--d-min-a`. Sockets and pipes cost nothing here. The merge writes 30 bytes a reflection to a temporary file.
+to `--d-min-a`. Sockets, pipes and the merge's further threads cost almost nothing here.
+The merge writes 30 bytes a reflection to a temporary file.
 """
 
 import asyncio
@@ -136,13 +137,10 @@ class MergingSurge(Surge):
         return parts, INTEGRATE_S * len(parts)
 
     def merge(self, request):
-        clocks = time.thread_time, time.process_time, time.perf_counter
-        began = np.array([clock() for clock in clocks])
+        began = time.perf_counter(), time.thread_time()
         function, arguments = pickle.loads(request)
-        answer = function(*arguments)
-        own_s, all_s, took_s = ([clock() for clock in clocks] - began).tolist()
-        self.cpu.charge_to("merge", own_s)
-        self.cpu.cpu_s["merge"] += all_s - own_s
+        answer, took_s = function(*arguments), time.perf_counter() - began[0]
+        self.cpu.charge_to("merge", time.thread_time() - began[1])
         return answer, took_s * self.options.slowdown
 
     async def ask(self, host):
@@ -184,7 +182,7 @@ class MergingSurge(Surge):
             f"{report.integrated:,} of {report.indexed:,} frames are in the figures. Mean backlog in each third of the "
             f"time: {', '.join(f'{it.mean():,.0f}' for it in thirds)}. From indexed to the figures: median "
             f"{median_s:.1f} s, p99 {p99_s:.1f} s, and {at - waiting[0][0] if waiting else 0:.1f} s at the end. "
-            f"The merge's child {self.cpu.cpu_s['merge'] / self.options.measure_s:.2f} cores."
+            f"The merge's main thread {self.cpu.cpu_s['merge'] / self.options.measure_s:.2f} cores."
         )
 
 
@@ -193,7 +191,7 @@ def merge_parser():
     parser.add_argument("--archives", type=int, default=8)
     parser.add_argument("--d-min-a", type=float, default=2.0)
     parser.set_defaults(
-        slots=1024, workers=64, cost_s=0.02, shed_s=0.0, settle_s=20.0, measure_s=30.0, fault_s=25.0
+        slots=1024, workers=64, cost_s=0.02, shed_s=0.0, settle_s=32.0, measure_s=18.0, fault_s=25.0
     )
     return parser
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import threading
 import time
 from collections import Counter, defaultdict
 from contextlib import contextmanager
@@ -159,7 +160,8 @@ class CpuClock:
             return offload(host, in_thread)
 
         def collecting(phase, _):
-            self._uncharged_s += time.thread_time() * (1 if phase == "stop" else -1)
+            if threading.current_thread() is threading.main_thread():
+                self._uncharged_s += time.thread_time() * (1 if phase == "stop" else -1)
 
         gc.set_threshold(200_000, 20, 100)
         gc.callbacks.append(collecting)
