@@ -1,7 +1,6 @@
 # Integrating and merging live
 
-**State: built and tested on one small simulated beamline. It has not been reviewed, and not been run at scale.**
-The science has its own entries: integration.md and merging.md. The user's page is docs/how-to/quality.md.
+The science has its own entries: integration.md and merging.md. The user's page is docs/quality.md.
 
 ## The problem
 
@@ -12,8 +11,8 @@ a merge does not depend on order or faults, and states its coverage; and the led
 ## The design
 
 ```
- API --QualityQuery--> ledger <--plans, counts, lists; figures-- one broker for a data set --hits--> any worker's idle child
-                                                                   |  ^ rows, outcomes, pixels: archive
+ API --QualityQuery--> ledger <--plans, counts, lists; figures-- one broker for a data set --places--> any worker's idle child <--pixels-- archive
+                                                                   |  ^ outcomes, and who holds each batch: archive
                                                                    +-> its own idle child: file of intensities, Merge
 ```
 
@@ -22,8 +21,8 @@ a merge does not depend on order or faults, and states its coverage; and the led
 | Ledger | `ledger/quality/service.py` | Keeps the data sets that were asked about (8), their questions and last answers, and names a broker for each. Stores nothing |
 | | `ledger/quality/listing.py` | Gives an epoch's layout, its indexed frames for each one-second window as counts, and one window's list (33 bytes a frame) |
 | Messages | `refine/quality/protocol.py` | |
-| Broker | `refine/quality/merger.py` | The backlog is the windows whose count differs from what was merged. Oldest first, 8 at once, retried with a growing pause |
-| | `archive_reader.py`, `worker_pool.py` | Reads the outcome with the listed checksum, and the pixels. Jobs of up to 8 hits, 64 at once, one for each worker's session |
+| Broker | `refine/quality/merger.py` | The backlog is the windows whose count or stamp differs from what was merged. A stamp changes with each write, so a replaced outcome is noticed. Oldest first, 8 at once, retried with a growing pause |
+| | `archive_reader.py`, `worker_pool.py` | Reads the outcome with the listed checksum, and finds the batch's holders. Jobs of up to 16 hits, 512 at once, one for each worker's session, offered to another after 2 s |
 | Broker's child | `running_merge.py`, `merge_child.py` | Appends intensities to a file without a name, chooses the seed, makes the reference, merges, and answers questions |
 | Worker | `refine/quality/integrating.py` | Integrates in a `SCHED_IDLE` child. That is all of the shedding: a busy worker answers slowly, and so takes few jobs |
 | Users | `api/quality.py`, `api/client/quality_client.py`, `cli/quality.py`, `api/wording/quality_wording.py`, `dashboard/static/quality.js` | `/completeness` carries the merge as `merged`, which the page and `enough` use |
@@ -43,7 +42,7 @@ Only the chosen ones were built, so the others have reasons and no measurements.
 
 | Choice | Instead of | Why |
 |---|---|---|
-| Brokers read the archive, and pass pixels on | Workers read it | The workers' secret cannot read logs, and should not gain that. The price is the broker's network: see the first item of scale below. Workers do now see pixels |
+| Workers read pixels from the archive (`FetchHits`) | Brokers read them, and pass them on | That was built first, and sent gigabytes a second through a loop that verdicts depend on. The price: the workers' secret can now read any archived batch of frames whose id it knows |
 | The ledger lists what counts | The centre joins rows and outcomes itself | That would repeat screening, disputes and losses. The list costs 200 KB/s at 6,000 hits/s, times the two to four listings of a window that is still filling |
 | Counts by window | A queue or a set of frames in the ledger | No state there, and nothing on its path of counting |
 | One broker for a data set | Partitions over brokers | No reference to send and no assignment to number. `Merge.add` does 21,000 small crystals/s |
@@ -65,8 +64,32 @@ One run on four cores of an AMD EPYC, shared by all nodes, on a busy machine: 51
 A wrong guess: the first test correlated one shell from 5 to 3.5 A and got 0.83. The truth leaves out the fall with resolution, which is fivefold there.
 The test now uses a thin shell, and a higher limit.
 
+### At 6,000 hits/s
+
+`python -m benchmarks.centre_merge`, with 465 reflections a crystal. One run each, at a load average of 35 to 50 on 32 cores of an AMD EPYC, and of unequal lengths, so
+the rows show a direction only. The merge begins about 8 s late. The ledger took 0.44 to 0.54 cores, and indexing kept up in all.
+
+| After this change | Merged a second | Busiest broker, cores |
+|---|---|---|
+| Workers read the pixels; the seed is kept; a new reference is followed in steps | Fell behind | 0.39 |
+| Four threads for a step | About 4,800 | 0.54 |
+| No pause after figures. It had counted the wait for the child too | About 7,500 | Stopped early |
+| Steps run while further intensities are taken | 8,000 to 10,000, between stalls | 0.72 |
+
+The last run had a stall of about 6 s, so its backlog was 34,000, 61,000 and 48,000 frames in its thirds, and p99 from indexed to the figures was 10.8 s. The likely cause, not confirmed, is that the
+rig charged a merge thread's clock to the broker, which it no longer can. That row is also flattered, since the further threads run in real time. Each new reference stops the child for 1.5 to 2 s.
+A run that shared its cores with a whole cluster fell behind. **So it is not shown that the merge keeps up, or that a broker stays under 0.7 cores.**
+
+### The demo on two cores
+
+It fills both cores even at 200 frames/s. With two archive nodes at 1,000 frames/s, the median age of results rose from 0.35 s to 0.5 to 0.75 s, and nothing was merged within 25 s at any rate,
+since idle children got under a tenth of the time. So the demo still has no archive.
+
 ## What is tested
 
+- `tests/refine/test_merging_centre.py`: a replaced outcome, and workers that cannot read the archive.
+- Once, before the threads: an independent beamline with credentials, two epochs and several lattices a frame. Worker, broker, children and archive nodes were killed, and one of those paused.
+  Figures and MTZ of 7,252 frames equalled those of a merge made at rest. `enough` said "Enough" of unrelated intensities while nothing was merged, and now says "Not known yet".
 - `tests/api/test_quality_system.py`, on real processes, in about 3 minutes. Terminal, client, MTZ and page. While frames flow, it kills each worker, broker and
   ledger, their children, and both ledgers at once; the final figures and the MTZ's bytes equal those of a merge made again at rest. A `reindex` changes
   the figures, and one back to the first geometry restores them exactly.
@@ -74,35 +97,13 @@ The test now uses a thin shell, and a higher limit.
   unrelated intensities are "Not enough".
 - `tests/net/test_ranks.py` lists ten more messages: three for workers, and seven for the centre.
 
-**Not tested:** the whole suite and `beamloop simulate`; real frames; credentials; a cut link, paused nodes or a dead archive node; a data set of several epochs,
-or with other tags in some; frames with several lattices or their own energies; over 16,000 frames; shedding under overload; time to verdict and the highest frame rate.
+**Not tested:** real frames; a cut link; added or retired archive nodes; a worker that has only its own secret; frames with their own energies; time to verdict and the highest frame rate.
 
 ## What remains
 
-Faults and gaps, the worst first:
-
-1. **A replacement that keeps a window's count is not noticed**: another outcome or row of a merged frame that wins by its checksum. The figures then stay valid, but differ from
-   an undisturbed merge's. Hedged tries of an indexer that is not deterministic can cause it. Give each window a sum of checksums, or list an epoch once more when it is final.
-2. **Archive nodes that were added or retired** are followed only if the broker's host knows the list of members, and nothing here teaches it. Frames that no archive node
-   gives wait for ever, and are shown as waiting.
-3. **A merge that keeps failing** (a child out of memory, a geometry that the integrator refuses) stays `working`, and only the logs say why. Send the reason as `Figures.reason`.
-4. `enough` goes by `is_enough`, but its beam time is still the prediction's. `Quality.growth` could give one. `predicted.outlook` may say `enough` while the merge does not.
-   `/completeness` now fails if the second question to the ledger does.
-5. It should start without a question. Want the newest steady epoch's data set in `QualityService`, and give the simulations a stand-in for the children.
-   The demo has no archive, and so shows no merge.
-6. `indexed` counts frames of all tags, and `crystals` lattices of one tag. An MTZ file over 15 MiB is refused, and a smaller one crosses the link in one piece with
-   every answer for 10 s: fetch it in pieces, as a prediction's job is. The polarisation is always 1. `--mtz` asks again, so its file may be newer than the table.
-7. A broker's disk that fills between two checks ends the child, and all begins again. A rolled-back control store may reuse an `EpochVersion` for another geometry.
-8. Not begun: leaving out a stretch with a note (leave its frames out of `Listing`, and out of the counts); intensities in the exported stream.
-
-To reach 6,000 hits/s, in the order in which the limits should appear:
-
-1. All pixels of a data set pass through one broker's event loop, which also deals out work for verdicts, and are copied three times. That is gigabytes a second. Let the
-   merging broker send only `LISTED` rows to the other brokers, which read the archive for their own workers (`ArchiveReader.hits` and `WorkerPool` as they are), on
-   bulk connections. Then a worker needs a session only with its own broker. **Measure time to verdict before this is used with a large detector.**
-2. A job is one batch's hits, each costs a fetch and a call to the child, and `MAX_JOBS` and `MAX_WINDOWS` are guesses. A worker has one child whatever its `slots`.
-3. Each answer joins and sorts the table of all frames (41 bytes each), and a new reference merges everything again while no intensities are taken. Keep the seed
-   until its first frames change, and merge again in steps.
-4. Intensities are 11 to 100 KB a crystal, so 66 to 600 MB/s and 0.24 to 2 TB an hour on one broker. Share the windows among brokers, send them the `Reference`, and
-   combine with `Merge.absorb`. Named files would then spare a restart the integration.
-5. `AskIndexedCounts` sums all slices of an epoch whenever its total has changed, up to twice a second, and opens a compressed one. Send only the windows that changed.
+1. Intensities are 11 to 100 KB a crystal, so 66 to 600 MB/s and 0.24 to 2 TB an hour on one broker. Share the windows among brokers, send them the `Reference`, and combine with `Merge.absorb`.
+2. A merge's child that keeps dying stays `working`, and only the log says why. A disk that fills between two checks ends it too.
+3. The beam time in `enough` is still the prediction's. The merge starts only with a question. The polarisation is always 1.
+4. An MTZ file over 15 MiB is refused, and a smaller one crosses the link with every answer for 10 s.
+5. A rolled-back control store may reuse an `EpochVersion` for another geometry.
+6. `AskIndexedCounts` sums all slices of a changing epoch twice a second. Send only the windows that changed.
