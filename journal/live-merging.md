@@ -1,6 +1,6 @@
 # Integrating and merging live
 
-The science has its own entries: integration.md and merging.md. The user's page is docs/quality.md.
+The science has its own entries: integration.md and merging.md. The user's page is docs/how-to/quality.md.
 
 ## The problem
 
