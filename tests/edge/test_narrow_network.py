@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from beamloop.model.records import DETAIL_TYPE, PEAK, ROW, ROW_TYPE, Author, Kind, Records, RowFlag
+from beamloop.net.calls import Caller
 from beamloop.sim.virtual.network import VirtualConnection
+from beamloop.storage.batch import parse_all
 from beamloop.storage.client import LogClient
-from beamloop.storage.protocol import CopyBatches
+from beamloop.storage.protocol import CopyBatches, PullBatches
 from tests.archive.test_trimming import health_of
 from tests.edge.overload import RATE_HZ, Overload
 from tests.storage.site import Site
@@ -103,3 +105,17 @@ def test_the_archive_gives_way_on_a_network_that_has_been_full_from_the_start():
         return await health_of(site, site.edges[0])
 
     assert site.world.run(story()).gauges["frames_first"]
+
+
+def test_pulls_that_were_asked_for_before_a_surge_take_one_batch_of_its_network():
+    site = Site(edges=2, hit_bytes=100_000)
+
+    async def story():
+        await site.start(lanes=1, lane_hosts=["edge0"])
+        narrow_way(site.world, ["edge0"], 0.5e6)
+        await site.beam(5, blocks_per_s=6, frames=6)
+        request = PullBatches([it.header.id for it in site.batches_on("edge0")][:3])
+        caller = Caller(site.world.host("archive"), site.edges[0].address)
+        return await asyncio.gather(*(caller.exchange(request, timeout_s=60) for _ in range(4)))
+
+    assert sorted(len([*parse_all(it.payload)]) for it in site.world.run(story())) == [0, 0, 0, 1]

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
@@ -85,7 +86,7 @@ class Storage:
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
-        self._pulls_turn = asyncio.Lock()
+        self._slow_pull_at = -math.inf
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
         self.pulling = False
@@ -211,15 +212,19 @@ class Storage:
         return Fetched(), [part for batch in batches for part in batch.parts()]
 
     async def _pull(self, request: PullBatches, _: memoryview) -> Answer:
-        async with self._pulls_turn:  # The archive hears of a full network only after it has asked for much.
-            until = self._host.now() + PULL_WAITS_S
-            while (
-                (self.writer.late or self.writer.deferred)
-                and self.log.precedence.archive_can_wait
-                and self._host.now() < until
-            ):
-                await asyncio.sleep(ASK_EVERY_S)
-        batches = await self.log.read_for_archive(request.batches, MAX_FETCH_BYTES)
+        """While second copies wait for the network, one pull in `PULL_WAITS_S` gets one batch, and the others none.
+
+        The archive hears of a full network only after it has asked for much. It asks again, slowly, for what is left out.
+        """
+        until, max_bytes = self._host.now() + PULL_WAITS_S, MAX_FETCH_BYTES
+        while (self.writer.late or self.writer.deferred) and self.log.precedence.archive_can_wait:
+            if (now := self._host.now()) >= until:
+                if now < self._slow_pull_at + PULL_WAITS_S:
+                    return Pulled()
+                self._slow_pull_at, max_bytes = now, 1
+                break
+            await asyncio.sleep(ASK_EVERY_S)
+        batches = await self.log.read_for_archive(request.batches, max_bytes)
         return Pulled(), [part for batch in batches for part in batch.parts()]
 
     async def _sizes(self, request: AskSizes, _: memoryview) -> Answer:
