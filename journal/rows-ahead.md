@@ -98,7 +98,6 @@ Where a block takes a disk 0.35 s and a surge begins at once, first blocks are s
 
 ## What remains
 
-- When processors are short, whole frames are dropped. Finding peaks first needs the reducer split in two, with a second queue for compressing.
 - The feed could leave out a batch until its second copy is made, and a second report could do without its table.
 - Slow disks keep two copies of fewer hits, rather than one copy of more. Nor is one copy kept while no partner has room.
 - A gateway whose buffer is full is stale for 10 s before it drops pixels, since the detector may hold the images. It does not read the detector's buffer.
@@ -141,3 +140,55 @@ Moved from the manual, as it stood before release 0.5.0.
 
 If rows would take over a seventh of the bottleneck, only those of 40 ms in each period go ahead, which keeps results fresh. With 2 KB for a hit
 of 1.15 MB, that is beyond 80 times the capacity. The other frames are counted with their pixels, or once there is room.
+
+## Where a narrow network's time goes
+
+Tables were the wrong suspect. The kernel's counts of each connection show that the two ledgers take 5 to 9% of a full link.
+These are single runs on four shared cores (AMD EPYC), with 1024 x 1024 frames at 500 Hz and links of 64 Mbit/s, which is 2.7 times too few. The last had 16 shared cores.
+
+| Change, each added to those above | Used for acknowledged pixels | The archive's share of one link |
+|---|---|---|
+| None. Nodes left their partners 36 times, and links were often idle | 79% | 18% |
+| The archive stops its planned fetches once it hears of the shortage. It had already asked for them. Nodes left their partners 48 times. Removed | 63% | 22% |
+| Two batches may cross at once. A node leaves its partner only if another stays three times as fast, and none left. A shortage lasts while batches wait | 83% | 24% |
+| Of the pulls that have waited, one a second gets a fetch, and the others nothing. It now gets a single batch | 85% | 8% |
+
+The three changes of the third row were not run singly there. In virtual time, where no node left its partner, they raise 85 to 87% to 94 to 96% when a batch fills the window.
+
+**At full size that is not the limit.** With 2,500 Hz and 160 Mbit/s on 32 otherwise idle cores, where all nodes share one disk:
+
+| Run | Fresh | Counted | Used | Hits with a copy | Processor time that the host withheld |
+|---|---|---|---|---|---|
+| 1 | 95.8% | 95.3% | 65% | 87.9% | 27 s |
+| 2 | 94.8% | 99.3% | 47% | 98.4% | 11 s |
+| 3 | 98.3% | 97.0% | 54% | 92.7% | 22 s |
+
+Freshness and use are below the one earlier run, which was on another such machine. Old and new code were not alternated, so a regression is not ruled out.
+The first two runs logged their causes. The blocks that lanes did not reduce within their 1 s account for the uncounted frames. A lane's three threads were only 60% busy,
+at 2.9 ms a frame, against 1.3 ms for one thread alone. Waits for the GIL, the event loop and fresh pages are the suspects. The archive took under 1% of a link.
+Links fell to 40 to 60% busy late in the surge, while nodes found their partners' disks slow or stopped. That disk is given about 500 MB/s.
+
+## A machine dies in a surge
+
+Virtual time, four machines, two seeds. One dies for good 2 s into a surge of 9 s, and each of the archive's connections narrows to a tenth of a link. Figures are of the other lanes.
+
+| Times the network | Counted; fresh; hits with a copy | p99 to a counted row | Used | Acknowledged in 1 s, from 2 s after the surge |
+|---|---|---|---|---|
+| 2 | All | 0.9 to 1.0 s | 57, 80% | All |
+| 7 | All | 0.9 to 1.0 s | 60, 61% | 88, 90%; 94, 97% before the changes above |
+| 20 | All | 1.1 to 1.2 s | 52, 55% | 38, 46%; 44, 62% before |
+
+In the one run that was traced, the dead node's predecessor left its new partner at once, and shared another's for 10 s. Comparing rates for a whole second first
+mended one run of the six, and was not kept.
+
+## Peaks are not found ahead of compressing
+
+At 60% hits, compressing takes 35, 51 and 57% of the reducer's time, for frames of 256, 1024 and 2048 pixels a side. So finding peaks first would count every frame only up
+to about twice a lane's capacity, and would take that time from pixels, which cannot be replaced. This is arithmetic for the largest frames, not a run:
+
+| Times the capacity | Whole frames are dropped: counted and kept | Peaks first: all counted, and kept | Error bars narrow by |
+|---|---|---|---|
+| 1.5 | 67% | 42% | 18% |
+| 2 | 50% | 12% | 29% |
+
+Results are fresh either way, so it was not built.
