@@ -214,7 +214,7 @@ class Storage:
     async def _pull(self, request: PullBatches, _: memoryview) -> Answer:
         """While second copies wait for the network, one pull in `PULL_WAITS_S` gets one batch, and the others none.
 
-        The archive hears of a full network only after it has asked for much. It asks again, slowly, for what is left out.
+        The archive hears of a full network only after it has asked for much. It asks again, slowly, for the rest.
         """
         until, max_bytes = self._host.now() + PULL_WAITS_S, MAX_FETCH_BYTES
         while (self.writer.late or self.writer.deferred) and self.log.precedence.archive_can_wait:
