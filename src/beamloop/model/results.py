@@ -41,7 +41,7 @@ class PixelCopies(Snapshot, frozen=True):
     """An epoch's hits, by the copies that their pixels have reached. The four counts add up to its hits."""
 
     two: int = 0
-    one: int = 0  # Always 0, since pixels are saved on two nodes or not at all.
+    one: int = 0  # One edge node has synced them, and their second copy waits for the network.
     pending: int = 0  # Their senders may still hold them.
     lost: int = 0  # It falls if a sender delivers them after all.
 
