@@ -8,10 +8,10 @@ and outcomes are never left out, so results can be rebuilt, and shed hits indexe
 import asyncio
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from itertools import chain
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 import numpy as np
 
@@ -26,12 +26,15 @@ from beamloop.storage.segments.parity import PAGE_BYTES
 from beamloop.storage.upkeep.retention import pinned_bytes, to_merge, to_trim
 
 logger = logging.getLogger(__name__)
+T = TypeVar("T")
 
 PERIOD_S = 0.5
 OPEN_PARITY_S = 5.0  # How often a segment that is slow to fill has its parity so far written down.
 LONGEST_RETRY_S = 60.0
 FAILURES_BEFORE_ALARM = 4  # Of one chore, in a row.
 BATCHES_A_STEP = 512  # Of a rewrite. Many more at once would stall the loop, and so would collecting them.
+# On a busy node a segment's chores take 0.12 s, mostly in waiting. One at a time, the disk would fill above 0.5 GB/s.
+SEGMENTS_AT_ONCE = 8
 
 
 class Upkeep:
@@ -116,18 +119,20 @@ class Upkeep:
             log.clear_error()
 
     async def seal(self) -> None:
-        for segment in self._closed():
-            if segment.parity:
-                await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
-                segment.parity = None
-            if (entries := segment.unindexed) is not None and not segment.recovered:
-                await self._host.offload(files.write_index, self._host.disk, segment.name, bytes(entries))
-                if segment.unindexed is entries:
-                    segment.unindexed = None
-                    self._log.cache_index(segment, np.frombuffer(entries, files.ENTRY))
-            if segment.settled:
-                segment.batches, segment.whole = segment.batches.frozen(), segment.whole.frozen()
-                self._volumes.unsettled.pop(segment, None)
+        await _each(self._seal, self._closed())
+
+    async def _seal(self, segment: Segment) -> None:
+        if segment.parity:
+            await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
+            segment.parity = None
+        if (entries := segment.unindexed) is not None and not segment.recovered:
+            await self._host.offload(files.write_index, self._host.disk, segment.name, bytes(entries))
+            if segment.unindexed is entries:
+                segment.unindexed = None
+                self._log.cache_index(segment, np.frombuffer(entries, files.ENTRY))
+        if segment.settled:
+            segment.batches, segment.whole = segment.batches.frozen(), segment.whole.frozen()
+            self._volumes.unsettled.pop(segment, None)
 
     async def _guard_open(self) -> None:
         """Until then its parity is only in memory, and would end with this process."""
@@ -194,11 +199,10 @@ class Upkeep:
         self, old: Sequence[Segment], *, pixels: bool, leaving_out: BatchSet | None = None
     ) -> bool:
         """False if a batch could not be read, and this node has no other copy. Nothing is removed then."""
-        log, disk, packed, read = self._log, self._host.disk, [], BatchSet()
-        for segment in filter(log.segments.__contains__, old):
-            self._volumes.note_change(segment)  # So that it stays loaded.
-        for segment in old:
-            entries = await log.entries(segment)
+        log, disk, read = self._log, self._host.disk, BatchSet()
+
+        async def pack(segment: Segment) -> list[bytes]:
+            packed, entries = [], await log.entries(segment)
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
             for first in range(0, len(entries), BATCHES_A_STEP):
                 batches = await log.read_entries(
@@ -208,6 +212,11 @@ class Upkeep:
                 packed.append(
                     await self._host.offload(_pack, batches, BatchSet() if pixels else self.archived)
                 )
+            return packed
+
+        for segment in filter(log.segments.__contains__, old):
+            self._volumes.note_change(segment)  # So that it stays loaded.
+        packed = list(chain.from_iterable(await _each(pack, old)))
         kept = log.batches | read
         if not all(segment in log.segments and segment.withheld <= kept for segment in old):
             return False
@@ -229,8 +238,7 @@ class Upkeep:
 
     async def _replace(self, old: Sequence[Segment], new: Sequence[Segment]) -> None:
         self._volumes.exchange([segment for segment in old if segment in self._log.segments], new)
-        for segment in old:
-            await self._host.offload(files.remove, self._host.disk, segment.name)
+        await _each(lambda segment: self._host.offload(files.remove, self._host.disk, segment.name), old)
 
     def _readable(self) -> list[Segment]:
         return [segment for segment in self._closed() if not segment.withheld]
@@ -238,6 +246,18 @@ class Upkeep:
     def _closed(self) -> list[Segment]:
         """Of those that are not settled."""
         return [segment for segment in self._volumes.unsettled if not self._volumes.is_open(segment)]
+
+
+async def _each(work: Callable[[Segment], Awaitable[T]], segments: Sequence[Segment]) -> list[T]:
+    """The results of `work`, which is done on several segments at once. After an error, none of it is still running."""
+    results = []
+    for first in range(0, len(segments), SEGMENTS_AT_ONCE):
+        some = segments[first : first + SEGMENTS_AT_ONCE]
+        for result in await asyncio.gather(*map(work, some), return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+            results.append(result)
+    return results
 
 
 def _pack(batches: Sequence[Batch], archived: BatchSet) -> bytes:
