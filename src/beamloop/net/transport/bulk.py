@@ -23,6 +23,7 @@ from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS
 log = logging.getLogger(__name__)
 
 _AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking the thread.
+_SENT_TOGETHER_BYTES = 16 << 20
 _LINGER_S = 5.0
 
 
@@ -162,8 +163,20 @@ class BulkConnection:
 
     def _write(self) -> None:
         with suppress(OSError):
-            while pieces := self._outbox.get():
+            while pieces := self._all_queued():
                 self._channel.send(pieces)
                 self._tell(self._count_sent, sum(map(len, pieces)))
                 del pieces
         self._shut_down()
+
+    def _all_queued(self) -> list[memoryview]:
+        """The pieces of the packets that wait, so that a writer that is behind catches up. Empty at the end."""
+        pieces: list[memoryview] = []
+        size_bytes = 0
+        while not pieces or (size_bytes < _SENT_TOGETHER_BYTES and not self._outbox.empty()):
+            if (packet := self._outbox.get()) is None:
+                self._outbox.put(None)
+                break
+            pieces += packet
+            size_bytes += sum(map(len, packet))
+        return pieces

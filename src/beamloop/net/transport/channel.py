@@ -10,13 +10,16 @@ import threading
 from collections.abc import Sequence
 from contextlib import suppress
 
+from beamloop.net.wire import split
+
 _LARGE_BYTES = 32 << 10  # A few TLS records.
+_MAX_PIECES = 1024  # Linux's IOV_MAX.
 _TURN_BYTES = 4 << 20  # The two directions of a TLS connection take turns.
 _POLL_MS = 200  # OpenSSL may, rarely, wait for the other direction than the one that it was asked to move.
 
 
 class Channel:
-    """Without TLS. A large packet takes a few system calls."""
+    """Without TLS. It makes few system calls, because a thread must win the GIL back after each."""
 
     def __init__(self, sock: socket.socket) -> None:
         sock.setblocking(True)
@@ -32,8 +35,9 @@ class Channel:
             into = into[count:]
 
     def send(self, pieces: Sequence[memoryview]) -> None:
-        for piece in _joined(pieces):
-            self.socket.sendall(piece)
+        left = _joined(pieces)
+        while left:
+            left = split(left, self.socket.sendmsg(left[:_MAX_PIECES]))[1]
 
     def send_at_once(self, data: memoryview) -> memoryview:
         """Never blocks or raises. Returns what is left."""
