@@ -14,8 +14,10 @@ from beamloop.errors import Corrupt, Unreachable
 from beamloop.model.records import BatchId
 from beamloop.net import wire
 from beamloop.net.calls import Caller, Done, Router
+from beamloop.net.compiled import tls_loop
 from beamloop.net.corruption import corruption_alarms
-from beamloop.net.transport.channel import TlsChannel
+from beamloop.net.transport.bulk import open_bulk
+from beamloop.net.transport.channel import Channel, TlsChannel
 from beamloop.net.transport.sockets import path_is_free
 from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.storage.batch import Batch
@@ -62,7 +64,9 @@ def test_more_than_the_queues_hold_comes_through_in_order_and_a_closed_peer_is_n
     run(story)
 
 
-def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path):
+@pytest.mark.parametrize("loop", [None, tls_loop], ids=["plain", "compiled"])
+def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path, monkeypatch, loop):
+    monkeypatch.setattr("beamloop.net.compiled.tls", loop)
     make_credentials(tmp_path / "keys")
     keys, data = Credentials(tmp_path / "keys"), memoryview(np.random.default_rng(0).bytes(20_000_001))
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(4) as threads:
@@ -100,11 +104,29 @@ def test_a_path_is_free_while_the_peer_is_slow_to_read_and_not_while_the_network
     assert after_filling(1 << 30) and not after_filling(2000)
 
 
+def test_bytes_on_their_way_show_a_full_network_only_once_they_have_waited():
+    async def story():
+        with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sock:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+            sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 2000)
+            sock.connect(listener.getsockname())
+            connection = await open_bulk("peer", Channel(sock.dup()))
+            connection.send(EchoForTest(0), bytes(60_000))
+            at_first = connection.path_is_free
+            await asyncio.sleep(0.2)
+            later = connection.path_is_free
+            connection.abort()
+            await asyncio.sleep(0.1)
+            return at_first, later
+
+    assert asyncio.run(story()) == (True, False)
+
+
 def test_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, monkeypatch):  # noqa: F811
     if run.kind == "virtual":
         pytest.skip("it has no threads")
     threads, intact = set(), Batch.pixels_intact
-    monkeypatch.setattr(Batch, "pixels_intact", lambda it: threads.add(threading.get_ident()) or intact(it))
+    monkeypatch.setattr(Batch, "pixels_intact", lambda *it: threads.add(threading.get_ident()) or intact(*it))
 
     async def take(*_):
         return Done()

@@ -45,6 +45,17 @@ def test_rows_do_not_wait_for_a_sync_of_pixels_nor_much_pixels_for_one_another()
     run_with_log(story)
 
 
+def test_full_segments_are_sealed_several_at_once():
+    async def story(world, log):
+        for number in range(8):
+            await log.append([batch_of(number, log.space.segment_bytes)])
+        log.host.disk.sync_s, began = 1.0, world.now()
+        await Upkeep(log).seal()
+        assert not log.volumes.unsettled and world.now() - began < 12  # One takes four syncs.
+
+    run_with_log(story, quota_bytes=4 << 20)
+
+
 def test_the_archive_is_given_new_batches_from_memory_and_older_ones_from_the_disk():
     async def story(_, log):
         batches, gather, reads = [batch_of(n, 5000) for n in range(2)], log.host.disk.gather, []

@@ -21,10 +21,10 @@ import uvloop
 
 from beamloop.deploy.logs import log_as_json
 from beamloop.errors import InputError
+from beamloop.net import compiled
 from beamloop.net.build import own_build
 from beamloop.net.restarts import noting_restarts
 from beamloop.net.stamps import DRAWN_SUFFIX, FOUNDED_SUFFIX, STAMP_SUFFIX
-from beamloop.storage.segments.parity import compile_parity
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -87,7 +87,7 @@ def tune_for(role: str) -> None:
         keep_freed_memory()
         sys.setswitchinterval(_GIL_TURN_S)
     if role == "archive":  # An edge node does this once it has its reducer.
-        compile_parity()
+        compiled.load()
     if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.
         keep_freed_memory()
         gc.set_threshold(20_000)

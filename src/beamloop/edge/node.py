@@ -10,7 +10,6 @@ While whole records are late here or find no room, a raw block's rows are saved 
 
 import asyncio
 import logging
-import math
 import threading
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -48,19 +47,19 @@ from beamloop.edge.settings.setup_transfer import SetupServer
 from beamloop.edge.settings.setups import SetupSaver, require_storable
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import Kind, Records
+from beamloop.net import compiled
 from beamloop.net.calls import expect
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
 from beamloop.net.large_packets import LargePacketWatch
+from beamloop.storage.batch import cut_by_size
 from beamloop.storage.commit_times import QUICK_S
 from beamloop.storage.second_copies import SecondCopies
-from beamloop.storage.segments.parity import compile_parity
 from beamloop.storage.service import Storage
 
 log = logging.getLogger(__name__)
 
 BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
-BATCH_BYTES = 2 << 20  # Of pixels; the block that passes this ends a batch. It crosses the link in one piece.
 WINDOW_BYTES = 1 << 30  # Payload bytes that one connection may have unanswered.
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
@@ -179,10 +178,7 @@ class Edge:
                 await self._arrived.wait()
                 self._arrived.clear()
                 waiting, self._waiting = self._waiting, []
-                most_bytes = (
-                    min(self.copies.batch_bytes, BATCH_BYTES) if self.copies.deferring else BATCH_BYTES
-                )
-                for way, batch in _gather(waiting, most_bytes, returning=self._pixels_wait):
+                for way, batch in _gather(waiting, self.copies.save_bytes, returning=self._pixels_wait):
                     saves.create_task(
                         self._save_rows(batch, way) if way < _Way.RAW else self._save(batch, way)
                     )
@@ -327,23 +323,21 @@ def _receipts(batch: list[_Waiting]) -> list[_Receipt]:
 def _gather(
     waiting: list[_Waiting], most_bytes: float, *, returning: bool
 ) -> list[tuple[_Way, list[_Waiting]]]:
-    """A batch holds one run."""
+    """The groups of blocks that are saved together. Each holds one run."""
 
     def key_of(one: _Waiting) -> tuple[_Way, int]:
         if (block := one[1]).generation is None:
             return _Way.ROWS if block.records.kind == Kind.ROWS else _Way.RECORD, block.records.run
         return _Way.RETURNED if returning and block.may_return else _Way.RAW, block.records.run
 
-    batches: list[tuple[_Way, list[_Waiting]]] = []
-    for (way, _), alike in groupby(sorted(waiting, key=key_of), key_of):
-        size_bytes = math.inf
-        for one in alike:
-            if size_bytes > most_bytes:
-                batches.append((way, []))
-                size_bytes = 0
-            batches[-1][1].append(one)
-            size_bytes += len(one[1].records.bulk) * (way >= _Way.RAW)
-    return batches
+    def size_of(one: _Waiting) -> int:
+        return len(one[1].records.bulk) * (key_of(one)[0] >= _Way.RAW)
+
+    return [
+        (way, group)
+        for (way, _), alike in groupby(sorted(waiting, key=key_of), key_of)
+        for group in cut_by_size(alike, size_of, most_bytes)
+    ]
 
 
 async def run(
@@ -399,5 +393,5 @@ def _load_reducer(cluster: Cluster) -> Reduces:
 
     reducer = reducer_for(cluster)
     require_storable(reducer.geometry)
-    compile_parity()
+    compiled.load()
     return reducer

@@ -126,12 +126,13 @@ def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes) -> P
 
 
 def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
-    """They do not point into `payload`."""
+    """They point into `payload` only if it is read-only."""
     _check_run(block.run)
-    data, peaks_start = np.frombuffer(payload, np.uint8).copy(), block.count * ROW.itemsize
+    data, peaks_start = np.frombuffer(payload, np.uint8), block.count * ROW.itemsize
+    data = data.copy() if data.flags.writeable else data
     if len(data) < peaks_start:
         raise InputError(f"{len(data)} bytes cannot hold the rows of {block.count} frames.")
-    rows = np.frombuffer(data, ROW, block.count)
+    rows = np.frombuffer(bytearray(data.data[:peaks_start]), ROW)
     pixels_start = peaks_start + sum(rows["n_peaks"].tolist()) * PEAK.itemsize
     pixel_bytes = 0 if block.rows_only else sum(rows["pixel_bytes"].tolist())
     if len(data) != (expected := pixels_start + pixel_bytes):

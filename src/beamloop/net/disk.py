@@ -14,6 +14,7 @@ from shutil import disk_usage
 import numpy as np
 
 from beamloop.config.file import sync_path
+from beamloop.net import compiled
 from beamloop.net.devices import device_of, file_system_of
 from beamloop.net.wire import Buffer, as_bytes, split
 
@@ -23,6 +24,7 @@ DIRECT_FROM_BYTES = 512 << 10
 DIRECT_FILE_SYSTEMS = ("ext4",)
 _DIRECT_STEP_BYTES = 8 << 20
 _LARGEST_PAGE_BYTES = 2 << 20
+_READ_TOGETHER_BYTES = 2 << 20  # They are copied once more, with the GIL held.
 _PARTIAL = ".partial"
 _MAX_PIECES = 1024  # Linux's IOV_MAX.
 
@@ -65,7 +67,10 @@ class FolderDisk:
     def gather(self, name: str, spans: Sequence[tuple[int, int]]) -> list[bytes]:
         descriptor = os.open(self._path(name), os.O_RDONLY)
         try:
-            return [_read(descriptor, *span) for span in spans]
+            found = [None] * len(spans)
+            if compiled.loops and len(spans) > 1 and sum(size for _, size in spans) <= _READ_TOGETHER_BYTES:
+                found = compiled.loops.read_spans(descriptor, spans)
+            return [data or _read(descriptor, *span) for data, span in zip(found, spans, strict=True)]
         finally:
             os.close(descriptor)
 

@@ -121,7 +121,7 @@ class Host(Protocol):
     ) -> AbstractAsyncContextManager[None]:
         """Run `handler` on each connection, and close the connection when it returns or raises `BeamloopError`.
 
-        With `digest`, each connection gets a thread that reads a packet into a reused buffer and calls `digest` while
-        the bytes are still in its cache. The handler receives what `digest` returns, which must not point into
-        that buffer. Its answers must be small: a peer that leaves a socket's worth unread is disconnected.
+        With `digest`, each connection gets a thread that reads a packet and calls `digest` while the bytes are still in
+        its cache. The handler receives what `digest` returns, which may point into the payload only if that is
+        read-only. Its answers must be small: a peer that leaves a socket's worth unread is disconnected.
         """

@@ -5,13 +5,14 @@ Only subclasses of `Message` can be decoded, and each is validated against its a
 """
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 import xxhash
 
 from beamloop.errors import Corrupt
+from beamloop.net import compiled
 
 VERSION = (
     6  # Raise both only if a message changes its meaning. New messages, and fields with defaults, need not.
@@ -103,6 +104,13 @@ def checksum_of(parts: Iterable[Buffer]) -> int:
         for start in range(0, len(part), step):
             checksum.update(part[start : start + step])
     return checksum.intdigest()
+
+
+def checksums_of(groups: Sequence[Sequence[Buffer]]) -> list[int]:
+    """`checksum_of` for each. With the compiled loop, the GIL is given up only once."""
+    if compiled.loops and sum(len(part) for parts in groups for part in parts) > 1 << 20:
+        return list(compiled.loops.checksums_of(groups))
+    return list(map(checksum_of, groups))
 
 
 def bytes_after(header: Buffer) -> int:

@@ -7,15 +7,17 @@ can be read, kept and trusted without the pixels. docs/reference/storage.md give
 
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import xxhash
 
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
-from beamloop.net.wire import Buffer, as_bytes, checksum_of
+from beamloop.net.wire import Buffer, as_bytes, checksum_of, checksums_of
+
+T = TypeVar("T")
 
 VERSION = 1
 MAGIC = b"BLOG"
@@ -97,17 +99,7 @@ class Batch(NamedTuple):
         cls, batch: BatchId, pieces: Sequence[Records], sign: Callable[[Header, Buffer], int] | None = None
     ) -> "Batch":
         """Join pieces of one kind and run. Their pixels are not copied."""
-        rows = [as_bytes(np.ascontiguousarray(piece.rows)) for piece in pieces]
-        details = [as_bytes(np.ascontiguousarray(piece.details)) for piece in pieces]
-        pixels = tuple(as_bytes(piece.bulk) for piece in pieces if len(piece.bulk))
-        table = b"".join(rows + details)
-        sizes = [sum(map(len, parts)) for parts in (rows, details, pixels)]
-        kind, run = pieces[0].kind, pieces[0].run
-        checksums = checksum_of([table]), checksum_of(pixels)
-        header = Header(kind, True, *batch, run, sizes[0], sizes[1], sizes[2], 0, *checksums)
-        if sign:
-            header = header._replace(signature=sign(header, table))
-        return cls(header, table, pixels, (header.pack(), table, *pixels))
+        return new_batches({batch: pieces}, sign)[0]
 
     @classmethod
     def parse(cls, data: Buffer, header: Header | None = None) -> "Batch":
@@ -122,11 +114,11 @@ class Batch(NamedTuple):
         pixels = (view[header.table_end : header.size_bytes],) if header.pixel_bytes else ()
         return cls(header, table, pixels, (view[: header.size_bytes],))
 
-    def pixels_intact(self) -> bool:
+    def pixels_intact(self, checksum: int | None = None) -> bool:
+        """`checksum` is that of `pixels`, if it has been taken already."""
+        checksum = checksum_of(self.pixels) if checksum is None else checksum
         present = sum(map(len, self.pixels)) == self.header.pixel_bytes
-        return present and (
-            checksum_of(self.pixels) == self.header.pixel_checksum if self.header.whole else not self.pixels
-        )
+        return present and (checksum == self.header.pixel_checksum if self.header.whole else not self.pixels)
 
     def without_pixels(self) -> "Batch":
         """The table is copied, so that it does not keep a large buffer alive."""
@@ -161,6 +153,42 @@ class Batch(NamedTuple):
         details = np.frombuffer(table[header.row_bytes :], detail_type)
         bulk = self.pixels[0] if len(self.pixels) == 1 else b"".join(self.pixels)
         return Records(header.kind, header.run, rows, details, bulk)
+
+
+def new_batches(
+    named: Mapping[BatchId, Sequence[Records]], sign: Callable[[Header, Buffer], int] | None = None
+) -> list[Batch]:
+    """As `Batch.of` for each. The checksums of all their pixels are taken in one call."""
+    all_pixels = [tuple(as_bytes(it.bulk) for it in pieces if len(it.bulk)) for pieces in named.values()]
+    batches = []
+    for (name, pieces), pixels, checksum in zip(
+        named.items(), all_pixels, checksums_of(all_pixels), strict=True
+    ):
+        rows = [as_bytes(np.ascontiguousarray(piece.rows)) for piece in pieces]
+        details = [as_bytes(np.ascontiguousarray(piece.details)) for piece in pieces]
+        table = b"".join(rows + details)
+        sizes = [sum(map(len, parts)) for parts in (rows, details, pixels)]
+        kind, run = pieces[0].kind, pieces[0].run
+        header = Header(
+            kind, True, *name, run, sizes[0], sizes[1], sizes[2], 0, checksum_of([table]), checksum
+        )
+        if sign:
+            header = header._replace(signature=sign(header, table))
+        batches.append(Batch(header, table, pixels, (header.pack(), table, *pixels)))
+    return batches
+
+
+def cut_by_size(items: Iterable[T], size_of: Callable[[T], int], most_bytes: float) -> list[list[T]]:
+    """The items in order, in groups. The item that takes a group past `most_bytes` is its last."""
+    groups: list[list[T]] = []
+    size_bytes = 0
+    for item in items:
+        if not groups or size_bytes > most_bytes:
+            groups.append([])
+            size_bytes = 0
+        groups[-1].append(item)
+        size_bytes += size_of(item)
+    return groups
 
 
 def parse_all(data: Buffer) -> Iterator[Batch]:

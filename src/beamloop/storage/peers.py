@@ -26,6 +26,7 @@ POLL_TIMEOUT_S = 1.0
 SHUN_S = 3.0
 # For batches that no lane waits for. To send them again would be no quicker, so they are given up far sooner only if
 # the node stops answering.
+COPY_CONNECTIONS = 4
 TRANSFER_TIMEOUT_S = 120.0
 
 
@@ -36,7 +37,8 @@ def poll_period_s(n_nodes: int) -> float:
 class Peer:
     def __init__(self, host: Host, node: Node) -> None:
         self.node, self._host = node, host
-        self.copies = Caller(host, node.address, bulk=True)  # Carries only second copies that are new.
+        # These carry only second copies that are new. All but the first are dialled only at high rates.
+        self.copies = [Caller(host, node.address, bulk=True) for _ in range(COPY_CONNECTIONS)]
         self.prompt = Caller(host, node.address)  # Carries what is small and must not wait behind pixels.
         self.rows = Caller(host, node.address)  # Carries only rows that go ahead of their pixels.
         self.holdings: Holdings | None = None  # Its last answer.
@@ -97,7 +99,7 @@ class Peer:
                 self._transfers.remove(caller)
 
     def hang_up(self) -> None:
-        for caller in (self.copies, self.prompt, self.rows, *self._transfers):
+        for caller in (*self.copies, self.prompt, self.rows, *self._transfers):
             caller.close()
 
 
@@ -245,7 +247,8 @@ class Peers:
             if isinstance(error, Refused | OtherNode):  # That is no restart.
                 peer.excused_until = -math.inf
             if peer.reachable:
-                peer.copies.close()
+                for copies in peer.copies:
+                    copies.close()
                 peer.prompt.close()
                 peer.rows.close()
             peer.reachable = False

@@ -14,7 +14,7 @@ from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Done
 from beamloop.net.trust.ranks import Trust
-from beamloop.net.wire import Message, SelfChecking
+from beamloop.net.wire import Message, SelfChecking, checksums_of
 from beamloop.storage.batch import parse_all
 from beamloop.storage.batchset import BatchSet
 
@@ -27,8 +27,9 @@ class _WithBatches(SelfChecking, frozen=True):
     least_rank = Trust.CENTRE
 
     def check(self, payload: memoryview) -> None:
-        for batch in parse_all(payload):
-            if not batch.pixels_intact():
+        batches = list(parse_all(payload))
+        for batch, checksum in zip(batches, checksums_of([it.pixels for it in batches]), strict=True):
+            if not batch.pixels_intact(checksum):
                 raise Corrupt(f"The pixels of batch {batch.header.id} fail their checksum.")
 
 

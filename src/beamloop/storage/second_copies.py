@@ -22,6 +22,9 @@ from beamloop.storage.log import Log
 from beamloop.storage.window import Window
 from beamloop.storage.writer import Writer
 
+BATCH_BYTES = 2 << 20  # Of pixels; the block that passes this ends a batch. It crosses the link in one piece.
+# Batches are copied and synced together: as many as have lately been copied in this time, up to this size.
+TOGETHER_S, MOST_TOGETHER_BYTES = 0.04, 32 << 20
 SOON_S = 0.5  # Of the network's time, for new batches that wait.
 MAX_DEFERRED = 1 << 18  # Batches. Beyond it, new ones wait for the network.
 RETRY_S = 0.2
@@ -52,9 +55,13 @@ class SecondCopies:
         return bool(self._soon or self._later)
 
     @property
-    def batch_bytes(self) -> float:
-        """What a batch should hold while `deferring`. Rows may have to cross the network behind it."""
-        return self._window.size_bytes / 4
+    def save_bytes(self) -> float:
+        """The bytes of pixels that one `save` should be given. Rows may have to cross the network behind them."""
+        if self.deferring:
+            return min(self._window.size_bytes / 4, BATCH_BYTES)
+        return min(
+            max(TOGETHER_S * self._writer.copied.per_s(self._host.now()), BATCH_BYTES), MOST_TOGETHER_BYTES
+        )
 
     async def save(
         self,
@@ -62,9 +69,9 @@ class SecondCopies:
         settle: Callable[[bool], None],
         kept: Callable[[], None] | None = None,
     ) -> None:
-        """Save these as one batch. `settle` is told once whether it has two copies, perhaps long after this returns.
+        """Save these together. `settle` is told once whether they have two copies, perhaps long after this returns.
 
-        If the second is put off or waits for the network, `kept` is told once that it has one.
+        If the second is put off or waits for the network, `kept` is told once that they have one.
         Without `kept`, no copy is put off.
         """
         size_bytes = sum(len(it.bulk) + it.rows.nbytes + it.details.nbytes for it in pieces)
@@ -74,7 +81,9 @@ class SecondCopies:
                 kept()
                 return
             self._window.sent(key := object(), size_bytes, self._host.now(), shared=True)
-            await self._under_window(key, self._writer.save(pieces, crossing=kept and cache(kept)))
+            await self._under_window(
+                key, self._writer.save(pieces, crossing=kept and cache(kept), batch_bytes=BATCH_BYTES)
+            )
         except BeamloopError:
             settle(False)
         else:

@@ -19,12 +19,12 @@ from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import Caller
 from beamloop.net.wire import Buffer
-from beamloop.storage.batch import Batch
+from beamloop.storage.batch import Batch, cut_by_size, new_batches
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.commit_times import LATELY_S
 from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
-from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
+from beamloop.storage.peers import COPY_CONNECTIONS, TRANSFER_TIMEOUT_S, Peer, Peers
 from beamloop.storage.protocol import AskPulse, Pulse
 from beamloop.storage.rate_meter import PACE_OVER_S, RateMeter
 from beamloop.storage.signatures import marked, short_signature, signed
@@ -49,6 +49,9 @@ WIDER_FACTOR = (
 )
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
+CONNECTION_BYTES_PER_S = (
+    200e6  # Second copies take turns on a connection for each such rate. One carries about 500e6.
+)
 HASH_IN_PLACE_BYTES = 1 << 20
 
 _Copies = dict[Peer, asyncio.Task[None]]
@@ -80,6 +83,7 @@ class Writer:
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
         self._place = place
+        self._turns = itertools.count()
         self._names = {kind: self._new_names(kind) for kind in Kind}
         self._names_apart: Iterator[BatchId] | None = None
 
@@ -119,12 +123,21 @@ class Writer:
         return max([own_s, *(holdings.sync_s for holdings in first if holdings)])
 
     async def save(
-        self, pieces: Sequence[Records], *, pixels: bool = True, crossing: Callable[[], None] | None = None
+        self,
+        pieces: Sequence[Records],
+        *,
+        pixels: bool = True,
+        crossing: Callable[[], None] | None = None,
+        batch_bytes: float = math.inf,
     ) -> BatchId:
-        """Join pieces of one kind and run into a new batch, and store it. Without `pixels`, as if it were trimmed."""
-        batch = await self._new_batch(self._names[pieces[0].kind], pieces)
-        await self.store([batch if pixels else batch.trimmed()], crossing=crossing)
-        return batch.header.id
+        """Join pieces of one kind and run into new batches, store them together, and return the id of the first.
+
+        The piece whose pixels pass `batch_bytes` ends a batch. Without `pixels`, they are stored as if trimmed.
+        """
+        groups = cut_by_size(pieces, lambda piece: len(piece.bulk), batch_bytes)
+        batches = await self._new_batches(self._names[pieces[0].kind], groups)
+        await self.store([batch if pixels else batch.trimmed() for batch in batches], crossing=crossing)
+        return batches[0].header.id
 
     async def keep(self, pieces: Sequence[Records], *, apart: bool) -> BatchId:
         """Join whole records into a new batch, sync it here alone, and add it to `deferred`.
@@ -132,7 +145,7 @@ class Writer:
         `apart`: it goes into a stream of its own.
         """
         self._names_apart = self._names_apart or self._new_names(Kind.FRAMES)
-        batch = await self._new_batch(self._names_apart if apart else self._names[Kind.FRAMES], pieces)
+        (batch,) = await self._new_batches(self._names_apart if apart else self._names[Kind.FRAMES], [pieces])
         self.deferred.add(batch.header.id)
         try:
             await self._log.append([batch])
@@ -145,17 +158,18 @@ class Writer:
         stream = marked(self._host.membership, new_stream(self._host.random, kind, self._place))
         return (BatchId(stream, sequence) for sequence in itertools.count())
 
-    async def _new_batch(self, names: Iterator[BatchId], pieces: Sequence[Records]) -> Batch:
+    async def _new_batches(
+        self, names: Iterator[BatchId], groups: Sequence[Sequence[Records]]
+    ) -> list[Batch]:
         if self._log.refusal:
             raise Refused(self._log.refusal)
-        name = next(names)
-        if pieces[0].kind == Kind.WITNESS:
-            (whole,) = pieces
-            pieces = [signed(self._host.membership, name, whole)]
+        named = {next(names): pieces for pieces in groups}
+        if groups[0][0].kind == Kind.WITNESS:
+            named = {name: [signed(self._host.membership, name, whole)] for name, (whole,) in named.items()}
         sign = partial(short_signature, self._host.membership)
-        if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
-            return await self._host.offload(Batch.of, name, pieces, sign)
-        return Batch.of(name, pieces, sign)
+        if sum(len(piece.bulk) for pieces in groups for piece in pieces) > HASH_IN_PLACE_BYTES:
+            return await self._host.offload(new_batches, named, sign)
+        return new_batches(named, sign)
 
     async def store(
         self, batches: Sequence[Batch], *, patient: bool = False, crossing: Callable[[], None] | None = None
@@ -168,10 +182,12 @@ class Writer:
         parts = [part for batch in batches for part in batch.parts()]
         prompt = all(batch.header.urgent for batch in batches)
         rows_only = all(batch.header.kind == Kind.ROWS for batch in batches)
+        connections = 1 + int(self.copied.per_s(self._host.now()) / CONNECTION_BYTES_PER_S)
+        turn = 0 if prompt else next(self._turns) % min(connections, COPY_CONNECTIONS)
         copies: _Copies = {}
 
         def copy_to(partner: Peer) -> None:
-            caller = partner.rows if rows_only else partner.prompt if prompt else partner.copies
+            caller = partner.rows if rows_only else partner.prompt if prompt else partner.copies[turn]
             copies[partner] = asyncio.create_task(self._copy_to(partner, parts, caller, patient))
 
         if not (partner := self._next_partner(copies)):
@@ -242,7 +258,7 @@ class Writer:
             timed = partner.holdings and partner.holdings.sync_s  # Until then, its syncs may be what is slow.
             if timed and pulse.waited_s > SILENCE_S + QUEUED_COMMITS * max(timed, self.sync_s):
                 self._queued_at = now
-        elif partner.copies.path_is_free:  # A processor is short, and putting copies off would only add work.
+        elif partner.copies[0].path_is_free:  # A processor is short. Putting copies off would only add work.
             delay = _Delay.NONE
         else:
             delay, self._late_at = _Delay.NETWORK, now
@@ -291,5 +307,5 @@ class Writer:
             raise
         partner.copied_at = self._host.now()
         self.copied.note(partner.copied_at, sum(map(len, parts)))
-        if caller is partner.copies:
+        if caller in partner.copies:
             self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)

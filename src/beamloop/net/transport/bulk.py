@@ -7,6 +7,8 @@ import logging
 import queue
 import socket
 import threading
+import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -17,13 +19,13 @@ from beamloop.net import wire
 from beamloop.net.corruption import note_corruption
 from beamloop.net.transport.channel import Channel
 from beamloop.net.transport.inbox import Inbox
-from beamloop.net.transport.sockets import path_is_free
+from beamloop.net.transport.sockets import AT_ONCE_BYTES, path_is_free, undelivered_bytes
 from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS
 
 log = logging.getLogger(__name__)
 
-_AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking the thread.
 _SENT_TOGETHER_BYTES = 16 << 20
+_QUEUED_S = 0.06  # A network that delivers within this time is not full.
 _LINGER_S = 5.0
 
 
@@ -47,6 +49,9 @@ class BulkConnection:
         self.inbox, self.opened = Inbox(), asyncio.Event()
         self._outbox: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
         self._unsent_bytes = 0
+        self._given: deque[tuple[float, int]] = deque(
+            maxlen=64
+        )  # When the latest packets came, and their sizes.
         self._sent = asyncio.Event()
         self._taken = threading.Condition()
         self._untaken_packets = self._untaken_bytes = 0  # Under that lock.
@@ -54,7 +59,10 @@ class BulkConnection:
 
     @property
     def path_is_free(self) -> bool:
-        return path_is_free(self._channel.socket)
+        """A busy connection nearly always has something on its way. That counts only if it has waited."""
+        sock, since = self._channel.socket, time.monotonic() - _QUEUED_S
+        lately_bytes = sum(size_bytes for at, size_bytes in self._given if at > since)
+        return path_is_free(sock) or self._unsent_bytes + undelivered_bytes(sock) <= lately_bytes
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
         if self._unsent_bytes > wire.MAX_UNSENT_BYTES and not self.inbox.ended:
@@ -62,14 +70,15 @@ class BulkConnection:
         if self.inbox.ended:
             return
         pieces = wire.encode(message, payload, call)
-        if not self._unsent_bytes and sum(map(len, pieces)) <= _AT_ONCE_BYTES:
-            pieces = [self._channel.send_at_once(memoryview(b"".join(pieces)))]
+        self._given.append((time.monotonic(), sum(map(len, pieces))))
+        if not self._unsent_bytes and sum(map(len, pieces)) <= AT_ONCE_BYTES:
+            pieces = [memoryview(self._channel.send_at_once(b"".join(pieces)))]
         if size_bytes := sum(map(len, pieces)):
             self._unsent_bytes += size_bytes
             self._outbox.put(pieces)
 
     async def drain(self) -> None:
-        while self._unsent_bytes > _AT_ONCE_BYTES and not self.inbox.ended:
+        while self._unsent_bytes > AT_ONCE_BYTES and not self.inbox.ended:
             self._sent.clear()
             await self._sent.wait()
         self.inbox.check_open()

@@ -10,6 +10,8 @@ import threading
 from collections.abc import Sequence
 from contextlib import suppress
 
+from beamloop.net import compiled
+from beamloop.net.transport.sockets import fill, send_at_once
 from beamloop.net.wire import split
 
 _LARGE_BYTES = 32 << 10  # A few TLS records.
@@ -29,21 +31,16 @@ class Channel:
         """Call it first."""
 
     def fill(self, into: memoryview) -> None:
-        while into:
-            if not (count := self.socket.recv_into(into, 0, socket.MSG_WAITALL)):
-                raise ConnectionError("The peer has closed it.")
-            into = into[count:]
+        fill(self.socket, into)
 
     def send(self, pieces: Sequence[memoryview]) -> None:
         left = _joined(pieces)
         while left:
             left = split(left, self.socket.sendmsg(left[:_MAX_PIECES]))[1]
 
-    def send_at_once(self, data: memoryview) -> memoryview:
+    def send_at_once(self, data: bytes) -> bytes:
         """Never blocks or raises. Returns what is left."""
-        with suppress(OSError):
-            return data[self.socket.send(data, socket.MSG_DONTWAIT) :]
-        return data
+        return send_at_once(self.socket, data)
 
 
 class Tls:
@@ -87,11 +84,14 @@ class TlsChannel(Channel):
             self._move(piece, select.POLLOUT)
         self._tls.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
-    def send_at_once(self, data: memoryview) -> memoryview:
+    def send_at_once(self, data: bytes) -> bytes:
         return data
 
     def _move(self, view: memoryview, way: int) -> None:
-        step, ready = self._steps.read if way == select.POLLIN else self._steps.write, select.poll()
+        steps = (
+            compiled.tls.CompiledTls(self._tls) if compiled.tls and len(view) > _LARGE_BYTES else self._steps
+        )
+        step, ready = steps.read if way == select.POLLIN else steps.write, select.poll()
         ready.register(self._tls, way)
         while view:
             with self._turn:

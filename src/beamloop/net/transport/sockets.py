@@ -1,10 +1,15 @@
-"""Listening sockets, and the options of connections."""
+"""Listening sockets, the options of connections, and reading and writing with few turns at the GIL."""
 
+import ctypes
 import errno
+import fcntl
 import ipaddress
 import logging
+import math
 import socket
 import struct
+import sys
+import termios
 
 from beamloop.config.api import names_loopback
 from beamloop.errors import InputError
@@ -16,6 +21,29 @@ FRAME_BUFFER_BYTES = 2 << 20
 # Of Linux's `tcp_info`: the segment size, the segments in flight, the unsent bytes and the peer's window.
 _TCP_INFO = struct.Struct("16xI4xI116xI80xI")
 _EVERY_INTERFACE = "0.0.0.0"
+AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking a thread, or winning the GIL back.
+
+_libc = ctypes.PyDLL(None)  # Its functions keep the GIL.
+for _function in _libc.send, _libc.recv:
+    _function.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
+    _function.restype = ctypes.c_ssize_t
+_NO_WAIT = int(socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+
+
+def send_at_once(sock: socket.socket, data: bytes) -> bytes:
+    """Send what fits into the socket, and return what is left. It never blocks or raises."""
+    return data[max(_libc.send(sock.fileno(), data, len(data), _NO_WAIT), 0) :]
+
+
+def fill(sock: socket.socket, into: memoryview) -> None:
+    """Read from a blocking socket until `into` is full. Raises `OSError` if the connection ends first."""
+    if 0 < len(into) <= AT_ONCE_BYTES:
+        address = ctypes.byref(ctypes.c_char.from_buffer(into))
+        into = into[max(_libc.recv(sock.fileno(), address, len(into), _NO_WAIT), 0) :]
+    while into:
+        if not (count := sock.recv_into(into, 0, socket.MSG_WAITALL)):
+            raise ConnectionError("The peer has closed it.")
+        into = into[count:]
 
 
 def is_loopback(sock: socket.socket) -> bool:
@@ -93,6 +121,14 @@ def path_is_free(sock: socket.socket) -> bool:
         not unsent_bytes and in_flight <= 2
     )  # The peer may put off its acknowledgement of the last two.
     return bool(delivered or window_bytes < (in_flight + 1) * segment_bytes)
+
+
+def undelivered_bytes(sock: socket.socket) -> float:
+    """What the socket was given, and the peer's kernel has not acknowledged. Infinite if that is not known."""
+    try:
+        return int.from_bytes(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+    except (OSError, ValueError):
+        return math.inf
 
 
 def tune_for_frames(sock: socket.socket) -> None:

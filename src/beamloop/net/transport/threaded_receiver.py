@@ -21,11 +21,14 @@ from beamloop.net import wire
 from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Digest
 from beamloop.net.transport.inbox import Inbox
+from beamloop.net.transport.sockets import fill, send_at_once
 
 log = logging.getLogger(__name__)
 
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
 STALLED_S = 2
+# A packet up to this size gets a buffer of its own, so its record need not be copied. malloc reuses such memory.
+_OWN_BUFFER_BYTES = 16 << 20
 
 # The buffers that no connection is using, latest last. Fresh memory is slow, and most connections are idle.
 _spare: list[npt.NDArray[np.uint8]] = []
@@ -45,8 +48,7 @@ class DigestingConnection:
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
         data = b"".join(wire.encode(message, payload, call))
         if not self._unsent_bytes:
-            with suppress(OSError):
-                data = data[self._socket.send(data, socket.MSG_DONTWAIT) :]
+            data = send_at_once(self._socket, data)
         if data:
             self._send_later(data)
 
@@ -95,7 +97,7 @@ class DigestingConnection:
     def _read(self) -> None:
         with suppress(RuntimeError):  # The loop has ended.
             try:
-                with suppress(OSError, EOFError):
+                with suppress(OSError):
                     self._read_packets()
             except BeamloopError as error:
                 log.warning("%s: %s", self._peer, error)
@@ -107,21 +109,18 @@ class DigestingConnection:
     def _read_packets(self) -> None:
         header = memoryview(bytearray(wire.HEADER_BYTES))
         while self._room.acquire() and not self._inbox.ended:
-            self._fill(header)
+            fill(self._socket, header)
             with _buffer(wire.bytes_after(header)) as buffer:
-                self._fill(buffer.data)  # In one call, since the GIL must be won back after each.
-                packet = wire.decode(header, buffer.data)
+                fill(self._socket, buffer.data)
+                packet = wire.decode(
+                    header, buffer.data.toreadonly() if buffer.flags.owndata else buffer.data
+                )
                 packet = packet and self._digest(packet)
             if packet:
                 self._loop.call_soon_threadsafe(self._inbox.put, packet)
             else:
                 self._room.release()
-
-    def _fill(self, left: memoryview) -> None:
-        while left:
-            if not (count := self._socket.recv_into(left, 0, socket.MSG_WAITALL)):
-                raise EOFError
-            left = left[count:]
+            del buffer, packet
 
 
 def _new_buffer(size_bytes: int) -> npt.NDArray[np.uint8]:
@@ -130,6 +129,9 @@ def _new_buffer(size_bytes: int) -> npt.NDArray[np.uint8]:
 
 @contextmanager
 def _buffer(size_bytes: int) -> Iterator[npt.NDArray[np.uint8]]:
+    if size_bytes <= _OWN_BUFFER_BYTES:
+        yield np.empty(size_bytes, np.uint8)
+        return
     try:
         buffer = _spare.pop()
     except IndexError:

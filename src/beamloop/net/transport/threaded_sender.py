@@ -16,12 +16,11 @@ from contextlib import closing, suppress
 
 from beamloop.net import wire
 from beamloop.net.transport import pumps
-from beamloop.net.transport.sockets import FRAME_BUFFER_BYTES
+from beamloop.net.transport.sockets import AT_ONCE_BYTES, FRAME_BUFFER_BYTES, send_at_once
 from beamloop.net.transport.stream import StreamConnection
 
 # The queue is short, so that a frame that has been sent is soon reduced, and one that has not can still go elsewhere.
 _DRAINED_BYTES = 2 << 20
-_AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking the thread.
 _LEND_FROM_BYTES = 1 << 20
 # Linux doubles the size that it is asked for, at each end, and may go a little beyond it.
 _IN_FLIGHT_BYTES = 5 * FRAME_BUFFER_BYTES
@@ -46,8 +45,10 @@ class SendingConnection(StreamConnection):
             self.close()
         if not self._inbox.ended:
             pieces = wire.encode(message, payload, call)
-            if not self._unsent_bytes and sum(map(len, pieces)) <= _AT_ONCE_BYTES:
-                pieces = self._send_at_once(memoryview(b"".join(pieces)))
+            if not self._unsent_bytes and sum(map(len, pieces)) <= AT_ONCE_BYTES:
+                # What is left goes to the thread, which also finds out about a broken connection.
+                left = send_at_once(self._socket, b"".join(pieces))
+                pieces = [memoryview(left)] if left else []
             if pieces:
                 self._count_unsent(sum(map(len, pieces)))
                 self._outbox.put(pieces)
@@ -56,12 +57,6 @@ class SendingConnection(StreamConnection):
         super().connection_lost(exc)
         self._outbox.put(None)
         self._loop.call_later(_LINGER_S, self._shut_down)
-
-    def _send_at_once(self, packet: memoryview) -> list[memoryview]:
-        """Returns what is left for the thread, which also finds out about a broken connection."""
-        with suppress(OSError):
-            packet = packet[self._socket.send(packet, socket.MSG_DONTWAIT) :]
-        return [packet] if packet else []
 
     def _count_unsent(self, size_bytes: int) -> None:
         self._unsent_bytes += size_bytes

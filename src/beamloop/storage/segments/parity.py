@@ -10,13 +10,13 @@ import math
 import struct
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 import numpy.typing as npt
 import xxhash
 
+from beamloop.net import compiled
 from beamloop.net.wire import Buffer, as_bytes
 
 PAGE_BYTES = 4096  # A disk's sector.
@@ -32,19 +32,21 @@ _PAGE_BITS = 8 * PAGE_BYTES
 _Bytes = npt.NDArray[np.uint8]
 
 
-def _add_pages(pages: _Bytes, groups: _Bytes, first: int, checksums: npt.NDArray[np.uint64]) -> None:
-    """XOR each page into its group, beginning with page number `first`, and give its checksum."""
-    checksums[:] = np.array(_checksums_of(pages.ravel()), np.uint64)
-    while len(pages):
-        into = groups[first % len(groups) :][: len(pages)]
-        into ^= pages[: len(into)]
-        pages, first = pages[len(into) :], 0
+def _add_pages(runs: Sequence[_Bytes], groups: _Bytes, first: int, checksums: npt.NDArray[np.uint64]) -> None:
+    """XOR each page of the runs into its group, beginning with page number `first`, and give its checksum."""
+    if compiled.loops:
+        compiled.loops.add_pages(runs, groups, first, checksums)
+        return
+    checksums[:] = np.array([it for pages in runs for it in _checksums_of(pages.ravel())], np.uint64)
+    for pages in runs:
+        while len(pages):
+            into = groups[first % len(groups) :][: len(pages)]
+            into ^= pages[: len(into)]
+            pages, first = pages[len(into) :], first + len(into)
 
 
 class Parity:
     """Of a file that is being written. It may be used from several threads."""
-
-    add_pages: Callable[..., None] = staticmethod(_add_pages)
 
     def __init__(self, parts: Iterable[Buffer] = ()) -> None:
         self._lock = threading.Lock()
@@ -62,13 +64,18 @@ class Parity:
     def add(self, parts: Iterable[Buffer] = ()) -> None:
         self.add_later(parts)
         with self._lock:
+            runs: list[_Bytes] = []
             while self._put_off:
                 part = as_bytes(self._put_off.popleft())
                 joined = len(part) if len(part) < _STEP_BYTES else -len(self._rest) % PAGE_BYTES
                 self._rest += part[:joined]
                 if joined < len(part) or len(self._rest) >= _STEP_BYTES:
-                    self._rest = self._take(memoryview(self._rest))
-                    self._rest += self._take(part[joined:])
+                    self._rest = _take_pages(memoryview(self._rest), runs)
+                    self._rest += _take_pages(part[joined:], runs)
+            if runs:
+                self._checksums.append(checksums := np.empty(sum(map(len, runs)), np.uint64))
+                _add_pages(runs, self._groups, self._n_pages, checksums)
+                self._n_pages += len(checksums)
 
     def pack(self) -> bytes:
         """The parity of all that has been added so far."""
@@ -79,28 +86,18 @@ class Parity:
                 -1, PAGE_BYTES
             )
             checksums, groups = [*self._checksums, np.empty(len(rest), np.uint64)], self._groups.copy()
-            _add_pages(rest, groups, self._n_pages, checksums[-1])
+            _add_pages([rest], groups, self._n_pages, checksums[-1])
         header = _HEADER.pack(_START, size_bytes, size_bytes, size_bytes)
         folded = _fold(groups.ravel(), _n_groups(size_bytes))
         body = b"".join([header, np.concatenate(checksums).astype("<u8").data, folded.data])
         return body + xxhash.xxh3_64_digest(body)
 
-    def _take(self, data: memoryview) -> bytearray:
-        """Adds its whole pages, and returns what is left."""
-        if count := len(data) // PAGE_BYTES:
-            pages = np.frombuffer(data.toreadonly(), np.uint8, count * PAGE_BYTES).reshape(count, PAGE_BYTES)
-            self._checksums.append(np.empty(count, np.uint64))
-            self.add_pages(pages, self._groups, self._n_pages, self._checksums[-1])
-            self._n_pages += count
-        return bytearray(data[count * PAGE_BYTES :])
 
-
-def compile_parity() -> None:
-    """From now on, make parity in half the time and without the GIL. No other thread may be importing numba."""
-    with suppress(AttributeError):  # This build of xxhash hides its code.
-        from beamloop.storage.segments.parity_loop import add_pages
-
-        Parity.add_pages = staticmethod(add_pages)
+def _take_pages(data: memoryview, runs: list[_Bytes]) -> bytearray:
+    """Appends its whole pages to `runs`, and returns what is left."""
+    if count := len(data) // PAGE_BYTES:
+        runs.append(np.frombuffer(data, np.uint8, count * PAGE_BYTES).reshape(count, PAGE_BYTES))
+    return bytearray(data[count * PAGE_BYTES :])
 
 
 def parity_bytes(size_bytes: int) -> int:
@@ -207,7 +204,8 @@ def _checksums_of(data: _Bytes) -> list[int]:
 
 
 def _fold(data: _Bytes, n_groups: int) -> _Bytes:
-    width = n_groups * PAGE_BYTES
+    if (width := n_groups * PAGE_BYTES) == len(data):
+        return data
     rows, rest = np.split(data, [len(data) // width * width])
     folded: _Bytes = np.bitwise_xor.reduce(rows.reshape(-1, width), axis=0)
     folded[: len(rest)] ^= rest

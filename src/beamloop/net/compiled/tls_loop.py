@@ -1,6 +1,4 @@
-"""The design that lost: many TLS records in one call, without the GIL (journal/one-node-s-pixel-path.md).
-
-It stood in for `channel.Tls` on large packets. It reads a pointer from a private struct of CPython, and gained nothing.
+"""Many TLS records in one call, without the GIL. Importing it compiles it, or loads that.
 
 Python's `ssl` moves 16 KiB a call, and must win the GIL back after each. These loops call the same OpenSSL on the same
 connection, which `ssl` has set up and verified.
