@@ -12,14 +12,15 @@ from beamloop.api.next_machine import lacking_spares, waits_for
 from beamloop.config.members import MemberList
 from beamloop.control import epoch_map
 from beamloop.control.agent.state import HEAD_KEY
-from beamloop.control.lease import POLL_S, SUSPECT_S
+from beamloop.control.lease import POLL_S, SUSPECT_S, lead
 from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.members.client import ask_an_agent, ask_health
 from beamloop.control.members.protocol import FormatRaised, RaiseFormat, hear_members
 from beamloop.control.members.upgrading import pause_repair
 from beamloop.control.steering import command_key
+from beamloop.control.store import open_store
 from beamloop.deploy.joining import as_member
-from beamloop.errors import InputError, Refused
+from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.members_file import FILE, decode_members
 from beamloop.storage.service import Storage
@@ -216,3 +217,55 @@ def test_a_machine_without_a_spare_is_named():
 
 def test_the_audits_patches_still_fit(tmp_path):
     assert "later_note" in (second_build(tmp_path) / "beamloop/control/agent/state.py").read_text()
+
+
+@pytest.mark.parametrize("turns", range(6))
+def test_an_agent_ends_though_it_is_stopped_just_as_its_probe_of_the_store_is_answered(turns, monkeypatch):
+    bench, stopping = Bench(), []
+
+    def open_probed_store(host, cluster):
+        store = open_store(host, cluster)
+
+        async def get(key, read=store.get):
+            value = await read(key)
+            if host.name == "agent1" and stopping == [None]:
+                stopping[0] = bench.world.host("operator").spawn(bench.world.stop("agent1"))
+                for _ in range(turns):
+                    await asyncio.sleep(0)
+            return value
+
+        store.get = get
+        return store
+
+    async def story():
+        stopping.append(None)
+        await asyncio.sleep(1.5)
+        assert stopping[0].done()
+
+    monkeypatch.setattr("beamloop.control.agent.paths.open_store", open_probed_store)
+    bench.run(story)
+
+
+@pytest.mark.parametrize("turns", range(4))
+def test_a_leader_ends_though_it_is_stopped_just_as_its_work_fails(turns):
+    bench = Bench()
+
+    async def story():
+        async def fail():
+            if not leading.cancelling():
+                leading.cancel()
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            raise Unreachable("A node of the same machine has stopped.")
+
+        async def work(_):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(fail())
+                await asyncio.Future()
+
+        host = bench.world.host("leader")
+        leading = host.spawn(lead(host, open_store(host, bench.cluster), "job", work))
+        await asyncio.sleep(1)
+        assert leading.cancelled()
+
+    bench.run(story)

@@ -10,6 +10,7 @@ import logging
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
 import msgspec
@@ -17,6 +18,7 @@ import msgspec
 from beamloop.config.cluster import Node
 from beamloop.control.store import Store, Writes
 from beamloop.errors import BeamloopError, NotListening, Unreachable
+from beamloop.net.calls import in_own_task
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -237,7 +239,7 @@ async def lead(
         lease = await acquire(host, store, name, rivals, patience_s, is_failing)
         log.info("active as %s, term %d", name, lease.term)
         try:
-            await _hold(lease, work)
+            await in_own_task(partial(_hold, lease, work))
         except* (Deposed, Unreachable) as errors:
             cause: BaseException = errors
             while isinstance(cause, BaseExceptionGroup):

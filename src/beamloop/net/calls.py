@@ -191,24 +191,31 @@ async def session(
         yield connection
 
 
-async def keep_trying(attempt: Callable[[], Awaitable[None]], pause_s: float = 0.1) -> NoReturn:
-    """Run `attempt` for ever, with a pause after it ends or a peer fails it, also from within a task group."""
+async def in_own_task(work: Callable[[], Awaitable[None]]) -> None:
+    """Await `work`, but raise `CancelledError` whenever the caller is cancelled.
+
+    A task group that is cancelled just as one of its tasks fails raises only that failure.
+    """
 
     async def once() -> None:
-        await attempt()
+        await work()
 
+    running = asyncio.create_task(once())
+    try:
+        await asyncio.wait([running])
+    except asyncio.CancelledError:
+        running.cancel()
+        with suppress(BeamloopError, TimeoutError, ExceptionGroup):
+            await running
+        raise
+    running.result()
+
+
+async def keep_trying(attempt: Callable[[], Awaitable[None]], pause_s: float = 0.1) -> NoReturn:
+    """Run `attempt` for ever, with a pause after it ends or a peer fails it, also from within a task group."""
     while True:
-        # A task group that is cancelled just as its peer fails raises only that failure. `wait` keeps the two apart.
-        running = asyncio.create_task(once())
         try:
-            await asyncio.wait([running])
-        except asyncio.CancelledError:
-            running.cancel()
-            with suppress(BeamloopError, TimeoutError, ExceptionGroup):
-                await running
-            raise
-        try:
-            running.result()
+            await in_own_task(attempt)
         except* (Unreachable, Refused, Corrupt, TimeoutError) as errors:
             note_corruption(errors)
             log.debug("trying again: %s", errors.exceptions[0])

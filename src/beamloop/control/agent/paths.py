@@ -48,7 +48,7 @@ class Paths:
         self._gateways = {it: Caller(host, it) for it in (*config.counters, config.motors) if it}
         # The most needed comes first: Stop needs all but the counter, and matters more than counts.
         self._probes: dict[str, Callable[[], Awaitable[object]]] = {
-            STORE: lambda: asyncio.wait_for(self._store.get(FLOOR_KEY), STORE_TIMEOUT_S),
+            STORE: self._probe_store,
             EDGES: _Peers(self._edges, Probe(), COPIES).probe,
         }
         if config.motors:
@@ -95,6 +95,11 @@ class Paths:
             except (BeamloopError, TimeoutError):
                 self._answers_in_a_row[path] = 0
             await asyncio.sleep(PROBE_EVERY_S)
+
+    async def _probe_store(self) -> None:
+        # Python 3.11's `wait_for` loses a cancellation that comes together with the answer.
+        async with asyncio.timeout(STORE_TIMEOUT_S):
+            await self._store.get(FLOOR_KEY)
 
     def _any_gateway(self, *addresses: str) -> Callable[[], Awaitable[None]]:
         return _Peers({it: self._gateways[it] for it in addresses}, HealthRequest(), 1).probe
