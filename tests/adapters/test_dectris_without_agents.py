@@ -1,10 +1,12 @@
 """The gateway saves a series that is armed while the store or the agent is away. A cluster in virtual time."""
 
 import asyncio
+from collections import defaultdict, deque
 
+import numpy as np
 import pytest
 
-from tests.adapters.stream2 import end, start
+from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import Beamline, frames
 from tests.adapters.test_dectris_series import Dealt
 
@@ -91,5 +93,82 @@ def test_a_gateway_that_starts_or_takes_over_in_an_outage_saves_new_series(away,
         # Only a later series ends one whose end nobody saw.
         beamline.queue += [start(9, number_of_images=2), *frames(0, 1, series=9), end(9)]
         assert await beamline.counts_when_final() == [[2, 2]] * 9
+
+    beamline.run(story)
+
+
+class Marked(Beamline):
+    """Each image holds its series' number. A third gateway has no address, and each has a socket of its own."""
+
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.sockets, self.series_by_run = defaultdict(deque), defaultdict(set)
+
+    start_gateway = Dealt.start_gateway
+
+    def reduce(self, run, frames, info):
+        self.series_by_run[run] |= {it.item() for it in frames}
+        return super().reduce(run, frames, info)
+
+    async def send(self, series, to, each_s=3.0):
+        for it in series:
+            pixels = np.full((1, 1), it, np.uint16)
+            self.sockets[to] += [start(it, number_of_images=1), image(0, pixels, series=it), end(it)]
+            await asyncio.sleep(each_s)
+
+    def replace(self, name):
+        self.world.wipe(name)
+        self.world.start(name)
+
+    def check(self, last):
+        assert sorted(map(sorted, self.series_by_run.values())) == [[it] for it in range(1, last + 1)]
+
+
+@pytest.mark.parametrize(
+    ("away", "unsaved", "had_a_permit"),
+    [("agent", 1, False), ("store", 1, False), ("agent", 110, True), ("agent", 110, False)],
+)
+def test_a_gateway_with_an_empty_disk_reuses_no_run_whose_frames_another_still_holds(
+    away, unsaved, had_a_permit
+):
+    beamline = Marked()
+    world = beamline.world
+
+    async def story():
+        beamline.start_gateway("third", 6)
+        await beamline.send([1], "gateway")
+        world.kill(away)
+        if not had_a_permit:
+            beamline.replace("gateway")
+        cuts = world.partition(["third"], ["edge0", "edge1"])
+        await beamline.send(range(2, 2 + unsaved), "third", 0.11)
+        await asyncio.sleep(3)
+        beamline.replace("gateway")
+        await beamline.send([2 + unsaved], "gateway")
+        world.heal(cuts)
+        await asyncio.sleep(5)
+        beamline.check(2 + unsaved)
+
+    beamline.run(story)
+
+
+def test_an_agent_reuses_no_run_that_a_lost_gateway_gave_without_a_permit():
+    beamline = Marked()
+    world = beamline.world
+
+    async def story():
+        await beamline.send([1], "gateway")
+        old = world.disks["gateway"].snapshot()
+        cuts = world.partition(["agent"], ["gateway"])
+        beamline.replace("gateway")
+        await beamline.send([2], "gateway")
+        world.kill("gateway")
+        world.rollback("gateway", old)
+        world.heal(cuts)
+        world.start("gateway")
+        await asyncio.sleep(2)
+        await beamline.send(range(3, 90), "gateway", 0.1)
+        await asyncio.sleep(2)
+        beamline.check(89)
 
     beamline.run(story)

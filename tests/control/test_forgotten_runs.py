@@ -16,6 +16,7 @@ from beamloop.control.store import open_store
 from beamloop.sim.virtual.world import VirtualHost
 from tests.control.test_lost_hutch import EDGES, Site
 from tests.control.test_one_history import CENTRE, HUTCH, alarms_of, stored_map
+from tests.control.test_runs_without_agents import save_frames
 
 
 def backup_of(site):
@@ -314,3 +315,33 @@ def test_restores_that_are_seconds_apart_use_no_term_again(before_the_first_agen
 
     terms = site.world.run(story())
     assert terms == sorted(set(terms))
+
+
+@pytest.mark.parametrize("armed_first", [False, True])
+def test_the_series_of_another_past_get_no_epochs(armed_first):
+    site = Site()
+
+    async def story():
+        await site.take_a_run()
+        backup = backup_of(site)
+        site.instrument.restart()
+        await asyncio.sleep(2)
+        await save_frames(site, [theirs := site.run_given])
+        await asyncio.sleep(5)
+        for name in CENTRE:
+            site.world.kill(name)
+        put_back(site, backup)
+        if not armed_first:
+            site.instrument.series = list
+        site.up(*HUTCH)
+        await asyncio.sleep(10)
+        site.up(*CENTRE)
+        await asyncio.sleep(40)
+        site.arm()
+        await asyncio.sleep(5)
+        assert "another past" in str(await alarms_of(site, "agent0"))
+        runs = {epoch.run for epoch in await site.epochs()}
+        assert site.run_given in runs
+        assert theirs not in runs
+
+    site.world.run(story())

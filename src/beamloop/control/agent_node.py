@@ -126,7 +126,7 @@ class Agent:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._hear_other_past(sequencer))
-                await self._tenure.run(cluster, mover)
+                await self._tenure.run(cluster, mover, self._witness)
         finally:
             self._tenure = None
 

@@ -27,6 +27,7 @@ BEHIND_KEPT_S = 0.15
 RUNS_A_SECOND = 10  # More than any detector is armed, on average. No counter assigns runs faster by itself.
 AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run.
 MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
+UNCLAIMED_RUNS = 100  # How far a shared counter may go beyond the runs in the control log.
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 _START = "/start:"
 
@@ -182,6 +183,9 @@ class SharedCounter(Protocol):
     async def first_free_run(self, lacking: Sequence[Series]) -> int:
         """Where to begin without a permit. Raises `BeamloopError` if that cannot be found out."""
 
+    async def claim_run(self, run: int) -> None:
+        """Make every later `first_free_run` at least `UNCLAIMED_RUNS` higher, or raise `BeamloopError`."""
+
 
 class _Runs:
     """The runs that a counter reserves for its series. Pure.
@@ -194,6 +198,7 @@ class _Runs:
     def __init__(self, tenure: int) -> None:
         self.tenure = tenure
         self.name, self.next_run = secrets.token_hex(8), 0
+        self.claimed_run = 0  # The control log has this run, or a higher one.
         self._reserved: dict[str, tuple[int, float]] = {}  # By series without a run: its run, and since when.
         self._uncounted: dict[str, int] = {}  # The runs that it has assigned by itself.
         self._seen: dict[str, Series] = {}
@@ -205,6 +210,7 @@ class _Runs:
         ):
             return
         self._uncounted = {name: run for name, run in self._uncounted.items() if run > permit.counted_run}
+        self.claimed_run = max(self.claimed_run, permit.next_run - 1)
         used = [] if self.next_run else [it.run for it in listed if it.run and it.run < RUN_LIMIT]
         if (next_run := max(permit.next_run, max(used, default=0) + 1)) > self.next_run:
             self.next_run, self._reserved = next_run, {}
@@ -316,7 +322,8 @@ def serve_counter(
             if own.next_run and (now > read_at + 1 / RUNS_A_SECOND or own.is_overdue(now)):
                 with suppress(BeamloopError):
                     own.with_reserved(shared.read_alone() if shared else read(), now)
-                    if own.is_overdue(now):
+                    is_claimed = not shared or own.next_run <= own.claimed_run + UNCLAIMED_RUNS
+                    if own.is_overdue(now) and is_claimed:
                         (shared.assign_alone if shared else assign)(*own.assign_oldest())
 
     async def keep_doing_without_permit() -> None:
@@ -325,6 +332,9 @@ def serve_counter(
             await asyncio.sleep(AGENT_WAIT_S)
             own, waited, waiting = own_runs(), waiting, []
             with suppress(BeamloopError):
+                if (run := own.next_run) > own.claimed_run + UNCLAIMED_RUNS // 2:
+                    await shared.claim_run(run)
+                    own.claimed_run = max(own.claimed_run, run)
                 waiting = [] if own.next_run else _lacking_runs(shared.read_alone())
                 if waited and waiting:
                     next_run = await shared.first_free_run(waiting)

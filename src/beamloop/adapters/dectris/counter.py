@@ -29,7 +29,7 @@ from beamloop.adapters.dectris.protocol import (
 )
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.config.cluster import Cluster
-from beamloop.control.agent.counter.own_permit import first_free_run
+from beamloop.control.agent.counter.own_permit import claim_run, first_free_run
 from beamloop.control.instrument import AGENT_WAIT_S, Series, serve_counter
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
@@ -136,6 +136,9 @@ class Counter:
 
     async def first_free_run(self, lacking: Sequence[Series]) -> int:
         return await first_free_run(self._host, self._cluster, lacking)
+
+    async def claim_run(self, run: int) -> None:
+        await claim_run(self._host, self._cluster, run)
 
     def _sole_book(self) -> SeriesBook:
         """Raises `Refused` unless each other gateway has just been found to stand by, or to have no process."""

@@ -34,6 +34,7 @@ from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.agent.timeline import Timeline, beat_before
 from beamloop.control.log.contents import MEMBERS_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
+from beamloop.control.log.control_log import ControlLog
 from beamloop.control.reasons import with_failure
 from beamloop.control.steering import SubmitCommand, command_key, read_decision
 from beamloop.control.store import Store
@@ -136,8 +137,9 @@ class AgentLeader:
         self._read_now = asyncio.Event()  # A command waits for the next reading.
         self._has_read = asyncio.Condition()
 
-    async def run(self, cluster: Cluster, mover: Mover) -> None:
-        with closing(ForgottenSeries(self._host, cluster, self.sequencer, self._permits)) as forgotten:
+    async def run(self, cluster: Cluster, mover: Mover, control_log: ControlLog) -> None:
+        forgotten = ForgottenSeries(self._host, cluster, self.sequencer, self._permits, control_log)
+        with closing(forgotten):
             await self._run(cluster, mover, forgotten)
 
     async def _run(self, cluster: Cluster, mover: Mover, forgotten: ForgottenSeries) -> None:

@@ -14,7 +14,9 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.counter.run_permits import LEAST_LEFT_OUT, RunPermits
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.instrument import MAX_UNCOUNTED_SERIES, Numbering, Series, is_among
+from beamloop.control.instrument import UNCLAIMED_RUNS, Numbering, Series, is_among
+from beamloop.control.log.control_log import ControlLog
+from beamloop.control.log.other_pasts import caught_up_with_archive
 from beamloop.control.log.watermarks import COPIES
 from beamloop.control.readable import RUN_LIMIT
 from beamloop.errors import BeamloopError, Unreachable
@@ -31,7 +33,6 @@ from beamloop.storage.streams import stream_kind
 ANSWER_WITHIN_S, READ_WITHIN_S = 0.3, 5.0
 WAIT_S = 0.5  # If a search takes longer, the counter numbers its series meanwhile.
 SEARCH_EVERY_S = 1.0
-OWN_RUNS_WITHIN = MAX_UNCOUNTED_SERIES + LEAST_LEFT_OUT  # Of the last known one: see `own_permit`.
 _BATCHES_A_WRITER = 4  # In one fetch.
 
 _Place = tuple[int, int]  # A run, and a frame's number.
@@ -40,8 +41,11 @@ _Place = tuple[int, int]  # A run, and a frame's number.
 class ForgottenSeries:
     """Searches the runs that are left out until the map passes them, for the last time just before it does."""
 
-    def __init__(self, host: Host, cluster: Cluster, sequencer: Sequencer, permits: RunPermits) -> None:
+    def __init__(
+        self, host: Host, cluster: Cluster, sequencer: Sequencer, permits: RunPermits, control_log: ControlLog
+    ) -> None:
         self._host, self._cluster, self._sequencer, self._permits = host, cluster, sequencer, permits
+        self._control_log = control_log
         self._searched_for: tuple[str, bool] | None = None  # A counter, and whether it had been armed.
         self._searching: asyncio.Task[dict[int, Series]] | None = None
         self._searched_at = 0.0
@@ -65,14 +69,14 @@ class ForgottenSeries:
         first_run = timeline.run + 1
         run_floor, counter = self._permits.run_floor(numbering, now), numbering.counter if numbering else ""
         goes_on = listed and is_among(listed[-1], runs)
+        # A gateway may number without a permit. So may the one before it have done.
+        if numbering and numbering.knows_rivals and counter != self._sequencer.head.counter.name:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(WAIT_S):
+                    await self._control_log.gather(0.0)
+            if claimed := self._control_log.claimed_run:
+                self._permits.leave_out(run_floor := max(run_floor, claimed + UNCLAIMED_RUNS - 1))
         if numbering and numbering.knows_rivals and timeline.epoch and not goes_on:
-            # A gateway may number without a permit. So may the one before it have done.
-            if counter != self._sequencer.head.counter.name:
-                known_run = max(run_floor, timeline.next_run - 1)
-                if (
-                    saved := await highest_saved_run(self._host, self._cluster, known_run, OWN_RUNS_WITHIN)
-                ) > known_run:
-                    self._permits.leave_out(run_floor := saved)
             lacking = [it for it in listed if it.run is None]
             if lacking and not numbering.next_run and not any(is_among(it, runs) for it in lacking):
                 return None
@@ -107,9 +111,22 @@ class ForgottenSeries:
                 whole[known.index(run)] = replace(series, id=noted.id)  # Only its count was forgotten.
         return tuple(whole)
 
+    async def _first_run_of_own_past(self, first_run: int) -> int:
+        """The runs left out at a restart of the whole hutch count only if the archive shows no other past."""
+        host, cluster, last_run = self._host, self._cluster, self._sequencer.other_past.last_run
+        if (
+            first_run <= last_run
+            and await highest_saved_run(host, cluster, first_run - 1, last_run + 1 - first_run) >= first_run
+            and await caught_up_with_archive(host, cluster, self._control_log)
+            and not (await self._control_log.gather(whole=False))[0].set_apart
+        ):
+            return first_run
+        return max(first_run, last_run + 1)
+
     async def _search(self, first_run: int, last_run: int) -> dict[int, Series]:
         """The series among these runs that have saved frames."""
         spans: dict[int, tuple[int, int]] = {}
+        first_run = await self._first_run_of_own_past(first_run)
 
         async def search(caller: Caller) -> None:
             run = first_run - 1
