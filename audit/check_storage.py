@@ -97,7 +97,8 @@ def one_blank_in_a_thousand_is_kept(record):
         for key in disks["blank pixels"].keys() | disks["kept blanks"].keys()
         if (key, False) in acknowledged
     ]
-    expected = sum(not hit and key in disks["rows"] for key, hit in acknowledged) / 1000
+    one_in = min(1000, record["rate_hz"])  # Below 1 kHz, one a second.
+    expected = sum(not hit and key in disks["rows"] for key, hit in acknowledged) / one_in
     if abs(len(kept) - expected) > 4 * expected**0.5 + 1:
         yield f"{len(kept)} blanks kept their pixels, where {expected:.0f} should"
     for key in kept:

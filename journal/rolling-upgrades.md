@@ -41,4 +41,5 @@ The few that are repaired should be those saved since the node's last report. In
   mended: such a field waits for the raised format, and the audit's second build no longer has one.
 - Seeds 0, 3 and 4 found that a tenure's first change dropped the unknown fields. The audit had missed it, as the next change put them back.
 - In the first whole run, the audit exported with the first build after raising the format, and was rightly refused.
-  And one agent did not end by itself within the 3 s after SIGTERM. That cause was not found, and nothing was changed for it.
+  And one agent did not end by itself within the 3 s after SIGTERM. Python 3.11 loses a cancellation in two ways, and both were
+  reproduced in virtual time: `wait_for` when its answer comes at that moment, and a task group when one of its tasks fails.

@@ -57,10 +57,19 @@ One search of at most 2 s missed frames that were saved after it, and it left ou
 | No time limit, and the next series waits | Not built. That would lose frames in order to count others |
 | Search each second and just before the map passes, with no limit. After 0.5 s the counter gets its permit | Chosen. In virtual time, a search of 12 s finds 30 of 30 series, and the next has its run within 4 s of the agents' start |
 
+Searching the runs that a restart of the whole hutch leaves out gave epochs to another past, whose frames the archive had given back. So they count only once every
+archive node has answered, and no other past is known.
+
 ## A gateway without a permit
 
-A DECTRIS gateway that started or took over in an outage saved nothing. Its own disk or its rival's last word may be old, so neither can say which runs are free. It now reads the
-control log and the highest saved run from the edge nodes, and begins 100 above. That is too low only if none of its predecessor's last 100 series has a saved frame yet.
+A DECTRIS gateway that started or took over in an outage saved nothing. Its own disk or its rival's last word may be old, so neither can say which runs are free. It asks the edge nodes.
+
+| Option | Outcome |
+|---|---|
+| Begin 100 above the control log and the highest saved run | Built, and replaced. Two series shared a run when a gateway lost its disk while another still held the frames of its one series. And an agent that found a gateway with an old disk never looked, so 74 series later it reused a run with acknowledged frames |
+| Begin where the wall clock allows | Not built. A wrong clock leaps by millions, or not at all |
+| Claim runs in the control log, and go at most 100 beyond a run that it has | Chosen. It needs no disk, clock or saved frame, and a stray run no longer moves the numbers. On real processes, a new gateway with an empty disk saved its first series after 2.1 to 2.2 s, and 45 of 45 frames were counted |
+
 An agent chooses no run for a gateway that has reserved none, since without a store it could not tell the gateway.
 A gateway whose rival is silent still waits: the map may be passing its runs, and that needs the first option above.
 
