@@ -192,3 +192,17 @@ to about twice a lane's capacity, and would take that time from pixels, which ca
 | 2 | 50% | 12% | 29% |
 
 Results are fresh either way, so it was not built.
+
+## Pixels took the room of rows
+
+On 16 machines with disks of 8 GB, results were 1 to 2.5 s old once the disks were full, at 2% hits. Nearly every node had 490 to 512 MB of room, and rows need 513.
+Whole records that were under way could use half of the last reserve, which on disks of 2 to 8 GB is all of the room for rows. With second copies deferred, gigabytes
+are under way. The test also ignored what waited to be written, so a burst went past it. Raising the level alone left one virtual run with 55% of its frames counted.
+
+Now whole records leave half of the room for rows, with what waits included. Deferred copies go only to partners that say they have room. Before, each crossed the
+network to every full disk in turn, for ever. In virtual time, on four machines at three times the network, one seed:
+
+| The archive | p99 to a counted row | Hits with a copy | Hits acknowledged |
+|---|---|---|---|
+| Full too | 45% uncounted; now 0.14 s | 6,938; now 6,943 | 2,186; now 2,058 |
+| Has room | 2.05 s; now 0.21 s | 7,677; now 8,244 | 2,803; now 2,376 |

@@ -13,7 +13,7 @@ from beamloop.storage.segments.catalog import Catalog
 
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
-# The room that only rows may use. It is this share of the disk, but no less than those bytes or a quarter of the disk.
+# The room that new pixels leave for rows. It is this share of the disk, but at least those bytes or a quarter.
 ROWS_SHARE, LEAST_ROWS_BYTES = 1 / 32, 64 << 20
 MAX_UNTRIMMED_BYTES = 64 << 30  # Of pixels that the archive holds twice.
 TREND_S = 10.0
@@ -102,12 +102,16 @@ class Space:
             self._pinned.popleft()
 
     def refusal(self, size_bytes: int, kinds: Container[Kind]) -> str:
-        """Why batches of these kinds that are already under way cannot be stored. Empty if they can."""
-        floor_bytes = 0
-        if Kind.FRAMES in kinds:
-            floor_bytes = self._rows_bytes + self._last_reserve_bytes // 2
-        elif Kind.ROWS in kinds:
-            floor_bytes = self._last_reserve_bytes // 2
+        """Why batches of these kinds that are already under way cannot be stored. Empty if they can.
+
+        `size_bytes` includes all that waits to be written. Second copies that are owed, and a lane's backlog, take all
+        the room that they may. So whole records leave half of the room for rows, however many come at once.
+        """
+        floor_bytes, rows_bytes, last_bytes = 0, self._rows_bytes, self._last_reserve_bytes
+        if Kind.FRAMES in kinds and self.keeps_room_for_rows:
+            floor_bytes = max(rows_bytes + last_bytes // 2, last_bytes + rows_bytes // 2 + size_bytes)
+        elif Kind.FRAMES in kinds or Kind.ROWS in kinds:
+            floor_bytes = last_bytes // 2
         return self._full() if self.room_bytes < max(size_bytes, floor_bytes) else ""
 
     def _full(self) -> str:

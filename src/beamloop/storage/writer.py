@@ -190,14 +190,16 @@ class Writer:
             caller = partner.rows if rows_only else partner.prompt if prompt else partner.copies[turn]
             copies[partner] = asyncio.create_task(self._copy_to(partner, parts, caller, patient))
 
-        if not (partner := self._next_partner(copies)):
+        # These are tried again and again, and would each time cross the network to every full disk in turn.
+        needs_room = any(batch.header.id in self.deferred for batch in batches)
+        if not (partner := self._next_partner(copies, needs_room=needs_room)):
             raise Refused(self.trouble)
         copy_to(partner)
         for batch in batches:
             self.under_way.add(batch.header.id)
         try:
             await self._log.append(batches)
-            while partner := await self._successor(copies, patient, crossing):
+            while partner := await self._successor(copies, patient, needs_room, crossing):
                 copy_to(partner)
         finally:
             for copy in copies.values():
@@ -205,21 +207,22 @@ class Writer:
             for batch in batches:
                 self.under_way.discard(batch.header.id)
 
-    def _next_partner(self, copies: Collection[Peer]) -> Peer | None:
-        untried = (
-            peer for name in self._peers.partners() if (peer := self._peers.by_name[name]) not in copies
-        )
+    def _next_partner(self, copies: Collection[Peer], *, needs_room: bool = False) -> Peer | None:
+        peers = (self._peers.by_name[name] for name in self._peers.partners())
+        untried = (peer for peer in peers if peer not in copies and (peer.accepting or not needs_room))
         return next(untried, None) if len(copies) < MAX_PARTNERS_TRIED else None
 
     async def _successor(
-        self, copies: _Copies, patient: bool, crossing: Callable[[], None] | None
+        self, copies: _Copies, patient: bool, needs_room: bool, crossing: Callable[[], None] | None
     ) -> Peer | None:
         """Wait until a copy is confirmed, and return None, or until another partner should be asked."""
         (partner, newest), began = next(reversed(copies.items())), self._host.now()
         delay = _Delay.NONE
         while not any(copy.done() and not copy.exception() for copy in copies.values()):
             running, failed = [copy for copy in copies.values() if not copy.done()], newest.done()
-            if (failed or delay in (_Delay.STOPPED, _Delay.DISK)) and (other := self._next_partner(copies)):
+            if (failed or delay in (_Delay.STOPPED, _Delay.DISK)) and (
+                other := self._next_partner(copies, needs_room=needs_room)
+            ):
                 # A partner that is only slow is better than a second copy that would be lost with the first.
                 as_far = other.accepting and self._peers.separation(other) >= self._peers.separation(partner)
                 if failed or delay == _Delay.STOPPED or as_far:
