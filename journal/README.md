@@ -127,7 +127,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 ## Trials and tuning
 
 - [Trials: order, statistic and who runs them](trials.md)
-- [Quick trials: which setting gave more](quick-trials.md), [finding and holding the jet](tune.md)
+- [Quick trials: which setting gave more](quick-trials.md)
+- [Finding the jet and holding it](tune.md)
 - [A trial waits for its knob's upset time](upsets-in-trials.md)
 
 ## Data sets
