@@ -11,3 +11,43 @@ One machine of 32 cores reduces about 10,000 frames of 2048 x 2048 a second at 2
 
 The smallest cluster that answers them has 16 edge machines of 8 cores, three control machines, one for the instrument and the
 viewers, and eight small ones for the archive and the workers. Each passes only about 100 MB/s, so the archive needs that many.
+
+## The first runs
+
+The machines were virtual, with AMD EPYC (Zen 4) cores on shared hosts, and 8 GB of disk each. The link had a round trip of 40 ms and
+3 Gb/s, and 1 Gb/s from 15 to 45 s. Each lane ran on its edge machine with seven threads, and also drew the frames. Hits were 2% until 15 s, 60% until
+37 s, 30% until 47 s, and then 2%. One edge machine lost its power at 20 s. The second run had profilers beside it.
+
+| The surge, at d2775834 | Run 1 | Run 2 | Target |
+|---|---|---|---|
+| The three verdicts, s | 1.9, 2.2, 1.7 | 2.0, 2.7, 2.0 | 3 |
+| Fresh | 80% | 71% | 99% |
+| Capture to viewer, p99 | 1.7 s | 2.5 s | |
+| The live lanes' frames counted at 60% hits | about 57% | about 54% | 99.9% |
+
+No acknowledged frame was lost. Both runs also failed the check of the final counts, since the last epoch had not yet listed all its absent frames as missing.
+
+| 35 kHz for 40 s, one run each | Counted | Fresh | Capture to viewer, p99 |
+|---|---|---|---|
+| 2% hits, and 1% from 30 s | 87%, which is 16 GB/s a machine | 100% | 0.47 s |
+| 10% hits, and 5% from 30 s | 57% at 10% hits | 97.9% | 1.0 s |
+
+At 2% hits, nine machines saved all their frames (18.4 GB/s), and the weakest 30%. The two weakest were also the weakest in the surge, so the hosts differ by three times.
+
+## What limits them
+
+**The lanes are short of processor time.** A lane reduced about 200 hits a second on three cores. By its profile, the coder took 45% of that time,
+drawing the frames a third, and finding peaks a fifth. The edge node took 1.1 to 1.35 cores, and the machines' network tunnel nearly one.
+
+A quarter of each machine was idle meanwhile, while runnable threads waited 1.6 s a second for a core. The kernel there
+packs threads onto few cores and does not preempt. Two guesses were tried in one run at 60% hits, each on four machines. Neither helped clearly:
+
+| | Share counted | The same machines in run 2 |
+|---|---|---|
+| Unchanged | 0.62 | 0.52 |
+| Huge pages for the heap, against page faults | 0.60 | 0.59 |
+| Each reducing thread pinned to a core | 0.62 | 0.55 |
+| Both | 0.51 | 0.50 |
+
+**Full disks made results late, with idle processors.** From about 45 s the disks were full of pixels. Results were then 1 to 2.5 s old at only 2% hits,
+and most edge nodes stored nothing for seconds on end.
