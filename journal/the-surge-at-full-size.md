@@ -51,3 +51,12 @@ packs threads onto few cores and does not preempt. Two guesses were tried in one
 
 **Full disks made results late, with idle processors.** From about 45 s the disks were full of pixels. Results were then 1 to 2.5 s old at only 2% hits,
 and most edge nodes stored nothing for seconds on end.
+Pixels had taken the room that is kept for rows ([rows-ahead.md](rows-ahead.md)).
+
+A third guess for the lanes was the GIL. Counted on one machine, a lane gives it up 6.7 times a frame at 60% hits, and three of those are the coder's.
+That is 2,300 times a second at the rate reached, where such a machine manages about 4,000. So it is not the first limit, but it would be the next.
+
+## The next questions
+
+1. With that room kept, and the edge nodes' new path for pixels, is the surge fresh on the same cluster?
+2. Is anything that was acknowledged lost when the power really goes? One machine can only emulate that. Four edge machines answer it, with 30 losses under load.
