@@ -13,17 +13,18 @@ from beamloop.api.hits import Hits
 from beamloop.api.live.viewer import LiveViewer
 from beamloop.api.recent import Recent
 from beamloop.api.routes import Count, Number, compared, known_epoch
-from beamloop.api.schema import Routes, as_json
+from beamloop.api.schema import Routes, as_json, as_json_list
 from beamloop.api.services import Services
 from beamloop.api.timeline import timeline
 from beamloop.api.wording.trial_wording import headline_in, mark_of
 from beamloop.api.wording.wording import is_of_a_trial, step_words
 from beamloop.errors import InputError
+from beamloop.ledger.publishing.published import decode_result
 from beamloop.ledger.queries.messages import PlotsAnswer, PlotsQuery, SummaryAnswer, SummaryQuery
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.insights import Plots, Summary
 from beamloop.model.results import Result
-from beamloop.model.trials import passing_epochs, trial_behind
+from beamloop.model.trials import trial_behind
 
 UnixTime = Annotated[float, Query(ge=0, le=1e11)]
 
@@ -54,12 +55,15 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         return as_json(Instrument(cluster.detector.rate_hz, knobs, manual, tolerances))
 
     @routes.get("/cards", list[Card])
-    async def cards(since: Count = 0) -> Response:
-        """The steady epochs whose version is above `since`, each with its verdict in words."""
-        results = [it for _, it in sorted((await feed.epochs()).items())]
-        passing = passing_epochs({it.epoch: it.cause for it in results})
-        shown = [it for it in results if it.kind == "steady" and it.version > since]
-        return as_json([await card(it, it.epoch in passing) for it in shown])
+    async def cards(last: Count = 0, since: Count = 0) -> Response:
+        """The steady epochs whose version is above `since`, each with its verdict in words. `last` is as for /epochs."""
+
+        async def card_of(encoded: bytes) -> Card:
+            return await card(result := decode_result(encoded), result.epoch in passing)
+
+        results = await feed.epochs()
+        passing = results.passing(numbers := results.numbers(last, since, steady=True))
+        return await as_json_list([results.encoded(n) for n in numbers], card_of)
 
     @routes.get("/cards/{n}/against/{other}", Card)
     async def card_against(n: Number, other: Number) -> Response:
@@ -77,7 +81,7 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         if to_unix_s < from_unix_s:
             raise InputError("to_unix_s lies before from_unix_s. Give the earlier time first.")
         results, rate_hz = await feed.epochs(), cluster.detector.rate_hz
-        return as_json(history(results, feed.window_page, rate_hz, from_unix_s, to_unix_s))
+        return as_json(history(results, feed.window_page, rate_hz, from_unix_s, to_unix_s, results.starts))
 
 
 def add_insight_routes(routes: Routes, services: Services, live: LiveViewer) -> None:

@@ -14,10 +14,11 @@ from typing import NoReturn
 
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.held import Held
+from beamloop.api.result_index import ResultIndex
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger.publishing.age_bound import AgeBound
-from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, WINDOWS_A_KEY, Published
+from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, RESULTS_PREFIX, WINDOWS_A_KEY, Published
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host
 
@@ -33,8 +34,8 @@ class Feed:
         self._host = host
         self._store = store
         self._alone = alone
-        self._copy = Published()
-        self._results: dict[int, Result] = {}  # Unlike the copy, these survive a store that is rolled back.
+        self._copy = Published()  # Of the head and the windows.
+        self._results = ResultIndex()
         self._unshown: dict[str, bytes | None] = {}
         self._held = Held()
         self._bound = AgeBound()
@@ -85,9 +86,10 @@ class Feed:
                 return result
         raise Unreachable(trouble)
 
-    async def epochs(self) -> dict[int, Result]:
-        current = await self.current()
-        return self._results | {current.epoch: current}
+    async def epochs(self) -> ResultIndex:
+        """Every epoch's result. It is of one instant until the caller's next await."""
+        self._results.current = await self.current()
+        return self._results
 
     async def epoch(self, number: int) -> Result | None:
         current = await self.current()
@@ -142,9 +144,10 @@ class Feed:
             return
         before, entries, self._unshown = self._copy.head, self._unshown, {}
         for key, value in entries.items():
-            if value is not None and (result := self._copy.apply(key, value)):
-                known = self._results.get(result.epoch)
-                self._results[result.epoch] = known if known and known.version > result.version else result
+            if value is not None and key.startswith(RESULTS_PREFIX):
+                self._results.take(value)
+            elif value is not None:
+                self._copy.apply(key, value)
         if (head := self._copy.head) is None or (before and before.version == head.version):
             return
         as_of_s = self._bound.computed_after_s(head.version)

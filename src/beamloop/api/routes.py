@@ -12,13 +12,14 @@ from fastapi import HTTPException, Path, Query, Request, Response
 from beamloop.api.agent_record import read_head
 from beamloop.api.documents import MAX_OWN_COMMANDS, Decisions, NodeReport, Sequel
 from beamloop.api.guard import decoded_body
-from beamloop.api.schema import Routes, as_json
+from beamloop.api.schema import Routes, as_json, as_json_list
 from beamloop.api.sequel import sequel
 from beamloop.api.services import Services
 from beamloop.api.workers import summarised
 from beamloop.control.epoch_map import EXCLUSION_PREFIX
 from beamloop.control.steering import read_decision
 from beamloop.errors import InputError, Unreachable
+from beamloop.ledger.publishing.published import decode_result
 from beamloop.ledger.queries import messages
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import WITHOUT_A_MOVE
@@ -71,10 +72,12 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     @routes.get("/epochs", list[Result])
     async def epochs(last: Count = 0, since: Count = 0) -> Response:
         """Every epoch's result, oldest first; or only the `last` ones, or those of a version above `since`."""
+
+        async def result_of(encoded: bytes) -> Result:
+            return decode_result(encoded)
+
         results = await feed.epochs()
-        return as_json(
-            [results[n] for n in sorted(results)[-last:] if results[n].version > since or not since]
-        )
+        return await as_json_list([results.encoded(n) for n in results.numbers(last, since)], result_of)
 
     @routes.get("/epochs/{n}", Result)
     async def epoch(n: Number) -> Response:

@@ -36,6 +36,15 @@ export function showEpochs(cards, knobs, best) {
   suggest(byId("compare-to"), cards.findLast(({ passing }) => !passing).result.epoch);
 }
 
+export function leaveOutBefore(first, shown) {
+  for (const epoch of rows.keys()) if (epoch < first) removeEpoch(epoch);
+  if (byId("all-epochs")) return;
+  const query = new URLSearchParams(location.search);
+  query.set("epochs", "all");
+  const link = element("a", { href: `?${query}` }, "Show all.");
+  byId("epochs").parentElement.after(element("p", { id: "all-epochs", className: "quiet" }, `The tables, charts and lists have only the last ${count(shown)} epochs. `, link));
+}
+
 function addEpoch(result) {
   const first = !rows.size;
   body.prepend(rows.set(result.epoch, newRow(result)).get(result.epoch));

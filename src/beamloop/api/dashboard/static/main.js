@@ -7,7 +7,7 @@ import { say } from "./commands.js";
 import { setUpComparison } from "./compare.js";
 import { setUpDiffraction } from "./diffraction.js";
 import { setUpEnough } from "./enough.js";
-import { showBest, showEpochs } from "./epochs.js";
+import { leaveOutBefore, showBest, showEpochs } from "./epochs.js";
 import { refreshGlimpse, showGlimpse } from "./glimpse.js";
 import { setUpLiveView } from "./live.js";
 import { showNodes } from "./nodes.js";
@@ -22,6 +22,8 @@ import { refreshUserMetrics, showUserMetrics } from "./user-metrics.js";
 const REDRAW_MS = 200;
 const BEHIND_AFTER_S = 3;
 const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") || 100000;
+// A program that steers can open tens of thousands of epochs, which take a browser many seconds. 0 is all.
+const SHOWN_EPOCHS = +(new URLSearchParams(location.search).get("epochs") ?? 1500) >>> 0;
 const ANOTHER_EXPERIMENT = "Another experiment has begun at this address. The page now shows that one.";
 const ANOTHER_PAST = "The cluster has gone back to a backup, so the numbers of later epochs are used again.";
 
@@ -31,6 +33,7 @@ let drawn = null;
 let cardsVersion = 0;
 let instrument = null;
 let summary = null;
+let starred; // The best epoch's result, if it is too old to have a card.
 let stretches = [];
 let steadyEpoch; // The newest.
 let leaving = false;
@@ -50,7 +53,7 @@ function redraw() {
   showTags(result, cards);
   showUserMetrics(result);
   showAdvice(result);
-  showBest(cards.get(summary?.best_epoch)?.result, held);
+  showBest(cards.get(summary?.best_epoch)?.result ?? starred, held);
   showSummary(summary, result);
   showStrips(stretches, result.epoch);
   byId("detector").classList.toggle("earlier", result.kind !== "steady" && !byId("detector-epoch").value);
@@ -89,7 +92,7 @@ const beginning = (result) => result && JSON.stringify([result.experiment, resul
 
 async function refreshEpochs() {
   if (!instrument) setUpSteering((instrument = await get("instrument")));
-  const changed = await get(`cards?since=${cardsVersion}`);
+  const changed = await get(`cards?since=${cardsVersion}&last=${SHOWN_EPOCHS}`);
   // An epoch joins the others only if the cluster still has the newest of them.
   const newest = [...cards.values()].at(-1)?.result;
   if (newest && changed.some(({ result }) => beginning(result) !== beginning(cards.get(result.epoch)?.result))) {
@@ -100,6 +103,9 @@ async function refreshEpochs() {
     cards.set(card.result.epoch, card);
     cardsVersion = Math.max(cardsVersion, card.result.version);
   }
+  const first = SHOWN_EPOCHS && [...cards.keys()].at(-1) - SHOWN_EPOCHS;
+  for (const epoch of cards.keys()) if (epoch < first) cards.delete(epoch);
+  if (first >= -1 && SHOWN_EPOCHS) leaveOutBefore(first, SHOWN_EPOCHS);
   drawn = null;
   // Masks and thresholds join the setting once somebody has changed them.
   const settings = [instrument.knobs, ...[...cards.values()].map(({ result }) => result.setting)];
@@ -119,7 +125,9 @@ const newestEpoch = () => (cards.size || steadyEpoch !== undefined ? Math.max(st
 
 async function refreshSummary() {
   if (newestEpoch() === undefined) return;
-  summary = await get(`epochs/${newestEpoch()}/summary?target_indexed=${TARGET_INDEXED}`);
+  const found = await get(`epochs/${newestEpoch()}/summary?target_indexed=${TARGET_INDEXED}`);
+  const isOld = found.best_epoch !== null && found.best_epoch < cards.keys().next().value;
+  [starred, summary] = [isOld ? await get(`epochs/${found.best_epoch}`) : undefined, found];
   drawn = null;
 }
 
