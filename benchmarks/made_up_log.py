@@ -16,7 +16,16 @@ from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.protocol import AskHoldings, FetchBatches, Fetched, Followed, FollowLog, Holdings
+from beamloop.storage.protocol import (
+    AskHoldings,
+    BatchSaved,
+    FetchBatches,
+    Fetched,
+    Followed,
+    FollowLog,
+    Holdings,
+    SaveBatch,
+)
 from beamloop.storage.tables import FetchTables, pack_tables
 
 HITS_A_BATCH = 3
@@ -130,11 +139,16 @@ def serve_log(cluster, node, options, saved):
         batches = shift.held(saved.value)
         return Holdings(node.name, batches, batches, BatchSet(), accepting=True)
 
+    async def save(*_):
+        """A ledger shows no result as final before it is saved. It is forgotten here."""
+        return BatchSaved(BatchId(int(Kind.WITNESS), 0))
+
     async def serve():
         router = Router()
         router.session(FollowLog, feed)
         answer_fetches(router, shift.stored)
         router.call(AskHoldings, holdings)
+        router.call(SaveBatch, save)
         async with host_in(cluster, node.name).listen(node.address, router):
             await asyncio.Future()
 

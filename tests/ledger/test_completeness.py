@@ -15,7 +15,7 @@ from beamloop.errors import BeamloopError
 from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.data_sets import data_set_of
-from beamloop.ledger.judging.best_setting import of_same_sample
+from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.queries.messages import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
 from beamloop.model.epochs import Epoch
@@ -163,7 +163,7 @@ def test_naming_the_space_group_makes_no_new_sample():
     before, after = (Epoch(0, "steady", 0, 0, None, {}, cell=cell) for cell in cells)
     assert before.cell != after.cell and not Indexed.of(before).differences(Indexed.of(after))
     books = [SimpleNamespace(epoch=before), SimpleNamespace(epoch=after)]
-    assert of_same_sample(books, books[1]) == books
+    assert sample_of(books[0]) == sample_of(books[1])
 
 
 def test_a_cell_that_is_corrected_while_crystals_are_read_neither_joins_them_nor_ends_the_ledger(

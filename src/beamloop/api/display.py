@@ -56,7 +56,7 @@ def add_display_routes(routes: Routes, services: Services) -> None:
 
     @routes.get("/cards", list[Card])
     async def cards(last: Count = 0, since: Count = 0) -> Response:
-        """The steady epochs whose version is above `since`, each with its verdict in words. `last` is as for /epochs."""
+        """The steady epochs whose version is above `since`, with their verdicts in words. See /epochs for `last`."""
 
         async def card_of(encoded: bytes) -> Card:
             return await card(result := decode_result(encoded), result.epoch in passing)

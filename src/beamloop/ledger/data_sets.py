@@ -5,13 +5,15 @@ divides it further, frame by frame. A setting of the reduction, such as the mask
 A stretch that a person has left out is in no data set.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Hashable, Iterator, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_position
 from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Spans
@@ -40,6 +42,20 @@ def data_set_of(book: EpochEntries, books: Sequence[EpochEntries], instrument: I
     belongs = _belongs_with(book.epoch, instrument)
     members = [it for it in books if belongs(it.epoch)]
     return DataSet(sample_of(book), separating_knobs((members or [book])[0].epoch, instrument), members)
+
+
+def epochs_with(book: EpochEntries, tally: EpochJoin, instrument: InstrumentConfig) -> Table:
+    """The numbers of the epochs in this one's data set. Of epochs that are exactly alike, it looks at only one."""
+    kinds = tally.columns.codes(_kind_without(frozenset(_ignored(instrument))))
+    belongs, examples = _belongs_with(book.epoch, instrument), np.full(kinds.max() + 1, -1)
+    examples[kinds] = np.arange(len(kinds))
+    return np.flatnonzero(np.array([belongs(tally.books[n].epoch) for n in examples.tolist()])[kinds])
+
+
+@lru_cache(maxsize=8)
+def _kind_without(ignored: frozenset[str]) -> Callable[[EpochEntries], Hashable]:
+    """A function that gives all of an epoch that decides on its data set."""
+    return lambda book: (book.epoch.kind, *sample_of(book), *_without(book.epoch, ignored).items())
 
 
 def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig) -> Iterator[list[Epoch]]:
@@ -99,7 +115,7 @@ def _ignored(instrument: InstrumentConfig) -> set[str]:
     return {*instrument.alignment_knobs, "sample", *REDUCTION_KNOBS}
 
 
-def _without(epoch: Epoch, ignored: set[str]) -> dict[str, float | str]:
+def _without(epoch: Epoch, ignored: Container[str]) -> dict[str, float | str]:
     return {knob: value for knob, value in epoch.setting.items() if knob not in ignored}
 
 

@@ -71,6 +71,7 @@ class LedgerState:
         self.tally.apply_map(epochs, mark := self.map.watermark)
         for number, spans in self.map.left_out.items():
             self.tally.books[number].left_out = spans
+        self.tally.columns.outdate(self.map.left_out)
         if mark:
             self.clock.hear(mark, self._host.now())
 

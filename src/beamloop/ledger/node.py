@@ -10,6 +10,7 @@ import gc
 import logging
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing, nullcontext, suppress
 from functools import cache, partial
+from operator import attrgetter
 from typing import NoReturn
 
 import msgspec
@@ -38,6 +39,7 @@ from beamloop.ledger.indexing.stored_hits import StoredHits
 from beamloop.ledger.ingest.loss_rescan import LossRescan
 from beamloop.ledger.ingest.losses import watch_for_losses
 from beamloop.ledger.judging import hutch_sample, verdict_state
+from beamloop.ledger.judging.best_setting import AT_ONCE_EPOCHS
 from beamloop.ledger.judging.kept_moves import MOVES_KEY, KeptMoves
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.publishing import published
@@ -48,6 +50,7 @@ from beamloop.ledger.quality.service import QualityService
 from beamloop.ledger.queries.glimpses import Glimpses
 from beamloop.ledger.queries.live_frames import LiveFrames
 from beamloop.ledger.queries.query_server import QueryServer
+from beamloop.ledger.queries.summary import data_set_so_far
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.checkpoint_files import CheckpointFiles
 from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
@@ -79,6 +82,10 @@ VOUCH_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
 WATCH_INDEXING_EVERY_S = 0.5
 REST_EVERY_S = 0.5
+PREPARE_EVERY_S = 2.0
+FREEZE_EVERY_EPOCHS = 500
+
+_CONFLICTS = attrgetter("findings.conflicts")
 
 
 async def run(
@@ -238,6 +245,7 @@ class Ledger:
                 self._keep_watching_lanes(),
                 self._paths.run(),
                 self._keep_samples_few(),
+                self._keep_prepared(),
                 self._completeness.run(),
             ):
                 tasks.create_task(work)
@@ -319,6 +327,25 @@ class Ledger:
             await asyncio.sleep(REST_EVERY_S)
             self._accounts.judge.rest_and_wake(self._dispatcher.stuck_epochs)
 
+    async def _keep_prepared(self) -> NoReturn:
+        """Read each epoch of a long shift as it goes by, so that no takeover or first viewer has to read them all."""
+        tally, judge, frozen = self._accounts.tally, self._accounts.judge, 0
+        try:
+            while True:
+                await asyncio.sleep(PREPARE_EVERY_S)
+                if len(tally.books) >= frozen + FREEZE_EVERY_EPOCHS:
+                    # Or each full collection would walk every epoch's objects, and stall results.
+                    frozen = len(tally.books)
+                    gc.collect()
+                    gc.freeze()
+                if len(tally.books) > AT_ONCE_EPOCHS and not tally.unread:
+                    self._accounts.fold()
+                    data_set_so_far(tally.books[-1], tally, judge, self._accounts.instrument)
+                    await judge.best.prepare(tally.books[-1])
+        finally:
+            if frozen:  # A ledger that starts again must be able to free these books.
+                gc.unfreeze()
+
     def _frames_to_beat(self, counted: int) -> int | None:
         """What another ledger's checkpoint must hold for this one to start again from it. None if it is up to date."""
         if not self._ready:
@@ -340,7 +367,7 @@ class Ledger:
 
     def _health(self) -> Health:
         accounts, tally = self._accounts, self._accounts.tally
-        down, conflicts = accounts.following.down(), sum(book.findings.conflicts for book in tally.books)
+        down, conflicts = accounts.following.down(), int(tally.columns.of(_CONFLICTS).sum())
         dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
             self._tenure.active and accounts.lanes.alarm(),

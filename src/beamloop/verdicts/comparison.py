@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
@@ -96,7 +97,7 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
             math.inf if nothing_before else found.high,
         )
     drift = changes["hit_rate"].gap.variance if changes else 0.0
-    least = least_drift(JET.walk_at(pair.later.lessons.jet.belief, HOPEFUL_SHARE), pair.gap_s)
+    least = float(least_drift(JET.walk_at(pair.later.lessons.jet.belief, HOPEFUL_SHARE), pair.gap_s))
     question = Question(
         calls, limits, ratios, pair.earlier, pair.later, pair.gap_s, drift, least, terms.is_open
     )
@@ -167,9 +168,10 @@ def _says_something(ratio: Interval) -> bool:
     return ratio.high < WIDEST_SHOWN * (ratio.low or 1 / math.sqrt(WIDEST_SHOWN))
 
 
-def least_drift(walk: float, gap_s: float) -> float:
+def least_drift(walk: Table | float, gap_s: Table | float) -> Table:
     """No ratio across this gap has a smaller median variance, even when rounded to a rung."""
-    return (walk * min(gap_s, LONGEST_WALK_S) + _unseen_drift(gap_s)) / 1.2
+    unseen = np.minimum(UNSEEN_WALK * gap_s, UNSEEN_VARIANCE)
+    return np.asarray((walk * np.minimum(gap_s, LONGEST_WALK_S) + unseen) / 1.2)
 
 
 def _unseen_drift(gap_s: float) -> float:

@@ -99,6 +99,7 @@ class EpochEntries:
         self._totals = np.zeros(len(_FIELDS), np.int64)
         self._changed: set[int] = set()
         self._written: set[int] = set()
+        pages.unsqueezed.add(epoch.number)
         if epoch.indexing.version:
             pages.revise(epoch.number, epoch.indexing.version)
 
@@ -156,6 +157,7 @@ class EpochEntries:
 
     def squeeze(self) -> bool:
         """Compress the slices until they are next used. Returns whether there was anything to do."""
+        self._pages.unsqueezed.discard(self.epoch.number)
         if self._open is None or not len(self._open):
             return False
         self._renew_chunks()
@@ -180,6 +182,7 @@ class EpochEntries:
             for chunk in self._chunks:
                 joined += from_by_byte(zstandard.decompress(chunk), SLICE).view(np.uint8).data
             self._open = np.frombuffer(joined, SLICE)
+            self._pages.unsqueezed.add(self.epoch.number)
         return self._open
 
     @property

@@ -15,6 +15,7 @@ from beamloop.errors import Corrupt
 from beamloop.ledger.counting import kernels, plots
 from beamloop.ledger.counting.batch_group import BatchGroup
 from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.columns import Columns
 from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedBook
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
@@ -46,6 +47,7 @@ class EpochJoin:
         self.vectors = RecentVectors()
         self.rings = RecentRings(grid.rate_hz)
         self.books: list[EpochEntries] = []  # `books[n].epoch.number == n`.
+        self.columns = Columns(self.books)  # As of the last fold, or later.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.pixels_expired = Place(-1, 0)  # No sender holds the pixels of a frame before this any more.
         self.aside = Strays()
@@ -61,7 +63,7 @@ class EpochJoin:
         self._of_later_versions = BatchSet()  # Set aside until the map brings a new indexing version.
         self._revised = False  # It has brought one since they were last taken.
         self._touched: set[int] = set()
-        self._first_young = 0  # The books before this one have expired as a whole.
+        self._young: set[int] = set()  # The epochs that have not expired as a whole.
         self._first_awaiting_pixels = 0  # The same, for pixels.
 
     @property
@@ -95,6 +97,7 @@ class EpochJoin:
         """Books come in order, before the map."""
         self.books.append(book := EpochEntries.restored(saved, self.grid, self.pages))
         self._touched.add(saved.epoch.number)
+        self._young.add(saved.epoch.number)
         return book
 
     def take(self, batch: BatchId, records: Records) -> None:
@@ -117,6 +120,7 @@ class EpochJoin:
         for epoch in epochs:
             if epoch.number == len(self.books):
                 self.books.append(EpochEntries(epoch, self.grid, self.pages))
+                self._young.add(epoch.number)
                 if self.unread is not None:
                     self.unread.add(epoch.number)
             _require_same(book := self.books[epoch.number], epoch)
@@ -147,9 +151,8 @@ class EpochJoin:
             if expired > book.expired:
                 book.expired = expired
                 self._touched.add(book.epoch.number)
-            over = book.epoch.end_frame is not None and book.expired == book.captured
-            if over and book.epoch.number == self._first_young:
-                self._first_young += 1
+            if book.epoch.end_frame is not None and book.expired == book.captured:
+                self._young.remove(book.epoch.number)
 
     def expire_pixels(self, place: Place) -> None:
         """Pixels of hits before this place that have not been saved count as lost from now on."""
@@ -180,9 +183,8 @@ class EpochJoin:
 
         Unread ones are left out, since the frames that they lack may well be saved.
         """
-        unread = self.unread or ()
-        for book in [it for it in self.books[self._first_young :] if it.epoch.number not in unread]:
-            epoch = book.epoch
+        for number in sorted(self._young.difference(self.unread or ())):
+            epoch = (book := self.books[number]).epoch
             if (epoch.run, epoch.first_frame) > place:
                 return
             before = book.captured if epoch.run < place.run else place.frame - epoch.first_frame
@@ -199,6 +201,7 @@ class EpochJoin:
         self.waiting_bytes = sum(parcel.size_bytes for parcel in self._parcels)
         self._unsaved_bytes = self.pages.unsaved_bytes
         touched, self._touched = sorted(self._touched), set()
+        self.columns.outdate(touched)
         return {number: self.books[number].settle() for number in touched}
 
     def wrote(self, book: EpochEntries, number: int, places: kernels.Places) -> None:
@@ -246,7 +249,7 @@ class EpochJoin:
         if not epoch.open_ended or frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
             return None
         self.books[index].capture(frame + 1 - epoch.first_frame)
-        self._first_young = min(self._first_young, index)
+        self._young.add(index)
         return self.books[index]
 
     def _strays_end(self, run: int, frames: kernels.Places, start: int) -> int:

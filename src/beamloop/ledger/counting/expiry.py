@@ -14,6 +14,7 @@ import numpy as np
 
 from beamloop.errors import Unreachable
 from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.ledger.ingest.loss_rescan import of_kind
@@ -82,11 +83,16 @@ def leaves_frames_missing(tally: EpochJoin, place: Place) -> bool:
     return False
 
 
+def _has_answered(book: EpochEntries) -> bool:
+    return bool(book.answered)
+
+
 def pledge_due(tally: EpochJoin, place: Place) -> ExpiryRecord | None:
     place = max(place, tally.expired)
     young = {book: book.slices_within(frames) for book, frames in tally.young_books(place)}
     finished = []
-    for book in (book for book in tally.books if book.answered and not tally.is_unread(book.epoch.number)):
+    answered = np.flatnonzero(tally.columns.of(_has_answered, bool)).tolist()
+    for book in (tally.books[number] for number in answered if not tally.is_unread(number)):
         end, ranges = young.get(book, book.expired_slices), list[tuple[int, int]]()
         extend_ranges(ranges, np.array(sorted(book.slice_number(it) for it in book.answered if it < end)))
         finished += [(book.epoch.number, *each) for each in ranges]

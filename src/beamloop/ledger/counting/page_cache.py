@@ -62,6 +62,7 @@ class PageCache:
         self.resident: dict[Key, Table] = {}
         self.stored = BatchSet()  # Of keys. As ranges, it does not grow with the length of an epoch.
         self.asked = asyncio.Event()  # Set while a page is wanted.
+        self.unsqueezed: set[int] = set()  # The epochs whose slices are not compressed.
         self.cannot_save = False  # The last checkpoint failed.
         self._window_frames = grid.window_frames
         self._wanted: dict[Key, None] = {}

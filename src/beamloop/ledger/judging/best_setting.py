@@ -1,8 +1,10 @@
 """Which epochs compete for the best setting, and when that is worked out again. `verdicts.shift.best` has the rule."""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NoReturn
+
+import numpy as np
 
 from beamloop.config.instrument import same_position
 from beamloop.ledger.counting.epoch_entries import EpochEntries
@@ -10,6 +12,7 @@ from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.epochs import Epoch
+from beamloop.model.records import Table
 from beamloop.model.trials import has_won, passing_epochs, trial_behind
 from beamloop.verdicts.shift.best import Search, finish
 from beamloop.verdicts.shift.comparability import cell_name
@@ -21,19 +24,20 @@ LOOK_EVERY_S = 0.25
 Setting = Mapping[str, float | str]
 
 
-def of_same_sample(books: Sequence[EpochEntries], book: EpochEntries) -> list[EpochEntries]:
-    sample = sample_of(book)
-    return [each for each in books if sample_of(each) == sample]
-
-
-def newest_steady_like(books: Sequence[EpochEntries], book: EpochEntries) -> int:
-    """Of the same sample."""
-    later = (each.epoch for each in reversed(books) if sample_of(each) == sample_of(book))
-    return next(epoch.number for epoch in later if epoch.kind == "steady")
-
-
 def sample_of(book: EpochEntries) -> tuple[object, str]:
     return book.epoch.setting.get("sample"), cell_name(book.epoch.cell)
+
+
+def _is_steady(book: EpochEntries) -> bool:
+    return book.epoch.kind == "steady"
+
+
+def _is_of_a_trial(book: EpochEntries) -> bool:
+    return trial_behind(book.epoch.cause) is not None
+
+
+def _has_won(book: EpochEntries) -> bool:
+    return has_won(book.epoch.cause)
 
 
 def never_best(epochs: Sequence[Epoch], tolerances: Mapping[str, float]) -> set[int]:
@@ -77,16 +81,31 @@ class BestSetting:
         # Of a long shift, by sample: the epoch up to which a search is due, and what the last one found.
         self._wanted: dict[object, EpochEntries] = {}
         self._found: dict[object, int | None] = {}
+        # The last epoch that has won a trial, and `never_best` of those up to it. No later one changes that.
+        self._passed_over: tuple[Epoch | None, Table] = None, np.zeros(0, np.int64)
 
-    def among(self, numbers: Iterable[int]) -> int | None:
-        return finish(self._search_among(numbers))
+    def newest_steady_like(self, book: EpochEntries) -> int:
+        """The newest steady epoch of the same sample, or -1."""
+        return int(self._rivals_of(book).max(initial=-1))
 
     def up_to(self, book: EpochEntries) -> int | None:
         """Among this epoch and the earlier ones of its sample. For the newest of a long shift, as last found."""
-        books = self._tally.books[: book.epoch.number + 1]
-        if len(books) > AT_ONCE_EPOCHS and book.epoch.number >= newest_steady_like(self._tally.books, book):
-            return self._found.get(sample_of(book))
-        return self.among(each.epoch.number for each in of_same_sample(books, book))
+        return self._found.get(sample_of(book)) if self._is_searched_for(book) else finish(self._search(book))
+
+    async def prepare(self, book: EpochEntries) -> None:
+        """In a long shift, do in short steps all that the next search up to this epoch can reuse."""
+        if book.epoch.number >= AT_ONCE_EPOCHS and not (
+            self._is_searched_for(book) and sample_of(book) in self._found
+        ):
+            await _in_steps(self._search(book))
+
+    def _is_searched_for(self, book: EpochEntries) -> bool:
+        return book.epoch.number >= AT_ONCE_EPOCHS and book.epoch.number >= self.newest_steady_like(book)
+
+    def _rivals_of(self, book: EpochEntries) -> Table:
+        columns = self._tally.columns
+        samples = columns.codes(sample_of)
+        return np.flatnonzero((samples == samples[book.epoch.number]) & columns.of(_is_steady, bool))
 
     async def keep_searching(self) -> NoReturn:
         """Carry out the searches of a long shift in short steps, and have their epochs' results renewed."""
@@ -99,22 +118,28 @@ class BestSetting:
             self._found, self._known = {}, (None, None)
 
     async def _search_up_to(self, book: EpochEntries) -> None:
-        rivals = of_same_sample(self._tally.books[: book.epoch.number + 1], book)
-        await asyncio.sleep(STEP_PAUSE_S)
-        best = await _in_steps(self._search_among(each.epoch.number for each in rivals))
+        best = await _in_steps(self._search(book))
         if best != self._found.get(sample_of(book)):
-            self._found[sample_of(book)] = best
-            self._tally.touch(newest_steady_like(self._tally.books, book))
+            self._tally.touch(self.newest_steady_like(book))
+        self._found[sample_of(book)] = best
 
-    def _search_among(self, numbers: Iterable[int]) -> Search:
-        passed_over = never_best([book.epoch for book in self._tally.books], self._tolerances)
-        yield len(self._tally.books)
-        return (yield from self._ranking.search_best([n for n in numbers if n not in passed_over]))
+    def _search(self, book: EpochEntries) -> Search:
+        books, columns, rivals = self._tally.books, self._tally.columns, self._rivals_of(book)
+        competes = np.arange(len(books)) <= book.epoch.number
+        if len(of_trials := np.flatnonzero(columns.of(_is_of_a_trial, bool))):
+            won = int(np.flatnonzero(columns.of(_has_won, bool)).max(initial=-1))
+            if (winner := books[won].epoch if won >= 0 else None) != self._passed_over[0]:
+                numbers = never_best([it.epoch for it in books[: won + 1]], self._tolerances)
+                self._passed_over = winner, np.fromiter(numbers, np.int64)
+            later = books[max(won, of_trials[0]) : of_trials[-1] + 1]
+            competes[self._passed_over[1]] = False
+            competes[list(passing_epochs({it.epoch.number: it.epoch.cause for it in later}))] = False
+        return self._ranking.search_best(rivals[competes[rivals]])
 
     def so_far(self, book: EpochEntries) -> int | None:
         """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""
-        number, books = book.epoch.number, self._tally.books
-        if book.epoch.kind != "steady" or self._tally.unread or number != newest_steady_like(books, book):
+        number = book.epoch.number
+        if book.epoch.kind != "steady" or self._tally.unread or number != self.newest_steady_like(book):
             return None
         moment = number, book.slice_count // book.grid.window_slices, self._review.last_verdict(number).yield_
         if book.epoch.end_frame is not None or self._known[0] != moment:

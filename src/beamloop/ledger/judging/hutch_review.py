@@ -23,6 +23,7 @@ from beamloop.model.records import Table
 from beamloop.model.results import HutchResult, IndexedRate, Interval, JetStep, Verdict
 from beamloop.verdicts.counts.tally import TALLY, with_screened
 from beamloop.verdicts.shift.best import Search, finish
+from beamloop.verdicts.shift.by_epoch import in_order
 
 # The share of the hutch's sample that the centre must have answered to take over, and then to stay.
 TAKES_OVER, STAYS = 0.9, 0.75
@@ -74,6 +75,7 @@ class HutchReview:
         self._unsettled: set[int] = set()  # Epochs with outcomes or slices that are not tallied yet.
         self._findings: dict[int, tuple[int, Findings]] = {}  # With the window in which they were worked out.
         self._shown: dict[int, Verdict] = {}
+        self._shown_from_here: set[int] = set()
         self._restored: set[int] = set()  # Epochs whose sample is in a checkpoint, until their next update.
         self._oldest_sampled = 0
 
@@ -154,7 +156,7 @@ class HutchReview:
             self._review.uphold(number, last or Verdict())
             found = Verdict() if against is None else self._review.verdict(number, against)
             shown = replace(found, indexer="hutch")
-        self._shown[number] = shown
+        self.uphold(number, shown)
         return shown
 
     def verdict(self, number: int, against: int) -> Verdict:
@@ -172,6 +174,7 @@ class HutchReview:
     def uphold(self, number: int, published: Verdict) -> None:
         """Take over what another ledger published."""
         self._shown[number] = published
+        (self._shown_from_here.add if published.indexer == "hutch" else self._shown_from_here.discard)(number)
 
     def best(self, among: Iterable[int]) -> int | None:
         """The centre's choice, unless the hutch prefers a setting for which the centre has no figures."""
@@ -179,9 +182,9 @@ class HutchReview:
 
     def search_best(self, among: Iterable[int]) -> Search:
         """`best` in steps."""
-        among, centre, own = list(among), self._centre, self._review
+        among, centre, own = in_order(among), self._centre, self._review
         chosen = yield from centre.search_best(among)
-        at_hutch = [n for n in among if n in self._shown and self._shown[n].indexer == "hutch"]
+        at_hutch = among[np.isin(among, np.fromiter(self._shown_from_here, np.int64))].tolist()
         unknown = [n for n in at_hutch if not centre.has_yield(n)]
         if not any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown):
             return chosen
@@ -191,7 +194,7 @@ class HutchReview:
         if centre.has_yield(ours):
             return chosen
         # No one indexer has seen both. The newest setting that both have indexed says how the two differ.
-        shared = (n for n in sorted(among, reverse=True) if _has_indexed(own, n) and _has_indexed(centre, n))
+        shared = (n for n in among[::-1].tolist() if _has_indexed(own, n) and _has_indexed(centre, n))
         factor = next((_yield(centre, n).value / _yield(own, n).value for n in shared), 1.0)
         return ours if factor * _yield(own, ours).low > _yield(centre, chosen).low else chosen
 

@@ -16,7 +16,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.rules import answered_in, candidates_in
 from beamloop.ledger.judging.assessment import Assessment, Shown, remote_result
-from beamloop.ledger.judging.best_setting import BestSetting, newest_steady_like
+from beamloop.ledger.judging.best_setting import BestSetting
 from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.sample import pending_hits
 from beamloop.ledger.judging.tag_review import judged_tags
@@ -55,6 +55,7 @@ class Judge:
         self._active: set[int] = set()  # Epochs whose slices have changed since `rest_and_wake`.
         self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.
         self.first_recent = 0  # The older epoch of the verdict that was current when reading began.
+        self.columns = tally.columns
         self._tally = tally
         self._books = tally.books
         self._unjudged: set[int] = set()  # Epochs whose books have changed since the review last saw them.
@@ -197,14 +198,13 @@ class Judge:
             elif book.final:
                 self._retire(book)
                 if book.epoch.kind == "steady":  # It may have changed which setting is the best.
-                    affected.setdefault(newest_steady_like(self._books, book), [])
+                    affected.setdefault(self.best.newest_steady_like(book), [])
             updated.append(number)
         if self.hutch:
             recent = ((self._books[n], slices) for n, slices in changes.items() if n >= self.first_recent)
             updated += self.hutch.update(recent)
-        for number in updated:
-            for each in number, *self.review.judged_against(number):
-                affected.setdefault(each, [])
+        for each in *updated, *self.review.judged_against_any(updated):
+            affected.setdefault(each, [])
         return affected
 
     def dispatched(self) -> Changes:

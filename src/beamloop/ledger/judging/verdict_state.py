@@ -221,8 +221,8 @@ class VerdictState:
     def reference_of(self, number: int | None) -> int | None:
         return None if number is None else self._history.reference_of(number)
 
-    def judged_against(self, number: int) -> list[int]:
-        return self._history.judged_against(number) if self.is_steady(number) else []
+    def judged_against_any(self, numbers: Iterable[int]) -> list[int]:
+        return self._history.judged_against_any(numbers)
 
     def is_pending(self, number: int, frame: int) -> bool:
         return number in self.samples and self.samples[number].is_pending(frame)

@@ -129,6 +129,7 @@ class QueryServer:
             raise InputError(f"The target is {query.target_indexed} indexed frames. Give at least 1.")
         # It sums over the earlier epochs.
         self._require_read(min([*(self._tally.unread or ()), query.epoch]))
+        await self._judge.best.prepare(book)
         drawn = await _page(book, PLOTS_PAGE)
         self._fold()
         return SummaryAnswer(

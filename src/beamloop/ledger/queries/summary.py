@@ -9,8 +9,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger.counting import plots
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.data_sets import data_set_of, kept_share, mergeable
-from beamloop.ledger.judging.best_setting import of_same_sample
+from beamloop.ledger.data_sets import epochs_with, kept_share, mergeable
 from beamloop.ledger.judging.hutch_review import ENOUGH_HITS
 from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.publishing.warnings import knows_its_setting
@@ -29,8 +28,7 @@ def summary_of(
     target_indexed: int,
 ) -> Summary:
     totals, rate_hz = book.totals, book.rate_hz
-    books = of_same_sample(tally.books[: book.epoch.number + 1], book)
-    indexed, expected = indexed_and_expected(data_set_of(book, books, instrument).books, judge)
+    indexed, expected = data_set_so_far(book, tally, judge, instrument)
     return Summary(
         epoch=book.epoch.number,
         beam_s=(book.included if book.sparse else book.captured) / rate_hz,
@@ -47,30 +45,46 @@ def summary_of(
     )
 
 
+def data_set_so_far(
+    book: EpochEntries, tally: EpochJoin, judge: Judge, instrument: InstrumentConfig
+) -> tuple[int, float]:
+    """`indexed_and_expected` of an epoch's data set, up to that epoch."""
+    numbers = epochs_with(book, tally, instrument)
+    return _summed(numbers[numbers <= book.epoch.number], judge)
+
+
 def indexed_and_expected(books: Sequence[EpochEntries], judge: Judge) -> tuple[int, float]:
     """The indexed frames with saved pixels now, and once the shed hits have been indexed too."""
+    return _summed(np.array([book.epoch.number for book in books], np.int64), judge)
+
+
+def _summed(numbers: Table, judge: Judge) -> tuple[int, float]:
+    refined, indexed, with_pixels, shed, recoverable = (
+        judge.columns.of(_counts, (float, 5)).take(numbers, 0).T
+    )
+    tried, good = refined.copy(), indexed.copy()
+    # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
+    for place in np.flatnonzero((shed != 0) & (refined < ENOUGH_HITS)).tolist():
+        if judge.hutch and (found := judge.hutch.findings(int(numbers[place]))):
+            sampled = found.result.hits_sampled, found.result.indexed
+            tried[place], good[place] = max((tried[place], good[place]), sampled)
+    rates = np.where(tried > 0, good / np.maximum(tried, 1), indexed.sum() / max(refined.sum(), 1))
+    return int(with_pixels.sum()), float((with_pixels + shed * rates + recoverable).sum())
+
+
+def _counts(book: EpochEntries) -> tuple[float, ...]:
+    """Its refined and indexed hits. Then, of those with pixels: the indexed, the shed, and those a recheck may find."""
+    totals = book.totals
     # An epoch that is being indexed again counts as before, until the new version has caught up.
-    counts = [
-        max((it.totals["refined"], it.totals["indexed"]), it.findings.earlier, key=lambda pair: pair[0])
-        for it in books
-    ]
-    all_refined, indexed = (sum(each[place] for each in counts) for place in (0, 1))
-    with_pixels, expected = 0, 0.0
-    for book, (refined, its) in zip(books, counts, strict=True):
-        totals = book.totals
-        saved_share = (1 - totals["without_pixels"] / max(totals["hits"], 1)) * kept_share(book)
-        is_current = refined == totals["refined"]
-        with_pixels += mergeable(book) if is_current else round(its * saved_share)
-        if shed := (totals["hits"] - refined) * saved_share:
-            # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
-            found = judge.hutch.findings(book.epoch.number) if judge.hutch and refined < ENOUGH_HITS else None
-            sampled = (found.result.hits_sampled, found.result.indexed) if found else (0, 0)
-            tried, good = max((refined, its), sampled)
-            expected += shed * (good / tried if tried else indexed / max(all_refined, 1))
-        if totals["rechecked"] and is_current:
-            unchecked = (totals["to_recheck"] - totals["rechecked"]) * saved_share
-            expected += unchecked * totals["recovered_refined"] / totals["rechecked"]
-    return with_pixels, with_pixels + expected
+    is_current = totals["refined"] >= book.findings.earlier[0]
+    refined, indexed = (totals["refined"], totals["indexed"]) if is_current else book.findings.earlier
+    saved_share = (1 - totals["without_pixels"] / max(totals["hits"], 1)) * kept_share(book)
+    recoverable = 0.0
+    if totals["rechecked"] and is_current:
+        unchecked = (totals["to_recheck"] - totals["rechecked"]) * saved_share
+        recoverable = unchecked * totals["recovered_refined"] / totals["rechecked"]
+    with_pixels = mergeable(book) if is_current else round(indexed * saved_share)
+    return refined, indexed, with_pixels, (totals["hits"] - refined) * saved_share, recoverable
 
 
 def beam_time_needed_s(book: EpochEntries, judge: Judge, more_indexed: float) -> Interval | None:

@@ -7,8 +7,10 @@ another ledger's disk.
 """
 
 import re
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -74,6 +76,7 @@ class CheckpointFiles:
         self._superseded: set[str] = set()
         self._book_files: dict[int, str] = {}
         self._extents: dict[int, Table] = {}
+        self._packs = Counter[str]()  # With the number of epochs that have a page in each.
 
     def stored(self) -> BatchSet:
         """The keys of the pages."""
@@ -96,7 +99,7 @@ class CheckpointFiles:
             if sizes.get(_pack_name(pack), 0) < offset + size:
                 raise Corrupt(f"{_pack_name(pack)} is missing or cut short")
         self._book_files = dict(enumerate(manifest.book_files))
-        self._extents = extents
+        self._extents, self._packs = extents, _packs_in(extents.values())
         self.contents = Contents(manifest.frames, _seal(msgspec.msgpack.encode(manifest)), self._files())
         books = {n: (file.book, file.judged) for n, file in enumerate(files)}
         return Checkpoint(manifest.progress, books, manifest.frames)
@@ -129,15 +132,20 @@ class CheckpointFiles:
             content = msgspec.msgpack.encode(_BookFile(book, judged, extents[epoch].tobytes()))
             self.disk.replace(book_files[epoch], _seal(content))
         self.disk.replace(MANIFEST, manifest)
-        superseded = set(self.contents.files)
+        earlier = _packs_in(self._extents.get(epoch, _NO_EXTENTS) for epoch in extents)
+        self._packs.update(_packs_in(extents.values()))
+        self._packs.subtract(earlier)
+        for name in [name for name in earlier if not self._packs[name]]:
+            self._superseded.add(name)
+            del self._packs[name]
+        self._superseded.update(self._book_files[epoch] for epoch in extents if epoch in self._book_files)
         self._book_files = book_files
         self._extents |= extents
         self.contents = Contents(checkpoint.frames, manifest, self._files())
-        self._superseded |= superseded.difference(self.contents.files)
         with suppress(OSError):
-            while self._superseded and not self.readers:
-                self.disk.remove(min(self._superseded))
-                self._superseded.remove(min(self._superseded))
+            for name in takewhile(lambda _: not self.readers, sorted(self._superseded)):
+                self.disk.remove(name)
+                self._superseded.remove(name)
 
     def tidy(self) -> None:
         """Remove what checkpoints that did not finish have left behind."""
@@ -150,8 +158,7 @@ class CheckpointFiles:
                         self.disk.remove(name)
 
     def _files(self) -> list[str]:
-        packs = np.unique(np.concatenate([it["pack"] for it in (_NO_EXTENTS, *self._extents.values())]))
-        return [*self._book_files.values(), *map(_pack_name, packs.tolist())]
+        return [*self._book_files.values(), *self._packs]
 
     def _decode(self, name: str, kind: type[T]) -> T:
         try:
@@ -171,6 +178,10 @@ class CheckpointFiles:
 
 def _pack_name(stamp: int) -> str:
     return f"pages-{stamp:x}{_SUFFIX}"
+
+
+def _packs_in(extents: Iterable[Table]) -> Counter[str]:
+    return Counter(_pack_name(pack) for table in extents for pack in set(table["pack"].tolist()))
 
 
 def _with(extents: Table, newer: list[tuple[int, int, int, int]]) -> Table:

@@ -8,6 +8,7 @@ import asyncio
 import ctypes
 import logging
 from collections.abc import Callable
+from operator import attrgetter
 from typing import NoReturn
 
 from beamloop.errors import Corrupt
@@ -30,6 +31,8 @@ RELEASE_EVERY_S = 10.0
 LOOK_EVERY_S = 0.1
 PAGES_A_LOAD = 16
 SLICES_A_SQUEEZE = 20_000  # A few milliseconds.
+
+_INCLUDED = attrgetter("included")
 
 
 class Overtaken(Exception):
@@ -96,7 +99,7 @@ class Checkpointer:
             if crowded or self._host.now() >= evicted_at + EVICT_EVERY_S:
                 self._pages.evict()
                 evicted_at = self._host.now()
-                self._squeezable = list(self._accounts.judge.retired)
+                self._squeezable = sorted(self._pages.unsqueezed)
             squeezed_all = self._squeeze_some() and not self._squeezable
             if squeezed_all or self._host.now() >= released_at + RELEASE_EVERY_S:
                 await self._host.offload(_release_free_memory)
@@ -140,7 +143,7 @@ class Checkpointer:
             pixels_expired=accounts.tally.pixels_expired,
         )
         books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
-        frames = sum(book.included for book in accounts.tally.books)
+        frames = int(accounts.tally.columns.of(_INCLUDED).sum())
         self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)
         stamp = self._host.random.getrandbits(64)
         try:

@@ -8,11 +8,13 @@ and is not made again until something that it rests on has changed.
 """
 
 import math
-from collections.abc import Generator, Hashable, Mapping
-from itertools import chain
+from collections.abc import Generator, Hashable, Iterator
 from typing import Literal, NamedTuple, Protocol
 
+import numpy as np
+
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.records import Table
 from beamloop.model.results import Verdict
 from beamloop.verdicts.comparison import least_drift
 from beamloop.verdicts.estimate import CHANGE_ODDS, least_deviations
@@ -20,14 +22,16 @@ from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.jet.levels import Levels
 from beamloop.verdicts.jet.wander import JET
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR
-from beamloop.verdicts.shift.between import Course
+from beamloop.verdicts.shift.by_epoch import with_room
 
 _LOWEST_YIELD = 0.5  # That the limits of a sharper setting may allow, relative to the one that it beats.
 _FIRST_TRIED = (
     24  # The rivals within so many epochs are the likeliest to win, since the jet has drifted least.
 )
+_NEAR = np.array([side * distance for distance in range(1, _FIRST_TRIED + 1) for side in (-1, 1)])
 
-EVIDENCE_WORK = 100  # Of unpacking or comparing evidence, where a look at one rival is 1.
+EVIDENCE_WORK = 100  # Of unpacking or comparing evidence, in units of about 5 microseconds.
+_LOOK_WORK, _RIVALS_A_WORK, _MOST_AT_ONCE = 20, 20, 8192
 
 _Outcome = Literal["wins", "undecided", "does not win"]
 Search = Generator[int, None, int | None]
@@ -70,29 +74,55 @@ class _End(NamedTuple):
         )
 
 
-class Merit(NamedTuple):
-    certain_yield: float
-    start: _End
-    end: _End
-    walk: float  # The median of the variance that drift adds in a second.
+_END = np.dtype([(name, float) for name in _End._fields])
+MERIT = np.dtype(
+    [
+        ("certain_yield", float),  # 0 if none is. Such an epoch does not compete.
+        ("start", _END),
+        ("end", _END),
+        ("walk", float),  # The median of the variance that drift adds in a second.
+    ]
+)
 
 
-def merit_of(evidence: Evidence) -> Merit | None:
-    """None if no yield is certain."""
+def merit_of(evidence: Evidence) -> Table:
+    """One MERIT."""
     if not ((yield_ := evidence.interval("yield")) and yield_.low):
-        return None
+        return np.zeros((), MERIT)
     walk = JET.walk_at(evidence.lessons.jet.belief, 0.5)
-    return Merit(yield_.low, _End.of(evidence.start), _End.of(evidence.end), walk)
+    return np.array((yield_.low, _End.of(evidence.start), _End.of(evidence.end), walk), MERIT)
+
+
+class Field(NamedTuple):
+    """The epochs that compete in one search, in rising order. The other arrays have a row for every epoch."""
+
+    numbers: Table
+    merits: Table
+    within: Table  # The yield's `Course.within`, summed over all earlier stays.
+    variance: Table  # Likewise.
+    starts_s: Table  # The seconds of all earlier epochs.
+
+
+class _Pairs:
+    """Pairs of a rival and the epoch that it may beat. Either may be one epoch for all pairs."""
+
+    def __init__(self, rivals: Table, numbers: Table | int, field: Field) -> None:
+        self.earlier, self.later = np.minimum(rivals, numbers), np.maximum(rivals, numbers)
+        self.sign = np.sign(rivals - numbers)
+        self.before, self.after = (
+            field.merits.take(self.earlier)["end"],
+            field.merits.take(self.later)["start"],
+        )
+        self.rise = self.after["log_yield"] - self.before["log_yield"]
+
+    def between(self, totals: Table) -> Table:
+        return np.asarray(totals[self.later] - totals[self.earlier + 1])
 
 
 class Shift(Protocol):
     def verdict(self, number: int, against: int) -> Verdict: ...
 
     def is_same_setting(self, number: int, other: int) -> bool: ...
-
-    def yield_between(self, earlier: int, later: int) -> Course: ...
-
-    def seconds_between(self, earlier: int, later: int) -> float: ...
 
     def basis(self, earlier: int, later: int) -> Hashable:
         """It changes with anything that their comparison rests on."""
@@ -107,38 +137,61 @@ class Ranking:
         self._limit_deviations = least_deviations(CHANGE_ODDS)
         self._resolution_deviations = least_deviations(STANDARDS["resolution"].odds)
         self._outcomes: dict[tuple[int, int], tuple[Hashable, _Outcome]] = {}
-        self._victors: dict[int, int] = {}  # Over each epoch, when it was last looked at.
+        self._victors = np.zeros(0, np.int64)  # How far from each epoch the one lies that has last beaten it.
 
-    def search(self, merits: Mapping[int, Merit], shift: Shift) -> Search:
+    def search(self, field: Field, shift: Shift) -> Search:
         """None if an undecided rival may be better. In a circle of comparisons, the highest certain yield decides."""
-        ranked = sorted(merits, key=lambda n: -merits[n].certain_yield)
-        for number in ranked:
-            near = (number + side * distance for distance in range(1, _FIRST_TRIED + 1) for side in (-1, 1))
-            for rival in chain([self._victors.get(number, number)], near, ranked):
-                if rival == number or rival not in merits:
+        ranked = field.numbers[np.argsort(-field.merits["certain_yield"][field.numbers], kind="stable")]
+        competes = np.zeros(max(len(field.merits), len(self._victors)) + _FIRST_TRIED, bool)
+        competes[ranked], self._victors = True, with_room(self._victors, len(field.merits))
+        for some in _in_parts(ranked):
+            victors = some + self._victors[some]
+            stand = (victors != some) & competes.take(victors, mode="clip")
+            stand[stand] = self._could_win(victors[stand], some[stand], field)
+            for number, victor, may_stand in zip(
+                some.tolist(), victors.tolist(), stand.tolist(), strict=True
+            ):
+                if may_stand and (yield from self._outcome(victor, number, shift)) == "wins":
                     continue
-                yield 1
-                could_win = self._could_win(rival, number, merits, shift)
-                if could_win and (yield from self._outcome(rival, number, shift)) == "wins":
-                    self._victors[number] = rival
-                    break
-            else:
-                for rival in ranked:
-                    yield 1
-                    is_ahead = rival != number and self._is_ahead(rival, number, merits, shift)
-                    if is_ahead and (yield from self._outcome(rival, number, shift)) == "undecided":
-                        return None
-                return number
-        return next(iter(ranked), None)
+                near = (number + _NEAR)[competes[number + _NEAR]]
+                if not (yield from self._is_beaten(number, [near, *_in_parts(ranked)], field, shift)):
+                    return (
+                        None if (yield from self._is_in_doubt(number, ranked, field, shift)) else int(number)
+                    )
+        return int(ranked[0]) if len(ranked) else None
 
-    def _is_ahead(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:
-        """Whether the moves between the two give the rival more yield, by the margin and a standard error."""
-        earlier, later, sign = (rival, number, -1) if rival < number else (number, rival, 1)
-        before, after = merits[earlier].end, merits[later].start
-        within, variance, _ = shift.yield_between(earlier, later)
-        lead = sign * (after.log_yield - before.log_yield - within)
-        least = math.sqrt(before.variance + after.variance + variance) - math.log(self._least_yield)
-        return lead > least and not shift.is_same_setting(rival, number)
+    def _is_beaten(
+        self, number: int, parts: list[Table], field: Field, shift: Shift
+    ) -> Generator[int, None, bool]:
+        for rivals in (part[part != number] for part in parts):
+            yield _LOOK_WORK + len(rivals) // _RIVALS_A_WORK
+            for rival in rivals[self._could_win(rivals, number, field)].tolist():
+                if (yield from self._outcome(rival, number, shift)) == "wins":
+                    self._victors[number] = rival - number
+                    return True
+        return False
+
+    def _is_in_doubt(
+        self, number: int, ranked: Table, field: Field, shift: Shift
+    ) -> Generator[int, None, bool]:
+        for rivals in _in_parts(ranked[ranked != number]):
+            yield _LOOK_WORK + len(rivals) // _RIVALS_A_WORK
+            for rival in rivals[self._is_ahead(rivals, number, field)].tolist():
+                yield 1
+                if (
+                    not shift.is_same_setting(rival, number)
+                    and (yield from self._outcome(rival, number, shift)) == "undecided"
+                ):
+                    return True
+        return False
+
+    def _is_ahead(self, rivals: Table, number: int, field: Field) -> Table:
+        """For each rival, whether the moves in between give it more yield, by the margin and a standard error."""
+        pairs = _Pairs(rivals, number, field)
+        with np.errstate(invalid="ignore"):
+            lead = pairs.sign * (pairs.rise - pairs.between(field.within))
+            variance = pairs.before["variance"] + pairs.after["variance"] + pairs.between(field.variance)
+            return np.asarray(lead > np.sqrt(variance) - math.log(self._least_yield))
 
     def _outcome(self, rival: int, number: int, shift: Shift) -> Generator[int, None, _Outcome]:
         """A rival wins by a higher yield, or by being sharper with about the same yield."""
@@ -153,23 +206,35 @@ class Ranking:
             outcome: _Outcome = "wins" if wins else "undecided" if is_open else "does not win"
             known = self._outcomes[rival, number] = basis, outcome
             yield EVIDENCE_WORK
+        yield 3
         return known[1]
 
-    def _could_win(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:
-        """False only if its lead is within the narrowest limits that their comparison can have."""
-        earlier, later = (rival, number) if rival < number else (number, rival)
-        before, after, sign = merits[earlier].end, merits[later].start, 1 if rival == later else -1
-        lead = sign * (after.log_yield - before.log_yield) + before.slack + after.slack
-        if not math.exp(lead) >= self._least_yield:
-            return False
-        along = shift.yield_between(earlier, later).variance
-        if not along:  # They are neighbours, and a call on a move stands on less than it took.
-            return True
-        theirs, own = (after, before) if rival == later else (before, after)
-        counting = theirs.variance_below + own.variance_above
-        error = math.sqrt(before.resolution_variance + after.resolution_variance)
-        is_sharper = own.log_resolution - theirs.log_resolution > self._resolution_deviations * error
-        if is_sharper and lead - self._limit_deviations * math.sqrt(counting) >= math.log(_LOWEST_YIELD):
-            return True
-        drift = least_drift(merits[later].walk, shift.seconds_between(earlier, later))
-        return lead > self._yield_deviations * math.sqrt(min(drift, along) + counting)
+    def _could_win(self, rivals: Table, numbers: Table | int, field: Field) -> Table:
+        """For each rival, False only if its lead is within the narrowest limits that their comparison can have."""
+        pairs = _Pairs(rivals, numbers, field)
+        before, after, along = pairs.before, pairs.after, pairs.between(field.variance)
+        with np.errstate(invalid="ignore", over="ignore"):
+            lead = pairs.sign * pairs.rise + before["slack"] + after["slack"]
+            counting = np.where(
+                pairs.sign > 0,
+                after["variance_below"] + before["variance_above"],
+                before["variance_below"] + after["variance_above"],
+            )
+            error = np.sqrt(before["resolution_variance"] + after["resolution_variance"])
+            sharpening = pairs.sign * (before["log_resolution"] - after["log_resolution"])
+            is_sharper = sharpening > self._resolution_deviations * error
+            has_enough = lead - self._limit_deviations * np.sqrt(counting) >= math.log(_LOWEST_YIELD)
+            drift = least_drift(field.merits["walk"][pairs.later], pairs.between(field.starts_s).round(6))
+            has_more = lead > self._yield_deviations * np.sqrt(np.minimum(drift, along) + counting)
+            # Without a stay in between they are neighbours, and a call on a move stands on less than it took.
+            return np.asarray(
+                (np.exp(lead) >= self._least_yield) & ((along == 0) | (is_sharper & has_enough) | has_more)
+            )
+
+
+def _in_parts(numbers: Table) -> Iterator[Table]:
+    """The first parts are short, since most looks end early."""
+    first, size = 0, 128
+    while first < len(numbers):
+        yield numbers[first : first + size]
+        first, size = first + size, min(8 * size, _MOST_AT_ONCE)

@@ -1,7 +1,7 @@
 """What the metrics did in the stays that lie between two compared epochs, other than by a clear jump at a move."""
 
 import math
-from operator import add, sub
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from beamloop.verdicts.evidence import Evidence
@@ -19,12 +19,6 @@ class Course(NamedTuple):
     within: float = 0.0  # Of the changes from a stay's start to its end.
     variance: float = 0.0  # Of those changes.
     unclear: float = 0.0  # Of the jumps into the stays that were not clear.
-
-    def plus(self, other: "Course") -> "Course":
-        return Course(*map(add, self, other))
-
-    def less(self, other: "Course") -> "Course":
-        return Course(*map(sub, self, other))
 
 
 class Between(NamedTuple):
@@ -49,13 +43,17 @@ class Between(NamedTuple):
     def of(self, metric: str) -> Course:
         return self.courses[_METRICS.index(metric)]
 
-    def plus(self, other: "Between") -> "Between":
-        courses = map(Course.plus, self.courses, other.courses)
-        return Between(self.stays + other.stays, self.seconds + other.seconds, tuple(courses))
+    def as_row(self) -> list[float]:
+        """Its numbers in one list, so that many can be summed as an array."""
+        return [self.stays, self.seconds, *(number for course in self.courses for number in course)]
 
-    def less(self, other: "Between") -> "Between":
-        courses = map(Course.less, self.courses, other.courses)
-        return Between(self.stays - other.stays, self.seconds - other.seconds, tuple(courses))
+    @classmethod
+    def of_row(cls, row: Sequence[float]) -> "Between":
+        """The inverse of `as_row`."""
+        size = len(Course._fields)
+        return cls(
+            int(row[0]), row[1], tuple(Course(*row[at : at + size]) for at in range(2, len(row), size))
+        )
 
 
 NOTHING_BETWEEN = Between()

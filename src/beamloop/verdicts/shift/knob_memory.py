@@ -12,7 +12,7 @@ journal/upsets-by-knob.md and journal/upsets-in-trials.md give the reasons for t
 import math
 import statistics
 import sys
-from bisect import bisect_left
+from bisect import bisect_left, insort
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
@@ -75,6 +75,7 @@ class KnobMemory:
     def __init__(self, knobs: Mapping[str, KnobConfig] | None = None) -> None:
         self._knobs = knobs or {}
         self._moves: Moves = {}
+        self._epochs: dict[str, list[int]] = {}  # Of each knob's moves, in rising order.
 
     def moved(self, before: Setting, after: Setting) -> tuple[str, ...]:
         """The knobs and thresholds that differ between two settings beyond their tolerance, or else `NO_KNOB` alone."""
@@ -95,8 +96,8 @@ class KnobMemory:
 
     def _upset_s(self, knob: str, epoch: int) -> float:
         known = self._moves.get(knob, {})
-        epochs = sorted(known)
-        moves = tuple(known[each] for each in epochs[: bisect_left(epochs, epoch)][-REMEMBERED_MOVES:])
+        end = bisect_left(epochs := self._epochs.get(knob, []), epoch)
+        moves = tuple(known[each] for each in epochs[max(end - REMEMBERED_MOVES, 0) : end])
         declared_s, shown_s = self._declared_s(knob), _longest_shown_s(moves)
         is_calm = not shown_s and (declared_s is not None or len(moves) >= MOVES_TO_TRUST)
         return max(declared_s or 0.0, shown_s, 0.0 if is_calm else PRESUMED_UPSET_S)
@@ -123,6 +124,8 @@ class KnobMemory:
         for knob, of_knob in moves.items():
             known = self._moves.setdefault(knob, {})
             for epoch, move in of_knob.items():
+                if epoch not in known:
+                    insort(self._epochs.setdefault(knob, []), epoch)
                 other = known.get(epoch, move)
                 known[epoch] = max(other, move, key=_rank)._replace(onset=max(other.onset, move.onset))
 
@@ -132,7 +135,8 @@ class KnobMemory:
     def newest(self) -> Moves:
         """All that the verdicts on the next moves, and on the last few, depend on."""
         return {
-            knob: dict(sorted(known.items())[-2 * REMEMBERED_MOVES :]) for knob, known in self._moves.items()
+            knob: {epoch: known[epoch] for epoch in self._epochs.get(knob, [])[-2 * REMEMBERED_MOVES :]}
+            for knob, known in self._moves.items()
         }
 
 

@@ -2,10 +2,11 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Hashable, Iterable
-from functools import cache, lru_cache
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
@@ -17,8 +18,9 @@ from beamloop.verdicts.evidence import CONFIRM_S, Evidence, Lessons, pack, unpac
 from beamloop.verdicts.jet.reversals import Jump
 from beamloop.verdicts.jet.upset import wait_for
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.shift.best import EVIDENCE_WORK, Merit, Ranking, Search, finish, merit_of
-from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between, Course
+from beamloop.verdicts.shift.best import EVIDENCE_WORK, MERIT, Field, Ranking, Search, finish, merit_of
+from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
+from beamloop.verdicts.shift.by_epoch import in_order, with_room
 from beamloop.verdicts.shift.comparability import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.shift.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
 
@@ -26,6 +28,14 @@ UNPACKED_EPOCHS = 96
 
 _MIRRORED: dict[Call, Call] = {"better": "worse", "worse": "better"}
 _NO_EVIDENCE = Evidence()
+_COLUMNS = Between.of_row(range(len(NOTHING_BETWEEN.as_row())))  # Where each sum lies in a row.
+_STATE = np.dtype(
+    [
+        ("indexed", np.int32),  # The number of its `Indexed`. 0 unless it is steady and has a cell.
+        ("has_merit", bool),
+        ("stay_is_due", bool),
+    ]
+)
 
 
 class Span(msgspec.Struct, frozen=True):
@@ -68,18 +78,22 @@ class ShiftEvidence:
         self.standing: dict[int, Verdict] = {}
         self._config = config
         self._steady: list[int] = []  # In rising order.
+        self._with_frames: list[int] = []  # Those of them whose span does not deny it.
         self._evidence: dict[int, Evidence | bytes] = {}
         # Of a superseded version, for its lessons, until the epoch is packed with the outcomes of the new one.
         self._former: dict[int, Evidence | bytes] = {}
         self._unpack = lru_cache(maxsize=UNPACKED_EPOCHS)(_unpack)
         self._holdings: dict[int, _Holds] = {}
-        self._merits: dict[int, Merit | None] = {}
+        self._kinds: dict[Indexed, int] = {}
+        self._states, self._merits = np.zeros(0, _STATE), np.zeros(0, MERIT)
         self._ranking = Ranking(config)
         self._changed_at: dict[int, int] = {}  # By a count of all changes to spans and evidence.
         self._changes = 0
         self._starts_s = [0.0]  # For each of the first epochs, the seconds of all before it.
-        self._stays: dict[int, tuple[Hashable, Between]] = {}  # Of each steady epoch, with what it rests on.
-        self._totals = [NOTHING_BETWEEN]  # For each of the first epochs, the sums over all stays before it.
+        self._stays = np.zeros((0, len(NOTHING_BETWEEN.as_row())))  # Each epoch's own `Between`.
+        self._totals = with_room(self._stays, 1)  # For each epoch, the sums over all stays before it.
+        self._summed = 0  # The totals are right up to this epoch.
+        self._changed: set[int] = set()  # Since stays were last marked as due.
         self._judge = lru_cache(maxsize=128)(judge)
 
     def enter(self, number: int, span: Span) -> None:
@@ -87,19 +101,27 @@ class ShiftEvidence:
             insort(self._steady, number)
         if self.spans.get(number) != span:
             self.spans[number] = span
+            place = bisect_left(self._with_frames, number)
+            listed = slice(place, bisect_right(self._with_frames, number, place))
+            self._with_frames[listed] = [number] * (span.steady and span.has_frames is not False)
             del self._starts_s[number + 1 :]
             self._note_change(number)
+            competes = span.steady and span.indexed.cell != NO_CELL
+            self._states["indexed"][number] = competes and self._kinds.setdefault(
+                span.indexed, len(self._kinds) + 1
+            )
 
     def record(self, number: int, evidence: Evidence | bytes) -> None:
         """Bytes are what `packed` gave."""
         self._evidence[number] = evidence
-        self._merits.pop(number, None)
         self._holdings.pop(number, None)
         self._note_change(number)
+        self._states["has_merit"][number] = False
 
     def _note_change(self, number: int) -> None:
         self._changed_at[number] = self._changes = self._changes + 1
-        del self._totals[number + 1 :]
+        self._states, self._summed = with_room(self._states, number + 1), min(self._summed, number)
+        self._changed.add(number)
 
     def forget(self, number: int) -> None:
         """Its evidence is of a superseded indexing version."""
@@ -194,18 +216,22 @@ class ShiftEvidence:
 
     def reference_of(self, number: int) -> int | None:
         """The last steady epoch before it that had any beam and jet."""
-        against = self.steady_before(number)
-        while against is not None and not self._has_frames(against):
-            against = self.steady_before(against)
-        return against
+        for place in reversed(range(bisect_left(self._with_frames, number))):
+            if self._has_frames(against := self._with_frames[place]):
+                return against
+        return None
 
-    def judged_against(self, number: int) -> list[int]:
-        """The inverse of `reference_of`: the steady epochs whose reference this is, or would be if it had frames."""
+    def judged_against_any(self, numbers: Iterable[int]) -> list[int]:
+        """The steady epochs whose reference is one of these, or would be if that had frames."""
         later: list[int] = []
-        for place in range(bisect_right(self._steady, number), len(self._steady)):
-            later.append(self._steady[place])
-            if self._has_frames(later[-1]):
-                break
+        steady, with_frames = self._steady, self._with_frames
+        for number in sorted(filter(self.is_steady, numbers)):
+            if not later or later[-1] <= number:
+                following = (
+                    with_frames[at] for at in range(bisect_right(with_frames, number), len(with_frames))
+                )
+                last = next(filter(self._has_frames, following), steady[-1])
+                later += steady[bisect_right(steady, number) : bisect_right(steady, last)]
         return later
 
     def _has_frames(self, number: int) -> bool:
@@ -256,22 +282,23 @@ class ShiftEvidence:
 
     def search_best(self, among: Iterable[int]) -> Search:
         """`best` in steps."""
-        merits, steady = (
-            {},
-            sorted(n for n in among if self.is_steady(n) and self.spans[n].indexed.cell != NO_CELL),
-        )
-        unlike = cache(lambda indexed: indexed.differences(self.spans[steady[-1]].indexed))
-        for number in (n for n in steady if not unlike(self.spans[n].indexed)):
-            if number not in self._merits:
-                yield EVIDENCE_WORK
-                self._merits[number] = merit_of(self.evidence(number))
-            if merit := self._merits[number]:
-                merits[number] = merit
-            if len(self._totals) <= number:  # While its evidence is unpacked, and not all in one later step.
-                self._total_before(number)
-                yield 5
-            yield 1
-        return (yield from self._ranking.search(merits, self))
+        numbers = in_order(among)
+        kinds = with_room(self._states, numbers.max(initial=0) + 1)["indexed"][numbers]
+        if not kinds.any():
+            return None
+        newest = list(self._kinds)[kinds[kinds > 0][-1] - 1]
+        numbers = numbers[np.array([False, *(not it.differences(newest) for it in self._kinds)])[kinds]]
+        self._merits = with_room(self._merits, end := int(numbers[-1]) + 1)
+        for number in numbers[~self._states["has_merit"][numbers]].tolist():
+            yield EVIDENCE_WORK
+            self._merits[number], self._states["has_merit"][number] = merit_of(self.evidence(number)), True
+            self._sum_up_to(number)  # While its evidence is unpacked, and not all in one later step.
+        self._sum_up_to(end - 1)
+        self.seconds_between(-1, end - 1)
+        within, variance = (self._totals[:end, int(column)].copy() for column in _COLUMNS.of("yield")[:2])
+        numbers = numbers[self._merits["certain_yield"][numbers] > 0]
+        field = Field(numbers, self._merits, within, variance, np.array(self._starts_s[:end]))
+        return (yield from self._ranking.search(field, self))
 
     def is_same_setting(self, number: int, other: int) -> bool:
         """False if their knobs are not known."""
@@ -284,24 +311,22 @@ class ShiftEvidence:
             self.reference_of(later) or 0
         ) <= earlier:  # A live verdict must not wait for old epochs to be unpacked.
             return NOTHING_BETWEEN
-        return self._total_before(later).less(self._total_before(earlier + 1))
+        self._sum_up_to(later)
+        return Between.of_row((self._totals[later] - self._totals[earlier + 1]).tolist())
 
-    def yield_between(self, earlier: int, later: int) -> Course:
-        """The yield's part of `between`, for a quarter of the work."""
-        return self._total_before(later).of("yield").less(self._total_before(earlier + 1).of("yield"))
-
-    def _total_before(self, end: int) -> Between:
-        totals = self._totals
-        for number in range(len(totals) - 1, end):
-            totals.append(totals[-1].plus(self._stay(number)) if self.is_steady(number) else totals[-1])
-        return totals[end]
-
-    def _stay(self, number: int) -> Between:
-        reference = self.reference_of(number)
-        basis = self._changed_at[number], 0 if reference is None else self._changed_at[reference]
-        if number not in self._stays or self._stays[number][0] != basis:
-            self._stays[number] = basis, Between.of_stay(self.evidence(number), self.evidence(reference))
-        return self._stays[number][1]
+    def _sum_up_to(self, end: int) -> None:
+        if end <= (first := self._summed):
+            return
+        due = self._states["stay_is_due"]
+        due[[*filter(self.is_steady, self._changed), *self.judged_against_any(self._changed)]] = True
+        self._changed = set()
+        self._stays, self._totals = with_room(self._stays, end), with_room(self._totals, end + 1)
+        for number in (first + np.flatnonzero(due[first:end])).tolist():
+            stay = Between.of_stay(self.evidence(number), self.evidence(self.reference_of(number)))
+            self._stays[number], due[number] = stay.as_row(), False
+        self._totals[first + 1 : end + 1] = self._stays[first:end]
+        self._totals[first : end + 1] = self._totals[first : end + 1].cumsum(axis=0)
+        self._summed = end
 
     def seconds_between(self, earlier: int, later: int) -> float:
         starts_s = self._starts_s
