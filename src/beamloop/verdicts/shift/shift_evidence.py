@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Hashable, Iterable
+from dataclasses import fields
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -141,6 +142,10 @@ class ShiftEvidence:
 
     def pack(self, number: int) -> None:
         """Keep an epoch's evidence in a fraction of the room, since it will seldom be needed again."""
+        if isinstance(evidence := self._evidence.get(number), Evidence) and not self.is_steady(number):
+            # No epoch starts from a transition's lessons, which are most of its evidence.
+            names = (it.name for it in fields(evidence) if it.name != "lessons")
+            self._evidence[number] = pack({name: getattr(evidence, name) for name in names})
         self._evidence[number] = self.packed(number)
         self._former.pop(number, None)
 
