@@ -4,7 +4,8 @@
 
 Two ledgers, an API process and the store are real. The edge logs are the stand-ins of made_up_log.py, and this program
 writes the map. The shift goes by as fast as its results turn final, and then goes on in real time, with its moves.
-A folder that holds a shift already is carried on. Every epoch's counts are checked against the truth.
+It is cut short after `--within` seconds. A folder that holds a shift already is carried on.
+Every epoch's counts are checked against the truth.
 """
 
 import argparse
@@ -158,10 +159,14 @@ async def measure(cluster, options, saved, store_pid):
                     flush=True,
                 )
 
-            for tenth in range(1, 11):
-                if beamline.first_frame(end := tenth * options.epochs // 10) > mark.frame:
-                    await until(lambda end=end: beamline.final >= end, within_s=3600)
-                    report()
+            with suppress(TimeoutError):
+                for end in range(options.epochs // 20, options.epochs + 1, options.epochs // 20):
+                    if beamline.first_frame(end) > mark.frame:
+                        await until(
+                            lambda end=end: beamline.final >= end, began + options.within - time.monotonic()
+                        )
+                        report()
+            options.epochs = beamline.final
             for node in cluster.nodes("ledger"):
                 while not ((health := await supervisor.health(node)) and health.ready):
                     await asyncio.sleep(0.2)
@@ -183,7 +188,15 @@ async def measure(cluster, options, saved, store_pid):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {"epochs": 43_000, "rate": 500, "hits": 0.1, "settle": 10.0, "seconds": 20.0, "seed": 1}
+    defaults = {
+        "epochs": 43_000,
+        "rate": 500,
+        "hits": 0.1,
+        "settle": 10.0,
+        "seconds": 20.0,
+        "seed": 1,
+        "within": 3600.0,
+    }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.set_defaults(answered=1.0)

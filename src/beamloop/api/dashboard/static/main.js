@@ -105,7 +105,7 @@ async function refreshEpochs() {
   }
   const first = SHOWN_EPOCHS && [...cards.keys()].at(-1) - SHOWN_EPOCHS;
   for (const epoch of cards.keys()) if (epoch < first) cards.delete(epoch);
-  if (first >= -1 && SHOWN_EPOCHS) leaveOutBefore(first, SHOWN_EPOCHS);
+  if (first >= 0 && SHOWN_EPOCHS) leaveOutBefore(first, SHOWN_EPOCHS);
   drawn = null;
   // Masks and thresholds join the setting once somebody has changed them.
   const settings = [instrument.knobs, ...[...cards.values()].map(({ result }) => result.setting)];

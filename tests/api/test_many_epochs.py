@@ -1,0 +1,58 @@
+"""A shift that a program steers: lists are whole when asked for, and short by default."""
+
+import subprocess
+import sys
+
+import msgspec
+import pytest
+from playwright.sync_api import expect
+
+import beamloop
+from beamloop.api.result_index import ResultIndex
+from beamloop.model.trials import command_id, passing_epochs
+from tests.api.shift import ShiftBeamline
+from tests.api.support import make_result
+
+
+@pytest.fixture(scope="module")
+def late(tmp_path_factory):
+    with ShiftBeamline(tmp_path_factory.mktemp("shift"), [1] * 800) as beamline:
+        yield beamline.ready()
+
+
+def test_the_stays_of_a_trial_are_known_without_reading_the_other_epochs():
+    causes = [
+        "start",
+        command_id("a", 0),
+        "hand",
+        command_id("a", 1),
+        "hand",
+        command_id("b", 0),
+        command_id("b", 1),
+    ]
+    index = ResultIndex()
+    for version in 2, 3, 1:
+        for number, cause in enumerate(causes):
+            index.take(msgspec.msgpack.encode(make_result(version, number, cause=cause)))
+    assert {n for n in index if index.passing([n])} == passing_epochs(dict(enumerate(causes))) == {1, 2, 5}
+    assert (index.numbers(2, 2), index.numbers(0, 3)) == ([5, 6], [])
+
+
+@pytest.mark.system
+def test_the_table_has_the_last_epochs_and_says_so(late):
+    def table(*options):
+        command = [sys.executable, "-m", "beamloop", "epochs", "--url", late.urls[0], *options]
+        return subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
+
+    with beamloop.connect(late.urls[0]) as client:
+        assert [it.epoch for it in client.epochs()] == list(range(1601))
+    assert table()[1501:] == ["The first 101 epochs are left out. Add --all to see them."]
+    assert len(table("--all")) == 1602
+
+
+@pytest.mark.system
+def test_the_page_has_the_last_epochs_and_leads_to_all(late, page):
+    page.goto(late.urls[0])
+    expect(page.locator("#epochs tbody tr")).to_have_count(750)
+    page.click("#all-epochs a")
+    expect(page.locator("#epochs tbody tr")).to_have_count(801)
