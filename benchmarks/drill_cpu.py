@@ -2,7 +2,7 @@
 
     python -m benchmarks.drill_cpu SCENARIO.toml --data /dev/shm
 
-A node's children, such as its indexer, are given apart. It needs only the `beamloop` command, so it runs on any release.
+A node's children, such as its indexer, are given apart. It runs on any release.
 """
 
 import argparse
