@@ -26,6 +26,18 @@ PATCHES = [
     ("config/members.py", "\nNEWEST_FORMAT = ", "{}1 + "),
     ("model/epochs.py", "class Epoch(msgspec.Struct,", _LATER + "class Epoch(_Later,"),
     ("model/epochs.py", "class Watermark(msgspec.Struct,", "class Watermark(_Later,"),
+    # A field of results has no default, or a later API would add it to those of an earlier ledger.
+    (
+        "model/results.py",
+        "class RemoteResult(Snapshot,",
+        "class _Later(Snapshot, frozen=True, kw_only=True):\n"
+        "    later: int | msgspec.UnsetType = msgspec.UNSET\n\n\nclass RemoteResult(_Later,",
+    ),
+    (
+        "ledger/judging/assessment.py",
+        "RemoteResult(covered, *counts, index_rate, yield_, resolution_a",
+        "{}, later=7",
+    ),
     ("control/agent/state.py", "class AgentState(msgspec.Struct):\n", "{}    later_note: int = 0\n"),
     (
         "control/agent/agent_leader.py",

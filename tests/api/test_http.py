@@ -6,12 +6,15 @@ import re
 import socket
 
 import httpx
+import msgspec
 import pytest
 
 from beamloop.api import node as api_node
 from beamloop.errors import InputError
+from beamloop.ledger.publishing.published import HEAD_KEY, result_key
 from beamloop.net.real import RealHost
 from beamloop.net.transport.sockets import split_address
+from tests.api.support import Beamline
 
 
 def results_of(response):
@@ -92,3 +95,24 @@ def test_a_port_in_use_is_named(beamline):
     node = beamline.cluster.named("api0")
     with pytest.raises(InputError, match=f"{node.address} is in use"):
         asyncio.run(api_node.run(RealHost("second"), beamline.cluster, node))
+
+
+@pytest.mark.parametrize("route", ["epochs/current", "epochs/0", "epochs/2", "epochs", "stream"])
+def test_the_fields_that_a_later_builds_ledger_adds_to_results_are_passed_on(route, tmp_path, monkeypatch):
+    def later_writes(result, ledger=""):
+        stored = msgspec.to_builtins(result) | {"later": 1}
+        stored["remote"]["later"] = result.version
+        head = {"version": result.version, "current": stored, "ledger": ledger}
+        return {
+            HEAD_KEY: msgspec.msgpack.encode(head),
+            result_key(result.epoch): msgspec.msgpack.encode(stored),
+        }
+
+    monkeypatch.setattr("tests.api.support.writes_for", later_writes)
+    beamline = Beamline(tmp_path)
+    beamline.shown = {"epoch": 2, "age_s": 0.0}
+    with beamline, httpx.stream("GET", f"{beamline.ready().urls[0]}/api/v1/{route}") as response:
+        answer = next(results_of(response)) if route == "stream" else json.loads(response.read())
+    for result in answer if route == "epochs" else [answer]:
+        assert (result["later"], result["remote"]["later"]) == (1, result["version"])
+        assert result["edge"]["age_s"] > 0

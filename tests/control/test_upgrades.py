@@ -18,12 +18,15 @@ from beamloop.control.members.client import ask_an_agent, ask_health
 from beamloop.control.members.protocol import FormatRaised, RaiseFormat, hear_members
 from beamloop.control.members.upgrading import pause_repair
 from beamloop.control.steering import command_key
-from beamloop.control.store import open_store
+from beamloop.control.store import Update, open_store
 from beamloop.deploy.joining import as_member
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.ledger.publishing.published import result_key
+from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.members_file import FILE, decode_members
 from beamloop.storage.service import Storage
+from tests.api.support import make_result
 from tests.control.bench import Bench
 from tests.storage.site import Site
 
@@ -269,3 +272,10 @@ def test_a_leader_ends_though_it_is_stopped_just_as_its_work_fails(turns):
         assert leading.cancelled()
 
     bench.run(story)
+
+
+def test_a_ledger_does_not_write_a_later_builds_result_again_without_its_fields():
+    entries = {result_key(0): msgspec.msgpack.encode(msgspec.to_builtins(make_result()) | {"later": 1})}
+    published = PublishedHighWater()
+    published.hear(Update(entries, whole=True))
+    assert (published.values, published.unwritten) == (entries, {})

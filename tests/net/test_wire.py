@@ -44,17 +44,21 @@ def test_every_flipped_bit_is_noticed():
 
 
 @settings(deadline=None, max_examples=500)
-@given(st.integers(0, 17), st.binary(min_size=1, max_size=6))
-def test_a_damaged_body_with_a_good_checksum_is_a_message_or_corrupt(position, noise):
+@given(st.integers(0, 17), st.binary(min_size=1, max_size=6), st.sampled_from([0, 7]))
+def test_a_damaged_body_with_a_good_checksum_is_a_message_or_corrupt(position, noise, call):
     body = bytearray(wire.msgspec.msgpack.encode(("Refusal", {"reason": "x"})))
     body[position : position + len(noise)] = noise
-    fields = wire._FIELDS.pack(b"BL", wire.VERSION, 7, len(body), 0)
+    fields = wire._FIELDS.pack(b"BL", wire.VERSION, call, len(body), 0)
     rest = bytes(body) + bytes(-len(body) % 8)
     try:
         packet = unpacked(fields + wire.xxhash.xxh3_64_digest(fields + rest) + rest)
     except Corrupt:
         return
-    assert isinstance(packet.message, wire.Message)
+    if packet is None:  # Only an unknown name outside a call is passed over.
+        name, _ = wire._ENVELOPE.decode(bytes(body))
+        assert not call and name not in wire._TYPES
+    else:
+        assert isinstance(packet.message, wire.Message)
 
 
 def test_an_oversized_packet_is_refused_from_its_header_alone():

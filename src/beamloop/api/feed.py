@@ -14,6 +14,7 @@ from typing import NoReturn
 
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.held import Held
+from beamloop.api.later_fields import with_later_fields
 from beamloop.api.result_index import ResultIndex
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
@@ -38,6 +39,7 @@ class Feed:
         self._results = ResultIndex()
         self._unshown: dict[str, bytes | None] = {}
         self._held = Held()
+        self._held_as_stored = b""
         self._bound = AgeBound()
         self._confirmed_s = -math.inf
         self._changed = asyncio.Event()
@@ -94,6 +96,10 @@ class Feed:
     async def epoch(self, number: int) -> Result | None:
         current = await self.current()
         return current if number == current.epoch else self._results.get(number)
+
+    def whole(self, result: Result, stored: bytes = b"") -> object:
+        """What to encode for viewers: the result, with any fields that a later build has stored in it."""
+        return with_later_fields(result, stored, self._results.stored(result.epoch), self._held_as_stored)
 
     def windows(self, number: int, last: int | None = None) -> list[Window]:
         """Await that epoch's result first. With `last`, only the pages that hold so many are read."""
@@ -152,5 +158,6 @@ class Feed:
             return
         as_of_s = self._bound.computed_after_s(head.version)
         if as_of_s is not None and self._held.accept(head.current, as_of_s):
+            self._held_as_stored = self._results.stored(head.current.epoch)
             self._changed.set()
             self._changed.clear()

@@ -42,6 +42,10 @@ class ResultIndex(Mapping[int, Result]):
         is_current = self.current and self.current.epoch == number
         return msgspec.msgpack.encode(self.current) if is_current else self._encoded[number]
 
+    def stored(self, number: int) -> bytes:
+        """An epoch's newest result as the ledger wrote it. Empty if there is none."""
+        return self._encoded.get(number, b"")
+
     def take(self, value: bytes) -> None:
         """Take in a result from the store, unless a later one of its epoch is known."""
         number = (result := decode_result(value)).epoch

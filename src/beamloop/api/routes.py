@@ -62,7 +62,7 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     @routes.get("/epochs/current", Result)
     async def current_epoch() -> Response:
         """The current epoch's result. It is never older than one that any API process has given before."""
-        return as_json(await feed.current())
+        return as_json(feed.whole(await feed.current()))
 
     @routes.get("/stream", Result, "text/event-stream")
     async def stream() -> Response:
@@ -73,8 +73,8 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     async def epochs(last: Count = 0, since: Count = 0) -> Response:
         """Every epoch's result, oldest first; or only the `last` ones, or those of a version above `since`."""
 
-        async def result_of(encoded: bytes) -> Result:
-            return decode_result(encoded)
+        async def result_of(encoded: bytes) -> object:
+            return feed.whole(decode_result(encoded), encoded)
 
         results = await feed.epochs()
         return await as_json_list([results.encoded(n) for n in results.numbers(last, since)], result_of)
@@ -82,7 +82,7 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     @routes.get("/epochs/{n}", Result)
     async def epoch(n: Number) -> Response:
         """One epoch's result."""
-        return as_json(await known_epoch(services, n))
+        return as_json(feed.whole(await known_epoch(services, n)))
 
     @routes.get("/epochs/{n}/windows", list[Window])
     async def windows(n: Number) -> Response:

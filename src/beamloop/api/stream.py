@@ -99,7 +99,7 @@ class Broadcast:
             result.version,
             clock_s,
             msgspec.json.encode(headline_in(self._trials.newest, result)),
-            msgspec.json.encode(result),
+            msgspec.json.encode(self._feed.whole(result)),
         )
         return chunk(body)
 

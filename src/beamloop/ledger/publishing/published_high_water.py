@@ -191,7 +191,7 @@ class PublishedHighWater:
                     heard.counted.update(self.progress.counted)
                 self.progress = heard
             elif key.startswith(RESULTS_PREFIX):
-                self._hear_result(key, decode_result(value))
+                self._hear_result(key, decode_result(value), value)
             elif known := self.values.get(key):
                 self.values[key] = msgspec.msgpack.encode(
                     windows_above(decode_windows(value), decode_windows(known))
@@ -217,7 +217,7 @@ class PublishedHighWater:
         return decode_result(value) if value else None
 
     def raise_result(self, result: Result) -> None:
-        self._hear_result(key := result_key(result.epoch), result)
+        self._hear_result(key := result_key(result.epoch), result, msgspec.msgpack.encode(result))
         self.unwritten[key] = None
 
     def raise_windows(self, epoch: int, page: int, windows: list[Window]) -> None:
@@ -228,9 +228,10 @@ class PublishedHighWater:
         if windows and (value := msgspec.msgpack.encode(windows)) != known:
             self.values[key], self.unwritten[key] = value, None
 
-    def _hear_result(self, key: str, result: Result) -> None:
+    def _hear_result(self, key: str, result: Result, value: bytes) -> None:
+        """`value` is kept as it is, since it may have fields of a later build."""
         known = self.result(result.epoch)
         if known is None or result.version > known.version or _is_further(result, known):
-            self.values[key] = msgspec.msgpack.encode(result)
+            self.values[key] = value
             self.version = max(self.version, result.version)
             self.newest_epoch = max(self.newest_epoch, result.epoch)
