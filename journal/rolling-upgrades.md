@@ -33,12 +33,15 @@ other tests too. Nine restarts in each run, each machine down for at least 2 s. 
 The few that are repaired should be those saved since the node's last report. In the first run, a lease passed on 0.05 to
 0.12 s after it was given up. The gains of the single changes were not timed apart.
 
+With SQLite, in two runs of nine restarts on a busy machine, no block was given up. Results were stale for 4.2 to 5.0 s when the store's machine restarted.
+
 ## What went wrong
 
 - With the machine's store stopping at the same moment, the agent never managed to give up its lease. So the store stops last.
 - A new build compiles its kernels again, which kept its ledger away for about 110 s under load. The manual has that done first.
-- With a new field in results, one version had two contents, since an older API leaves the field out. That was not
-  mended: such a field waits for the raised format, and the audit's second build no longer has one.
+- With a new field in results, one version had two contents, since an older API leaves the field out. The field was first taken out of
+  the audit, which hid the fault. Now the API passes it on, and a ledger keeps a result's bytes, which it used to write again without the field.
+  Such a field has no default, since a later API could not tell an earlier ledger's result from its own.
 - Seeds 0, 3 and 4 found that a tenure's first change dropped the unknown fields. The audit had missed it, as the next change put them back.
 - In the first whole run, the audit exported with the first build after raising the format, and was rightly refused.
   And one agent did not end by itself within the 3 s after SIGTERM. Python 3.11 loses a cancellation in two ways, and both were
