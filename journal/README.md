@@ -128,8 +128,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 - [Trials: order, statistic and who runs them](trials.md)
 - [Quick trials: which setting gave more](quick-trials.md)
-- [Finding the jet and holding it](tune.md)
 - [A trial waits for its knob's upset time](upsets-in-trials.md)
+- [Finding the jet and holding it](tune.md)
 
 ## Data sets
 
