@@ -1,5 +1,8 @@
 """A lane whose memory is full of records, while the sender's ring still has the newest pixels."""
 
+import weakref
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -52,3 +55,56 @@ def test_a_longer_surge_keeps_what_is_still_in_the_ring_and_counts_everything(mo
 def test_pixels_are_not_read_again_once_the_sender_was_told_that_they_are_free(monkeypatch):
     run = surge(monkeypatch, 7, 3, 3, on_reduced=lambda run, info: None)
     assert run.lost.any() and len(run.reads) == len(dict(run.reads))
+
+
+class FromAShortRing(FromARing):
+    """Its buffers are used again after a second."""
+
+    def _pixels(self):
+        return None
+
+    def _at_first_frame(self):
+        self.functions, self.most_functions = weakref.WeakSet(), 0
+        self.read_too_late = np.zeros(len(self.frames), bool)
+        for lane in self.lanes:
+            lane.offer = partial(self._offer, lane.offer)
+
+    def _offer(self, offer, run, info, _):
+        self.functions.add(function := partial(self._read, info["frame"], self.world.now()))
+        self.most_functions = max(self.most_functions, len(self.functions))
+        offer(run, info, function)
+
+    def _read(self, frames, offered_at):
+        self.read_too_late[frames] = late = self.world.now() > offered_at + 1
+        return np.full((len(frames), 16, 16), late, np.uint16)
+
+
+def from_a_short_ring(monkeypatch, max_bytes, beam_s=3, **lane_options):
+    monkeypatch.setattr(overload, "HIT_BYTES", HIT_BYTES)
+    return FromAShortRing(
+        "disks", lambda t: 1 / 7 if t < 3 else 3, beam_s, block_frames=8, max_bytes=max_bytes, **lane_options
+    )
+
+
+def test_pixels_that_differ_at_the_second_reading_are_not_saved(monkeypatch):
+    run = from_a_short_ring(monkeypatch, LANE_BYTES)
+    assert run.read_too_late.any() and not run.stored()[run.read_too_late].any()
+    assert run.lost[run.read_too_late].all()
+
+
+def test_rows_are_saved_though_the_second_reading_fails(monkeypatch):
+    read = FromAShortRing._read
+
+    def checked(self, frames, offered_at):
+        if (pixels := read(self, frames, offered_at)).any():
+            raise LookupError("overwritten")
+        return pixels
+
+    monkeypatch.setattr(FromAShortRing, "_read", checked)
+    run = from_a_short_ring(monkeypatch, LANE_BYTES, beam_s=7, rows_after_s=5)
+    assert run.read_too_late.any() and np.isfinite(run.counted_s).all()
+
+
+def test_a_lane_with_memory_to_spare_holds_no_function_that_may_own_its_pixels(monkeypatch):
+    run = from_a_short_ring(monkeypatch, 10 * LANE_BYTES)
+    assert run.most_functions < 50 and not run.lost.any()

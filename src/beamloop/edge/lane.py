@@ -265,7 +265,7 @@ class Lane:
                 continue
             try:
                 async with asyncio.timeout(HUNG_AFTER_S) as patience:
-                    records, raw_bytes = await self._host.compute(_reduced, reducer, block)
+                    records, raw_bytes, block.fingerprint = await self._host.compute(_reduced, reducer, block)
                 self._outbox.frame_bytes = raw_bytes // len(block.info)
             except _Overwritten:
                 self._give_up(block, _OVERWRITTEN)
@@ -282,7 +282,7 @@ class Lane:
                 self._rows.add(block, records)
                 if self._on_reduced:
                     self._on_reduced(block.run, block.reported_info)
-                elif callable(pixels):
+                elif callable(pixels) and not self._held.roomy:  # A function may own its pixels.
                     self._held.readers[block.ticket] = pixels
             self._hand_out()
 
@@ -474,7 +474,8 @@ class Lane:
 
     def _reject(self, channel: Channel, ticket: int, reason: str) -> None:
         if block := self._outbox.rejected(channel, ticket, self._host.now()):
-            self._rows.discard(ticket)
+            if not callable(block.content):  # Rows from an earlier reading of the pixels are sound.
+                self._rows.discard(ticket)
             self._lose(block, reason)
 
     def _age_out(self) -> None:
@@ -490,14 +491,14 @@ class Lane:
         self._settled.set()
 
 
-def _reduced(reducer: Any, block: Block) -> tuple[Packed, int]:
-    """The records, and the size of the raw block. Runs on another thread."""
+def _reduced(reducer: Any, block: Block) -> tuple[Packed, int, bytes]:
+    """The records, and the size and fingerprint of the raw block. Runs on another thread."""
     pixels: Any = block.content() if callable(block.content) else block.content
     before, raw_bytes = block.fingerprint, block.size_bytes
-    if not before:
+    if callable(block.content):
         raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
-        before = fingerprint(pixels)
+        before = before or fingerprint(pixels)
     pieces = reduce_block(reducer, block.run, block.info, pixels)
     if fingerprint(pixels) != before:
         raise _Overwritten
-    return pack_records(block.ticket, reducer.digest, pieces), raw_bytes
+    return pack_records(block.ticket, reducer.digest, pieces), raw_bytes, before

@@ -17,7 +17,7 @@ class Block:
     content: Pixels | Callable[[], Pixels] | Packed | None  # `Packed` once reduced. None: a node keeps it.
     size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
     offered_at: float
-    fingerprint: bytes = b""  # Of the pixels when they were offered.
+    fingerprint: bytes = b""  # Of the pixels when they were offered, or first reduced.
     tags: bytes = b""  # None, or one for each frame.
     queued_at: float = 0.0  # Since when it could have been sent.
     record_bytes: int = 0  # 0 until it has been reduced.
