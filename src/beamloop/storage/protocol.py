@@ -216,6 +216,7 @@ class Holdings(Message, frozen=True):
     # Batches whose second copies it has put off, so that none of them is acknowledged.
     deferred: BatchSet = msgspec.field(default_factory=BatchSet)
     under_way: BatchSet = msgspec.field(default_factory=BatchSet)  # It is saving these twice just now.
+    alone: BatchSet = msgspec.field(default_factory=BatchSet)  # These wait for repair to copy them.
 
 
 class AskEarlier(Message, frozen=True):

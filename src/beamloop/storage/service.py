@@ -264,6 +264,7 @@ class Storage:
             takes_rows=self.log.takes_rows,
             deferred=self.writer.deferred,
             under_way=self.writer.under_way,
+            alone=self.repair.alone,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

@@ -17,6 +17,7 @@ from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
+from beamloop.ledger.counting.stranded_rows import StrandedRows
 from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.answers import extend_ranges
@@ -33,6 +34,7 @@ GONE_AFTER_S = 10.0
 
 
 async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Callable[[], bool]) -> NoReturn:
+    stranded = StrandedRows(edge_log)
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         if (place := accounts.past_resending()) is None:
@@ -41,7 +43,7 @@ async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Call
             accounts.tally.expire(place)
         if active() and pledge_due(accounts.tally, place):
             sure = not leaves_frames_missing(accounts.tally, place) or await _has_all_saved(
-                accounts, edge_log
+                accounts, edge_log, stranded
             )
             accounts.fold()  # The frames may have just come.
             if not sure or accounts.tally.waits_for_pages():
@@ -53,11 +55,12 @@ async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Call
             await asyncio.sleep(PLEDGE_EVERY_S - LOOK_EVERY_S)
 
 
-async def _has_all_saved(accounts: LedgerState, edge_log: LogClient) -> bool:
+async def _has_all_saved(accounts: LedgerState, edge_log: LogClient, stranded: StrandedRows) -> bool:
     """Whether this ledger has taken every frame that was acknowledged when it asked.
 
     Such a frame is on two nodes, so some may be silent. A batch that only one node shows may be among them, and counts
-    once its other holder is heard or repair has copied it. One whose second copy was put off is not.
+    once its other holder is heard, repair has copied it, or its rows are saved again. One whose second copy was put off
+    is not among them.
     """
     holdings = await edge_log.holdings(HOLDINGS_TIMEOUT_S)
     silent, following = {name for name, held in holdings.items() if held is None}, accounts.following
@@ -67,11 +70,19 @@ async def _has_all_saved(accounts: LedgerState, edge_log: LogClient) -> bool:
         return False
     unread = of_kind(BatchSet.union(held.batches for held in holdings.values() if held), *FRAME_KINDS)
     unread -= BatchSet.union(held.deferred for held in holdings.values() if held)
+    if not (unread := await _still_unread(accounts, unread - stranded.replaced)):
+        return True
+    rows = await stranded.save_again(unread)
+    return bool(rows) and not await _still_unread(accounts, (unread | rows) - stranded.replaced)
+
+
+async def _still_unread(accounts: LedgerState, unread: BatchSet) -> BatchSet:
+    """Wait a while for these batches to count. Returns those that do not."""
     with suppress(TimeoutError):
         async with asyncio.timeout(ASK_AGAIN_S):
             while unread := unread - accounts.reports.accepted - accounts.following.deferred:
                 await asyncio.sleep(LOOK_EVERY_S / 4)
-    return not unread
+    return unread
 
 
 def leaves_frames_missing(tally: EpochJoin, place: Place) -> bool:

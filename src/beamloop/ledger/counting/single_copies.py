@@ -60,7 +60,8 @@ class SingleCopies:
         """Returns the `place` of the look before, if all that the nodes held alone then has been read or copied."""
         accounts, answers = self._accounts, await self._edge_log.holdings()
         holdings = {name: it for name, it in answers.items() if it and name in accounts.following.nodes}
-        single = of_kind(BatchSet.union(it.whole for it in holdings.values()), Kind.FRAMES)
+        # One that is trimmed has its pixels in the archive, so they are not lost either.
+        single = of_kind(BatchSet.union(it.batches for it in holdings.values()), Kind.FRAMES)
         single = single - accounts.reports.counted() - accounts.following.deferred
         self._seen, lasting = single, single & self._seen  # Most have their second copy a moment later.
         for batch in self._read - single:
@@ -68,7 +69,7 @@ class SingleCopies:
         self._tell_books()  # Reading may take long, and copies that are gone must not be claimed meanwhile.
         self._read = self._read & single
         for name, held in holdings.items():
-            if wanted := (lasting & held.whole) - self._read:
+            if wanted := (lasting & held.batches) - self._read:
                 with suppress(BeamloopError):
                     await self._read_from(accounts.following.nodes[name], held.batches - wanted, wanted)
         before, self._place = self._place, place

@@ -6,6 +6,8 @@ for good, or whether it knows. A copy in the same rack or machine counts only wh
 What the archive lacks is copied first, newest first, and as fast as it can be: copying never stops for the next
 comparison. What the archive has lately said it holds twice comes after live frames.
 
+While no node has room for pixels, the batches that never have any are still copied: rows, outcomes and the witness.
+
 A pause puts off only the copying. The batches still count as having one copy.
 """
 
@@ -14,12 +16,14 @@ import math
 from contextlib import ExitStack
 
 from beamloop.errors import BeamloopError
+from beamloop.model.records import Kind
 from beamloop.net.calls import Caller, keep_trying
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
 from beamloop.storage.peers import SHUN_S, Peer, Peers
 from beamloop.storage.segment import ids_of
+from beamloop.storage.streams import of_streams, stream_kind
 from beamloop.storage.upkeep.census import Census
 from beamloop.storage.upkeep.chores import Upkeep
 from beamloop.storage.writer import Writer
@@ -108,9 +112,12 @@ class Repair:
         await self._compared.wait()
         with ExitStack() as stack:
             callers: dict[Peer, Caller] = {}
-            while peer := self._taker():
+            while peer := self._taker() or self._taker(of_rows=True):
                 async with self._choosing:
-                    if not (wanted := self._urgent() - self._under_way):
+                    wanted = self._urgent() - self._under_way
+                    if not peer.accepting:
+                        wanted = of_streams(wanted, lambda stream: stream_kind(stream) != Kind.FRAMES)
+                    if not wanted:
                         return
                     with_pixels = wanted & self._log.whole
                     pixels = bool(with_pixels)
@@ -148,9 +155,9 @@ class Repair:
     def _urgent(self) -> BatchSet:
         return (self.alone - self.paused - self._upkeep.archived) & self._log.batches
 
-    def _taker(self) -> Peer | None:
+    def _taker(self, *, of_rows: bool = False) -> Peer | None:
         lately = self._host.now() - SHUN_S
-        takers = (peer for peer in self._peers.keepers() if peer.accepting)
+        takers = (peer for peer in self._peers.keepers() if (peer.takes_rows if of_rows else peer.accepting))
         return min(takers, key=lambda peer: self._failed_at.get(peer, -math.inf) > lately, default=None)
 
     async def _send(self, batches: list[Batch], peer: Peer, caller: Caller) -> None:
