@@ -206,3 +206,23 @@ network to every full disk in turn, for ever. In virtual time, on four machines 
 |---|---|---|---|
 | Full too | 45% uncounted; now 0.14 s | 6,938; now 6,943 | 2,186; now 2,058 |
 | Has room | 2.05 s; now 0.21 s | 7,677; now 8,244 | 2,803; now 2,376 |
+
+## One batch kept every frame from being missing
+
+In the same two runs, `included + missing` ended 9,712 and 3,584 frames short. A node's partners had refused a batch that it had already synced. Such a batch looks like an
+acknowledged one whose other holder is silent, so the ledger waited for it, and repair had no room. Seven nodes ended with such batches in one run, and one in the other.
+Virtual time gave the same stall in four ways: the partners refuse, the writer refuses, a node that owes copies restarts, or a holder dies before the ledger has heard it.
+
+| Option | Why, or why not |
+|---|---|
+| Stop waiting after a while | In the fourth way the batch was acknowledged, and its frames would be called missing |
+| Repair copies it without its pixels | Two reports of a batch mean two copies of its pixels |
+| Repair saves the rows of all that it cannot copy | After a death that is a whole disk's rows, nearly all counted already |
+| The ledger saves the rows of those that it waits for | Chosen, and the only one built. Their frames are counted, with pixels on `one` node |
+
+Repair also copied no rows, outcomes or witness while pixels had no room. Now it does.
+
+## What a second reading must match
+
+With a ring of 1 s and a window of 5 s, a full lane read 3,864 frames too late, and saved such pixels. The sender was at fault, but would not have been harmed before.
+The lane now keeps the first reading's fingerprint. Lanes with memory to spare also held 1,339 pixel functions, each of which may own its pixels. Only a lane that is 80% full now holds any.
