@@ -14,7 +14,6 @@ from beamloop.errors import Corrupt, Unreachable
 from beamloop.model.records import BatchId
 from beamloop.net import wire
 from beamloop.net.calls import Caller, Done, Router
-from beamloop.net.compiled import tls_loop
 from beamloop.net.corruption import corruption_alarms
 from beamloop.net.transport.bulk import open_bulk
 from beamloop.net.transport.channel import Channel, TlsChannel
@@ -64,8 +63,9 @@ def test_more_than_the_queues_hold_comes_through_in_order_and_a_closed_peer_is_n
     run(story)
 
 
-@pytest.mark.parametrize("loop", [None, tls_loop], ids=["plain", "compiled"])
-def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path, monkeypatch, loop):
+@pytest.mark.parametrize("compiled", [False, True], ids=["plain", "compiled"])
+def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path, monkeypatch, compiled):
+    loop = pytest.importorskip("beamloop.net.compiled.tls_loop", exc_type=ImportError) if compiled else None
     monkeypatch.setattr("beamloop.net.compiled.tls", loop)
     make_credentials(tmp_path / "keys")
     keys, data = Credentials(tmp_path / "keys"), memoryview(np.random.default_rng(0).bytes(20_000_001))

@@ -1,13 +1,16 @@
 """Many TLS records in one call, without the GIL. Importing it compiles it, or loads that.
 
 Python's `ssl` moves 16 KiB a call, and must win the GIL back after each. These loops call the same OpenSSL on the same
-connection, which `ssl` has set up and verified.
+connection, which `ssl` has set up and verified. `ssl` keeps its address private, so importing raises `ImportError`
+unless a trial connection is found where it is expected.
 """
 
 import _ssl
 import ctypes
+import socket
 import ssl
 import sys
+import weakref
 from typing import Any
 
 import llvmlite.binding
@@ -15,8 +18,8 @@ import numba
 import numpy as np
 from numba.core.types import ExternalFunction, intc, intp
 
-# In these, an `_ssl._SSLSocket` begins with the object's header, its socket and then OpenSSL's connection.
-if sys.implementation.name != "cpython" or not (3, 11) <= sys.version_info[:2] <= (3, 13):
+# In these, an `_ssl._SSLSocket` begins with the object's header, its socket, OpenSSL's connection and its context.
+if sys.implementation.name != "cpython" or not (3, 11) <= sys.version_info[:2] <= (3, 14):
     raise ImportError("the layout of this Python's TLS sockets is not known")
 _CONNECTION_AT = object.__basicsize__ + ctypes.sizeof(ctypes.c_void_p)
 _WAIT_MS = 1  # For more in mid-packet. The other direction waits meanwhile.
@@ -35,6 +38,24 @@ _clear_errors = ExternalFunction(
     "beamloop_ERR_clear_error", intc()
 )  # It returns nothing, which numba cannot say.
 _poll = ExternalFunction("poll", intc(intp, intp, intc))
+_library.OpenSSL_version.restype = ctypes.c_char_p
+
+
+def _layout_fits() -> bool:
+    """The address is followed only once both of its neighbours are recognised."""
+    context, (near, far) = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), socket.socketpair()
+    with far, context.wrap_socket(near, server_side=True, do_handshake_on_connect=False) as sock:
+        start = id(sock._sslobj) + _CONNECTION_AT - ctypes.sizeof(ctypes.c_void_p)  # type: ignore[attr-defined]
+        before, connection, after = (ctypes.c_void_p * 3).from_address(start)
+        return (
+            before in set(map(id, weakref.getweakrefs(sock)))
+            and after == id(context)
+            and _library.SSL_get_fd(ctypes.c_void_p(connection)) == sock.fileno()
+        )
+
+
+if _library.OpenSSL_version(0).decode() != ssl.OPENSSL_VERSION or not _layout_fits():
+    raise ImportError("this Python's OpenSSL connections cannot be reached")
 
 
 class CompiledTls:
@@ -42,6 +63,9 @@ class CompiledTls:
 
     def __init__(self, sock: ssl.SSLSocket) -> None:
         self._owner, self._descriptor = sock._sslobj, sock.fileno()  # type: ignore[attr-defined]
+        if self._owner is None:
+            raise ConnectionError("The TLS connection has been shut down.")
+        # OpenSSL's connection is freed only with `_owner`.
         self._connection = ctypes.c_void_p.from_address(id(self._owner) + _CONNECTION_AT)
 
     def read(self, into: memoryview) -> int:
