@@ -24,9 +24,9 @@ POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
 POLL_TIMEOUT_S = 1.0
 SHUN_S = 3.0
+COPY_CONNECTIONS = 4
 # For batches that no lane waits for. To send them again would be no quicker, so they are given up far sooner only if
 # the node stops answering.
-COPY_CONNECTIONS = 4
 TRANSFER_TIMEOUT_S = 120.0
 
 
@@ -50,6 +50,7 @@ class Peer:
         self.stopped_at = -math.inf  # When it was last found to take no copies.
         self.copied_at = 0.0  # When it last confirmed a second copy.
         self.settings_generation = 0  # As it said with the last copy that it took.
+        self._generation_at = -math.inf  # When that was heard.
         self.wrong_address = ""  # Set while another node answers there.
         self._transfers: list[Caller] = []
 
@@ -85,8 +86,13 @@ class Peer:
     ) -> None:
         """Returns once this very node has synced these batches."""
         request = (CopyFromArchive if self.node.role == "archive" else CopyBatches)(to=self.node.name)
-        if isinstance(answer := await caller.call(request, Done, *parts, timeout_s=timeout_s), Copied):
-            self.settings_generation = answer.settings_generation
+        began = self._host.now()
+        answer = await caller.call(request, Done, *parts, timeout_s=timeout_s)
+        # Answers on different connections overtake each other, so a lower generation may be old news.
+        if isinstance(answer, Copied) and (
+            answer.settings_generation > self.settings_generation or began >= self._generation_at
+        ):
+            self.settings_generation, self._generation_at = answer.settings_generation, self._host.now()
 
     @contextmanager
     def transfer(self) -> Iterator[Caller]:
