@@ -14,7 +14,7 @@ from beamloop.errors import InputError
 from beamloop.ledger.publishing.published import HEAD_KEY, result_key
 from beamloop.net.real import RealHost
 from beamloop.net.transport.sockets import split_address
-from tests.api.support import Beamline
+from tests.api.support import Beamline, wait_until
 
 
 def results_of(response):
@@ -116,3 +116,14 @@ def test_the_fields_that_a_later_builds_ledger_adds_to_results_are_passed_on(rou
     for result in answer if route == "epochs" else [answer]:
         assert (result["later"], result["remote"]["later"]) == (1, result["version"])
         assert result["edge"]["age_s"] > 0
+
+
+def test_an_epoch_does_not_go_back_to_what_it_was_when_the_list_was_last_asked_for(beamline):
+    def get(route):
+        return httpx.get(f"{beamline.urls[0]}/api/v1/{route}").json()
+
+    listed = get("epochs")[0]["version"]
+    wait_until(lambda: get("epochs/0")["version"] > listed)
+    beamline.shown = {"epoch": 2}
+    wait_until(lambda: get("epochs/current")["epoch"] == 2)
+    assert get("epochs/0")["version"] > listed

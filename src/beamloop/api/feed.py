@@ -94,8 +94,7 @@ class Feed:
         return self._results
 
     async def epoch(self, number: int) -> Result | None:
-        current = await self.current()
-        return current if number == current.epoch else self._results.get(number)
+        return (await self.epochs()).get(number)
 
     def whole(self, result: Result, stored: bytes = b"") -> object:
         """What to encode for viewers: the result, with any fields that a later build has stored in it."""
