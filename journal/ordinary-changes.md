@@ -83,4 +83,17 @@ The benchmark hides this, since it stops looking a second after a call, while a 
 ## Ten moves to trust a knob, not five
 
 With five, dips that hold for about 2 s at two of a knob's moves got 9% of 200 false verdicts. By calculation the worst case is 5.2% with five and 3.2% with ten, if half of
-the moves are real. The 5% outranks the time, so it is ten again. The times were not measured again.
+the moves are real. The 5% outranks the time, so it is ten again. On seed 771203 it costs this:
+
+| | Moves 11 to 50 | Moves 6 to 50 |
+|---|---|---|
+| Twofold in 3 s | 95.6% | 85.0% |
+| Twofold on 38% over 18 s, in 5 s | 86.5% | 76.9% |
+| 1.5 times in the stay; median | 93.1%; 6.7 s | 91.4%; 7.7 s |
+| 1.3 times in the stay | 64.4% | 59.4% |
+
+The benchmark's first look after a wait of 4.5 s is at 5.08 s, where a ledger has one at about 4.75 s. So it understates the second column's share in 5 s.
+The yield's shares equalled the hit rate's in every row, so [its wider upper limit](yield-from-few-hits.md) costs no time here.
+
+Not tried: the weight on ordinary changes is centred on zero, so a third of it lies on changes too small to call. Centred on 0.35 it would, by calculation, give 1.5 to 2.5 times the odds at 1.3 to 1.5 times.
+It would also call small dips sooner, and two jets stand at 5% already.

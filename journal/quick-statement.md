@@ -57,3 +57,12 @@ A direction comes only in a stay's first 5 s, and only in an epoch's own verdict
 | Indexing is starved: under seven crystals were due in its sample | No fall of the yield is stated |
 | The stay before was under 1.2 s | Nothing is stated |
 | The jet varies by over 50% in that time, so it may run empty | No fall is stated |
+
+## Undos after a stay of under 7 s
+
+One drill stated 30 of 30 twofold changes, and others 13 of 29. The first had 8 s from move to move, and the others 7 s, which leaves stays of 6.7 s. After such a stay the rate had to differ from the level before it too.
+In a repeat, all five undos went unstated, and the five other changes took under half a second from their epoch's first result.
+
+No rule can tell an undo from an upset that ends just then. So the 7 s stay for a knob that declares nothing. One that declares its upset now gets the 4.5 s after which a verdict calls any knob's change, or its own wait if that is longer.
+With 1.2 s declared and stays of 5 s, 97.7% of 300 twofold changes are stated within 1 s. With 1.2 s wrongly declared, a halving 4.7 s earlier that returns over 3 or 6 s gave 2 wrong statements in 100 each.
+The price: a wrongly declared upset that holds for 4.5 to 7 s, and ends at the next move, is put down to that move.

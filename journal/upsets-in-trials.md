@@ -49,3 +49,34 @@ After a wait, it must instead not be fading: the stays must show six sevenths of
 
 Between equal settings, with an undeclared one-way upset of 5 to 50%, at most 2% of quick trials named a setting. It was about 5% if the upset was of 10% or less after 50 moves, or halved the yield and wore off over 6 s.
 A jet of 38% over 18 s is too rough to show a knob to be calm.
+
+## Two faults in the onsets
+
+**An upset that builds up.** The onset was only the first half second, but a stay without a move, or a long one, lies later. An upset that sinks by 20% in 1.3 s has about the same
+level then as after 3.2 s, so its knob passed for calm. The onset now has a second part, from 0.5 to 3.2 s, and the larger doubt counts.
+
+| After 50 moves | One part (120 trials; the times as above) | Two parts (300) |
+|---|---|---|
+| Wrong: sinks by 20% in 1.3 s | 44% | 4.7%, and 3.3% on another seed |
+| Wrong: down 20% from 0.5 to 2 s | 12% | 2.0% |
+| A real 20%, median, motions of 0.1 s; 0.5 s | 14.7 s; 23.6 s | 16.1 s; 28.4 s |
+
+The second column also has the larger `FURTHER_FADING` of the next section, which acts only on trials that wait.
+
+**The noisiest account won.** Each look of each indexer gives an account of a move, and ties went to the larger tuple, so to the highest onset. The benchmark has one account a move, and could not show that.
+On real processes (1 kHz, 30% hits, 3% wander, busy cores), 24 calm moves had onsets of +0.14 on average and up to +0.55, and left a doubt of 0.27: not calm. Now the onset with the most outcomes is kept.
+The same run then left 0.07. A trial between equal settings stayed undecided, and one of 30% ended in 12 s.
+
+## A declaration that is too short
+
+The rule could also subtract some standard errors of the fade. These are the same 400 trials a cell, seed 31, with motions of 0.4 or 0.5 s.
+
+| `FURTHER_FADING`; errors | 6; 0 | 8; 0 | 14; 0 | 6; 0.5 | 6; 1 | 6; 1.5 |
+|---|---|---|---|---|---|---|
+| Wrong after 1.2 s: halved, back over 3 s | 18% | 13% | 8.5% | 10% | 4.8% | 1.0% |
+| Down 20%, back over 2 s | 18% | 17% | 15% | 13% | 6.8% | 4.0% |
+| Wrong after 3.2 s: halved, back over 6 s | 6.8% | 5.0% | 1.8% | 2.0% | 0.2% | 0.2% |
+| A real 20% is named, after 1.2 s; 3.2 s | 87%; 75% | 84%; 72% | 80%; 66% | 77%; 65% | 64%; 50% | 48%; 36% |
+
+The only column that holds 5% takes half of the answers from everyone whose declaration is true, so that stays a known issue. But a knob that declares nothing has said nothing false, so the factor is now 10.
+On a fresh seed the three wrong rows are then 7.3%, 13% and 1.7% of 300.
