@@ -5,7 +5,7 @@
 One committer wrote, synced and made parity for both copies, and the event loop sent and received every second copy. A node
 wrote 0.7 to 0.8 GB/s, rows waited behind pixels in each sync, and any hiccup nearly stopped the archive for 2 s. The aim was 4 GB/s on 8 cores.
 
-**It was missed. A node now writes 0.9 GB/s, and what holds it there was not found.** All figures are from AMD EPYC.
+**It was missed. A node writes 0.8 to 1.3 GB/s, and less on a busy host. It is limited by [turns at the GIL](#the-limit-is-turns-at-the-gil).** All figures are from AMD EPYC.
 
 ## What each step costs by itself
 
@@ -66,8 +66,8 @@ its wait was not told from the scheduler's. It favours pixel processes that bloc
 
 ## Choices
 
-**The compiled TLS loop was taken out** (`experiments/tls_loop.py`). It gave the GIL up once a packet and not once in 16 KiB, but it read OpenSSL's
-pointer from a private struct of CPython, and no gain was measured. Nodes use plain `ssl`. The whole node's figures above still had the loop.
+**The compiled TLS loop was taken out**, and later put back (see the last section). It gave the GIL up once a packet and not once in 16 KiB, but it read OpenSSL's
+pointer from a private struct of CPython, and no gain was measured. The whole node's figures above still had the loop.
 
 **Reusing files was taken out** (`experiments/reused_files.py`). The page with each old header was erased and synced, so that a scan found nothing.
 That withstood power losses, but a program that copied the folder, and had a segment open while it was trimmed, got 0 of its 8 batches. A killed node's
@@ -81,4 +81,63 @@ It is used only on ext4, the one file system on which that mix was tested.
 
 **A busy processor looked like a narrow network**, since the partner's loop answers while its reader lags. Copies were then put off and read back from the disk, which
 added work: 119 hits/s against 173 with that turned off, one run each. Now TCP is asked. Under Reno it showed a slow reader in 99% of the
-samples, and a link limited by `tbf` was taken for free in 0 to 12%. BBR paces down to a slow reader, and showed it in only 17 to 32%, so under BBR the mistake still occurs.
+samples, and a link limited by `tbf` was taken for free in 0 to 12%. BBR paces down to a slow reader, and showed it in only 17 to 32%, so under BBR the mistake still occurred.
+
+## The limit is turns at the GIL
+
+A thread gives the GIL up for each system call, checksum and large array operation. If it then finds the GIL taken, it sleeps. On these virtual
+machines a woken thread waits 0.1 to 0.15 ms for a core, although most cores are idle. A preloaded library counted the waits. A node took 4,000 to
+5,000 turns a second, 14 for each hit, with about four threads waiting at any time. Its event loop waited for half of the time.
+
+**The proof:** with that library making waiters spin, the same code saved 740 to 950 hits/s in place of 270 to 330, on 5.3 cores in place of 1.5.
+A machine that wakes threads sooner should therefore do better. None was at hand.
+
+Three more limits stood behind it.
+
+- **Sealing and trimming were serial**, at 0.12 s for a segment of 64 MiB, or 250 hits/s. Above that the disk filled.
+- **TLS took a turn for each 16 KiB**, at both ends.
+- **Under BBR a busy connection counted as a full network**, so nearly half of the second copies were put off and read back.
+
+Eight cores a node, records made beforehand, no archive. Each figure is the range of the single seconds of **one run**, with other work on the machine
+that moved results by about a quarter. From the third row to the seventh, each includes those above it.
+
+| Change | Hits/s | |
+|---|---|---|
+| None | 254 to 388 | The disk held up to 4.2 GiB and rose, where trimming aims at 3 |
+| Eight segments sealed and trimmed at once | 258 to 377 | It stayed at 3.1 to 3.4 |
+| All queued copies in one `sendmsg` | 238 to 314 | No gain by itself |
+| Batches copied and synced together | 279 to 422 (two runs) | They keep their size |
+| No copy of a lane's record | 327 to 424 | |
+| Checksums, parity and reads of tables in one compiled call each | 373 to 573 | |
+| Small sends and reads keep the GIL | 367 to 563 | No clear gain by itself |
+| Only bytes that have waited 0.06 s show a full network: without; with | 342 to 600; 378 to 623 | Copies put off: 40 to 50 a second; none |
+| With the archive, at 375 offered: `ssl`; the compiled TLS loop | 381; 351 | The archive was 5.7 s; 1.1 s behind |
+
+The TLS loop still reads a private pointer, so it is used only on CPython 3.11 to 3.13, and was run only on 3.11.
+
+| Tried and not kept, one run each unless it says otherwise | |
+|---|---|
+| A switch interval of 20 ms; 0.1 ms; 0.02 ms | No gain; about a quarter more before the changes above; no gain. With real lanes afterwards, 0.2 ms gained nothing |
+| Batches of 16 MB | 444 to 515. But each would cross the link in one piece, and be read whole for one frame |
+| Reno; `SCHED_BATCH`; a pool that reuses its warmest thread | Within the noise |
+| With real lanes: time slices of 0.3 ms; 35 ms between batches | 390 to 498; 370 to 504. Runs without either gave 305 to 448 |
+| Four connections for second copies (`experiments/several_copy_connections.patch`) | 162, 117, 254, against 194, 111, 259 with one |
+| A window that aims at 0.3 s in place of 0.15 | 444 against 390 once, but 162, 117, 254 against 194, 147, 258 |
+
+**With real lanes**, on eight cores and without an archive, 375 hits/s were held for 10 s with p99 0.21 s, in one run. Offered 460, it saved 390.
+A hit took 7.2 ms in the lane and 5.1 in the node, so the roofline of eight cores is 650. Two fifths of the node's time went into writing
+and freeing files in memory, and a fifth into TCP.
+
+**Old and new in turn gave far less.** That machine's host was oversubscribed: its cores waited for 8 to 63% as long as they ran, and a lane took 12 to 14 ms a hit.
+The new code still had four connections, as it did in the paragraph above.
+
+| Hits/s on eight cores, 5 s after 4 s of warm-up | Before (6d037b4a) | After (1faba3ba) |
+|---|---|---|
+| Real lanes that wait for answers, no archive | 123, 164, 206 | 194, 147, 258 |
+| Records made beforehand (four of these runs gave no check result) | 93, 219, 219 | 198, 142, 322 |
+| Real lanes, with the archive | | 163, 151, 249, and at most 1.2 s behind |
+| The same, with 375 offered | None ended in 42 s | One did not either; 170; 176 |
+| Twelve cores and three logs, with the archive | | 271, 224, 432, and 6 to 11 s behind |
+
+So these runs show no gain beyond their spread, and 600 is missed. An overloaded lane takes twice the CPU for each saved hit, probably for the fresh memory
+of the records that it holds. Each process has its own GIL, so several logs remain the way to more ([logs-on-a-machine.md](logs-on-a-machine.md)).

@@ -24,7 +24,6 @@ POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
 POLL_TIMEOUT_S = 1.0
 SHUN_S = 3.0
-COPY_CONNECTIONS = 4
 # For batches that no lane waits for. To send them again would be no quicker, so they are given up far sooner only if
 # the node stops answering.
 TRANSFER_TIMEOUT_S = 120.0
@@ -37,8 +36,7 @@ def poll_period_s(n_nodes: int) -> float:
 class Peer:
     def __init__(self, host: Host, node: Node) -> None:
         self.node, self._host = node, host
-        # These carry only second copies that are new. All but the first are dialled only at high rates.
-        self.copies = [Caller(host, node.address, bulk=True) for _ in range(COPY_CONNECTIONS)]
+        self.copies = Caller(host, node.address, bulk=True)  # Carries only second copies that are new.
         self.prompt = Caller(host, node.address)  # Carries what is small and must not wait behind pixels.
         self.rows = Caller(host, node.address)  # Carries only rows that go ahead of their pixels.
         self.holdings: Holdings | None = None  # Its last answer.
@@ -105,7 +103,7 @@ class Peer:
                 self._transfers.remove(caller)
 
     def hang_up(self) -> None:
-        for caller in (*self.copies, self.prompt, self.rows, *self._transfers):
+        for caller in (self.copies, self.prompt, self.rows, *self._transfers):
             caller.close()
 
 
@@ -253,8 +251,7 @@ class Peers:
             if isinstance(error, Refused | OtherNode):  # That is no restart.
                 peer.excused_until = -math.inf
             if peer.reachable:
-                for copies in peer.copies:
-                    copies.close()
+                peer.copies.close()
                 peer.prompt.close()
                 peer.rows.close()
             peer.reachable = False

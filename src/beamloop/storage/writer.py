@@ -24,7 +24,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.commit_times import LATELY_S
 from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
-from beamloop.storage.peers import COPY_CONNECTIONS, TRANSFER_TIMEOUT_S, Peer, Peers
+from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
 from beamloop.storage.protocol import AskPulse, Pulse
 from beamloop.storage.rate_meter import PACE_OVER_S, RateMeter
 from beamloop.storage.signatures import marked, short_signature, signed
@@ -49,9 +49,6 @@ WIDER_FACTOR = (
 )
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
-CONNECTION_BYTES_PER_S = (
-    200e6  # Second copies take turns on a connection for each such rate. One carries about 500e6.
-)
 HASH_IN_PLACE_BYTES = 1 << 20
 
 _Copies = dict[Peer, asyncio.Task[None]]
@@ -83,7 +80,6 @@ class Writer:
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
         self._place = place
-        self._turns = itertools.count()
         self._names = {kind: self._new_names(kind) for kind in Kind}
         self._names_apart: Iterator[BatchId] | None = None
 
@@ -182,12 +178,10 @@ class Writer:
         parts = [part for batch in batches for part in batch.parts()]
         prompt = all(batch.header.urgent for batch in batches)
         rows_only = all(batch.header.kind == Kind.ROWS for batch in batches)
-        connections = 1 + int(self.copied.per_s(self._host.now()) / CONNECTION_BYTES_PER_S)
-        turn = 0 if prompt else next(self._turns) % min(connections, COPY_CONNECTIONS)
         copies: _Copies = {}
 
         def copy_to(partner: Peer) -> None:
-            caller = partner.rows if rows_only else partner.prompt if prompt else partner.copies[turn]
+            caller = partner.rows if rows_only else partner.prompt if prompt else partner.copies
             copies[partner] = asyncio.create_task(self._copy_to(partner, parts, caller, patient))
 
         # These are tried again and again, and would each time cross the network to every full disk in turn.
@@ -261,7 +255,7 @@ class Writer:
             timed = partner.holdings and partner.holdings.sync_s  # Until then, its syncs may be what is slow.
             if timed and pulse.waited_s > SILENCE_S + QUEUED_COMMITS * max(timed, self.sync_s):
                 self._queued_at = now
-        elif partner.copies[0].path_is_free:  # A processor is short. Putting copies off would only add work.
+        elif partner.copies.path_is_free:  # A processor is short. Putting copies off would only add work.
             delay = _Delay.NONE
         else:
             delay, self._late_at = _Delay.NETWORK, now
@@ -310,5 +304,5 @@ class Writer:
             raise
         partner.copied_at = self._host.now()
         self.copied.note(partner.copied_at, sum(map(len, parts)))
-        if caller in partner.copies:
+        if caller is partner.copies:
             self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)
