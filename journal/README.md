@@ -86,7 +86,6 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Tags for pump and probe](tags.md)
 - [One setting, kept for hours](long-epochs.md)
 - [Takeovers in a long shift, and from a ledger that is slow](quick-takeovers.md)
-- [A move every 2 s](many-epochs.md)
 - [A fault matrix that got worse: the standby was still starting](slow-starts.md)
 - [A ledger that comes back with an old or empty disk](ledger-catch-up.md)
 - [The ledger's processor time at 60% hits](ledger-cpu.md)
