@@ -92,6 +92,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [A ledger that ended by itself](ledger-crashes.md)
 - [Ledger failover without a step backwards](ledger-failover.md)
 - [A ledger that keeps every frame, in bounded memory](ledger-memory.md)
+- [A move every 2 s](many-epochs.md)
 
 ## Indexing
 
