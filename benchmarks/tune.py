@@ -44,6 +44,7 @@ class World(NamedTuple):
     ring_drift: float = 0.05
     wander: float = 0.0  # Of the jet, over 0.5 s.
     dropout_gap_s: float = math.inf  # Each lasts 0.5 s.
+    off_s: tuple[float, float] = (0.0, 0.0)  # The jet stops at the first time, and starts at the second.
     knobs: int = 1
     hold: bool = True
 
@@ -71,6 +72,7 @@ def play(world: World, seed: int) -> Outcome:
         return world.floor + (1 - world.floor) * np.exp(-0.5 * widths**world.power)
 
     runs = np.convolve(random.random(size) < SLICE_S / world.dropout_gap_s, np.ones(10))[:size] == 0
+    runs[round(world.off_s[0] / SLICE_S) : round(world.off_s[1] / SLICE_S)] = False
     jet = (
         0.65 * np.minimum(HIT_RATES[seed // 2 % 6] * drift(0.38, 18) * drift(world.wander, 0.5), 0.98) * runs
     )
@@ -128,6 +130,7 @@ CASES = {
         "moves halve the yield": ONCE._replace(upset=-0.69),
         "wide peak": ONCE._replace(width=30, start=25),
         "two knobs": ONCE._replace(knobs=2, start=8, reach=24),
+        "jet off from 3 to 7 s": ONCE._replace(off_s=(3, 7)),
         "no peak": ONCE._replace(floor=1, wander=0.1),
     },
     "others": {
@@ -142,6 +145,7 @@ CASES = {
         "moves take 2 s": WALKS._replace(move_s=2),
         "ring one width off": WALKS._replace(ring_offset=4),
         "ring drifts by 38%": WALKS._replace(ring_drift=0.38),
+        "jet off for 10 s": WALKS._replace(off_s=(30, 40)),
         "rough, drops out": WALKS._replace(wander=0.2, dropout_gap_s=15),
         "two knobs": WALKS._replace(knobs=2, reach=24),
     },

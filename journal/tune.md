@@ -30,11 +30,28 @@ Shares with the ring, for an optimum that is still / walks and jumps / does so t
 
 **Wrong guesses.** A search that left each place after 0.2 s missed weak peaks without a ring: a still jet gave 79%, and 93% once it stayed at promising places. A fit to one flank was sure and wrong,
 so a hold reads both flanks after a search. Doing so after each jump too cost 0.3. Doing it after 5 s, not 0.5, made nine in ten finds take 7.8 s, not 4.6. That last change was made after
-the measuring seeds had missed the aim of 8 s with 9.6, so the manual's 7.4 s is from seeds that had been seen once.
+the measuring seeds had missed the aim of 8 s with 9.6, and gave 7.4 s. After the next section's changes they give 9.0 s, which misses the aim.
+
+## A jet that stops or starts during a search
+
+The fit has no state for a jet that is off, so it takes dark readings for a flank, and becomes narrow, sure and wrong. On real processes a hold sat for 50 s at 17% of the best, with limits of 0.5 µm.
+Of 24 model runs with the ring, at 200 Hz or 1 kHz, these ended under 80% of the best, or found a peak where there was none:
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| A tune: the jet is off for 3 s / starts late / stops for good | 8 / 14 / 13 | Two searches must agree | 0 / 0 / 0 |
+| A tune of a knob that does nothing, and the jet is off for 2 s | 21 | The same | 0 |
+| A hold, about 50 s after its jet was off for 4 to 17 s | 19 | Later, read any flank that was not read near the peak | 8 |
+| | | Also change to a fit of the readings since the search | 0, but one weak jet fell from 89% to 69% |
+| | | Change only if that fit disagrees | 1 |
+| | | Read both flanks again first, always (kept) | 0 |
+
+A tune without `--hold` now takes twice as long: 10/12 s with the ring, and 27/44 s without. A hold loses about 0.3 points over 600 s. A state for "off" in the filter might cost nothing, and was not tried.
+A search without a ring that began on the peak stayed near it, and reported none in 2 of 24 runs. It now goes far from a place that is promising but not sure.
 
 ## Other cases
 
-These are from just before that last change. Times are median / nine in ten. Without `--hold`, from three widths away, 48 runs:
+These are from before the last change under "Wrong guesses", and those of the section above. Times are median / nine in ten. Without `--hold`, from three widths away, 48 runs:
 
 | Case | With the ring | Without |
 |---|---|---|
@@ -67,5 +84,5 @@ Holding an optimum that walks and jumps, 12 runs. At 500 Hz without a ring, the 
 
 ## On real processes
 
-`scenarios/hold-the-jet.toml` ran once, before that last change, on an AMD EPYC whose 32 cores had a load of 45 to 50. The hold went on through the deaths of its API process and of the agent, and passed its checks.
+`scenarios/hold-the-jet.toml` ran once, before the same changes, on an AMD EPYC whose 32 cores had a load of 45 to 50. The hold went on through the deaths of its API process and of the agent, and passed its checks.
 It kept 87.8% over 240 s, the search from three widths away included. The drill failed its freshness check, with 93% against 99%. Its first 60 s, with the faults moved forward, passed every check earlier on four cores of their own.

@@ -108,7 +108,19 @@ def test_without_a_jet_in_its_range_it_goes_back_and_says_so(bench, hold, has_je
         bench.ledger.at_um, bench.ledger.has_jet = 150, has_jet
         await bench.begin(hold=hold)
         assert await bench.ended(100) == ("no_peak", "old")
-        assert bench.trial.report[0] == "No jet found with jet_um within -30 to 30; back at jet_um=0"
+        assert bench.trial.report[0] == "No peak found with jet_um within -30 to 30; back at jet_um=0"
+        assert "found no jet" in bench.trial.reason
+
+    bench.run(story)
+
+
+def test_a_jet_that_stops_for_good_leaves_no_best_value_in_the_report(bench):
+    async def story():
+        await bench.begin()
+        await bench.until(lambda: bench.trial and bench.trial.tuning.curves, 30)
+        bench.ledger.has_jet = False
+        assert await bench.ended(120) == ("no_peak", "old")
+        assert "best" not in " ".join(bench.trial.report)
 
     bench.run(story)
 

@@ -10,7 +10,7 @@ from beamloop.model.records import PEAK, ROW, Kind, Records
 from beamloop.model.trials import Stay
 from beamloop.verdicts.tune.readings import crystals_of, index_rate
 from beamloop.verdicts.tune.scan import Visit, best_of
-from benchmarks.tune import ONCE, WALKS, play
+from benchmarks.tune import FAR, ONCE, WALKS, play
 
 
 @pytest.mark.parametrize(
@@ -30,6 +30,15 @@ def test_it_ends_near_the_crystals_peak(world):
 
 def test_a_drifting_jet_is_not_taken_for_a_peak():
     assert all(math.isnan(play(ONCE._replace(floor=1, wander=0.1), seed).last_share) for seed in (4, 7, 9))
+
+
+@pytest.mark.parametrize("world", [ONCE._replace(off_s=(0, 8)), FAR._replace(off_s=(10, 20), seconds=70)])
+def test_a_jet_that_starts_during_a_search_does_not_leave_it_on_a_flank(world):
+    assert all(play(world, seed).last_share > 0.8 for seed in (4, 7, 9))
+
+
+def test_a_jet_that_stops_for_a_moment_is_not_taken_for_a_peak():
+    assert all(math.isnan(play(ONCE._replace(floor=1, off_s=(3, 5)), seed).last_share) for seed in (4, 7, 9))
 
 
 def test_a_hold_follows_a_walk():

@@ -70,7 +70,8 @@ class Tuner:
                 await self._move(ranges.setting(place))
         await runner.check()
         if tracker.home is None:
-            raise Ended("no_peak", "It found no jet: no setting that it tried surely gave more than another.")
+            self._note(curves={}, uses_ring=False)
+            raise Ended("no_peak", "It found no jet, or else the whole range gives about the same.")
         runner.trial = replace(runner.trial, new={**self._tuning.best})
         raise Ended("found", "It has found the best setting.")
 

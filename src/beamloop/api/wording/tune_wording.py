@@ -11,14 +11,15 @@ def tune_headline(trial: Trial, tuning: Tuning) -> Headline:
     request, knobs = trial.request, " and ".join(trial.request.tune)
     ranges = " and ".join(f"{knob_value(low)} to {knob_value(high)}" for low, high in request.tune.values())
     if trial.state == "running":
-        verb = "Holding" if request.hold and tuning.best else "Tuning"
+        holds = request.hold and bool(tuning.best)
+        verb = "Holding" if holds else "Tuning"
         lost = {"searching": "; the jet is lost, and is searched for", "waiting": "; no jet was found"}
-        detail = f"within {ranges}{lost.get(tuning.phase, '') * bool(tuning.best)}"
+        detail = f"within {ranges}{lost.get(tuning.phase, '') * holds}"
         return Headline("moving", f"{verb} {knobs}", detail, of_trial=True)
     left = setting_text({knob: it for knob, it in trial.setting.items() if knob in request.tune})
     if trial.new and trial.kept == "new":
         return Headline("undecided", f"Tuned to {left}", f"within {ranges}", of_trial=True)
-    title = f"No jet found with {knobs}" if trial.ending == "no_peak" else f"Tuning {knobs} has ended"
+    title = f"No peak found with {knobs}" if trial.ending == "no_peak" else f"Tuning {knobs} has ended"
     where = f"; {'back' if trial.kept == 'old' else 'left'} at {left}" * bool(left)
     return Headline("undecided", title, f"within {ranges}{where}", of_trial=True)
 
@@ -28,7 +29,7 @@ def tune_mark(trial: Trial) -> str:
     knobs = trial.request.tune
     values = "/".join(knob_value(trial.setting.get(knob, "?")) for knob in knobs)
     words = (
-        "found no jet; kept"
+        "found no peak; kept"
         if trial.ending == "no_peak"
         else "tuned to"
         if trial.kept == "new"
@@ -41,7 +42,7 @@ def tune_report(trial: Trial, tuning: Tuning, since_left: bool) -> tuple[str, ..
     words = tune_headline(trial, tuning)
     lines = [f"{words.title} {words.detail}"]
     for knob, curve in tuning.curves.items():
-        best = tuning.best.get(knob, curve.best.value)
+        best = float(trial.new.get(knob, curve.best.value))
         low, high = min(curve.best.low, best), max(curve.best.high, best)
         lines.append(
             f"The best {knob} is about {knob_value(best)}, likely {knob_value(low)} to {knob_value(high)}. "

@@ -2,6 +2,9 @@
 
 It searches until one place surely gives more than another, and then refines: it reads both flanks of the peak until
 the best place is sure. A hold instead moves whenever the yield that it expects to have lost would have paid for that.
+
+A jet that stops or starts during a search looks like a flank, and leaves the fit sure and wrong. So no search is
+trusted alone: a tune ends only when two agree, and a hold checks it against a fit of later readings.
 """
 
 import math
@@ -17,6 +20,8 @@ LEAST_EXPOSURE = 400  # In frames. Fewer might show no crystal even at the peak.
 GUESSES = 6  # After so many moves of a search, most go to the widest gap.
 ENOUGH_CRYSTALS, LONGEST_LOOK_S = 25.0, 2.0  # A stay on a peak's flank ends at the first of these.
 SURE_SHARE, MOST_SURVEYS = 0.99, 6  # Refining ends at the first of these.
+AGREED_SHARE = 0.9  # Two fits agree if the later one expects this much at the earlier one's best place.
+RECHECK_AFTER_S = 10.0  # Of readings since a search. Then a hold reads both flanks again.
 PATIENCE = 1.4  # A hold moves once it expects to have lost as much as so many moves cost.
 LEAST_STEP, LEAST_STEP_WITH_RING = 0.5, 0.13  # In widths. A shorter move would show nothing.
 FLANK = 0.7  # In widths.
@@ -51,11 +56,14 @@ class Tracker:
         self._dim_s = 0.0  # For how long the readings have been far below what was expected.
         self._dim_rate = 0.0  # That of the last such reading.
         self._usual = 0.0  # The yield just before the jet was lost.
+        self._answers: list[Floats] = []  # The best places by its earlier searches, if it is no hold.
         self._search()
 
     def _search(self) -> None:
         self.phase: TunePhase = "searching"
         self.peak = Peak(self._place, self._moves_ring, self._random, self._upset_s, self._widths)
+        self._refit: Peak | None = None  # Of a hold's readings since this search, until the recheck.
+        self._held_s = 0.0  # The length of those readings.
         self._visited, self._route = list[Floats](), list[Floats]()
         self._surveys, self._hasty_moves, self._share = 0, 0, 0.0
 
@@ -85,8 +93,7 @@ class Tracker:
         elif self._is_search_due(reading):
             self._search()
         self._dim_s = 0.0
-        self.peak.pass_time(min(passed_s, SEARCH_AGAIN_S), may_jump=self.phase == "holding")
-        self.peak.take(reading)
+        self._fit(reading, passed_s)
         self._share = float(self.peak.shares(place[None])[0])
         self._read_s += reading.seconds
         self._crystals += reading.crystals.events
@@ -95,11 +102,27 @@ class Tracker:
         if self.phase == "searching" and self._share > 0.75 and self.peak.chance_of_a_rise > 0.995:
             self.phase = "holding" if self._hold else "refining"
             self.peak.rule_out_flat()
+            if self._hold:
+                self._refit = Peak(place, self._moves_ring, self._random, self._upset_s)
+                self._refit.rule_out_flat()
             self.home = self.peak.best()[:, 1]
         elif self.phase == "refining" or (self.phase == "holding" and self._share > 0.9):
             self.home, self._widths = self.peak.best()[:, 1], self.peak.widths
             if self._hold and self._read_s > 2:
                 self.peak.size = FEW
+
+    def _fit(self, reading: Reading, passed_s: float) -> None:
+        for peak in filter(None, (self.peak, self._refit)):
+            peak.pass_time(min(passed_s, SEARCH_AGAIN_S), may_jump=self.phase == "holding")
+            peak.take(reading)
+        if refit := self._refit:
+            if self._held_s <= RECHECK_AFTER_S < self._held_s + reading.seconds:
+                self._visited = [self._place]
+            elif self._held_s > RECHECK_AFTER_S and not self._visited:  # Both flanks have been read again.
+                self._refit = None
+                if refit.shares(self.peak.best()[None, :, 1])[0] < AGREED_SHARE:
+                    self.peak, self._visited = refit, [self._place]
+            self._held_s += reading.seconds
 
     def next_place(self, move_s: float) -> Floats | None:
         """Where to go now, or None to stay. A move loses `move_s` of beam. Ask only if the move can be made."""
@@ -129,10 +152,11 @@ class Tracker:
         self._visited.append(self._place)
         moves = len(self._visited) - 1
         if moves >= SEARCH_MOVES * len(self._place):
-            self.phase, self.has_ended = "waiting", self.home is None or not self._hold
+            self.home = self.home if self._hold else None
+            self.phase, self.has_ended = "waiting", self.home is None
             self.peak.size, self._usual = FEW, max(self._usual, 4 * self.peak.expected(YIELD))
             return self.home
-        if moves < GUESSES or moves % 4 == 0 or self.peak.chance_of_a_rise > 0.7:
+        if moves < GUESSES or moves % 4 == 0 or (self.peak.chance_of_a_rise > 0.7 and not is_promising):
             return self._step_to(self.peak.most_promising())
         places = self._random.uniform(-0.02, 1.02, (300, len(self._place))).clip(0, 1)
         gaps = np.linalg.norm(places[:, None] - np.array(self._visited), axis=2).min(axis=1)
@@ -144,13 +168,20 @@ class Tracker:
         if not self._route:
             best = self.peak.best()[:, 1]
             if self._surveys >= (1 if self.peak.shares(best[None])[0] > SURE_SHARE else MOST_SURVEYS):
-                self.home, self.has_ended = best, True
-                return best
+                return self._conclude(best)
             self._surveys += 1
             for step in np.diag(self.peak.widths):
                 flanks = [(best + side * 1.2 * step).clip(0, 1) for side in (-1, 1)]
                 self._route += sorted(flanks, key=lambda it: -float(np.abs(it - self._place).sum()))
         return self._route.pop(0)
+
+    def _conclude(self, best: Floats) -> Floats:
+        self.has_ended = any(self.peak.shares(it[None])[0] > AGREED_SHARE for it in self._answers)
+        self.home = best
+        if not self.has_ended:
+            self._answers.append(best)
+            self._search()
+        return best
 
     def _step_to(self, place: Floats) -> Floats:
         least = LEAST_STEP_WITH_RING if self.peak.uses_ring else LEAST_STEP
@@ -159,13 +190,13 @@ class Tracker:
         return np.asarray((self._place + step * max(least / max(length, 1e-9), 1)).clip(0, 1))
 
     def _unread_flank(self) -> Floats | None:
-        """A fit to one flank alone may be sure and wrong. So both are read once after each search."""
-        best = self.peak.best()[:, 1]
+        """A fit to one flank alone may be sure and wrong. So both are read, and at the recheck near the peak."""
+        best, far = self.peak.best()[:, 1], 3 if self._held_s > RECHECK_AFTER_S else math.inf
         for axis, step in enumerate(np.diag(self.peak.widths)):
             for side in -1, 1:
                 flank = np.asarray((best + side * FLANK * step).clip(0, 1))
-                reach = max(side * (it - best)[axis] for it in self._visited)
-                if (way := side * (flank - best)[axis]) > LEAST_STEP * step[axis] and reach < way / 2:
+                way, reaches = side * (flank - best)[axis], side * (np.array(self._visited) - best)[:, axis]
+                if way > LEAST_STEP * step[axis] and not any(way / 2 <= it <= far * way for it in reaches):
                     self._visited.append(flank)
                     return flank
         self._visited = []
