@@ -28,7 +28,7 @@ from beamloop.science.reduction.photons import Array, Conversion, Raw, for_frame
 from beamloop.science.reduction.quantised_calibration import Rough
 
 _START = struct.Struct("<BxxxI")  # Of either format: its number, and the pixels.
-_PACK_BYTES = 512 << 10
+_PACK_BYTES = 8 << 20  # Coded in one call, since each call ends in a wait for the GIL.
 _BAND_PIXELS = 1 << 16  # They stay in the cache from calibration to coding.
 _LEAST_PIXELS_FOR_TILES = 1 << 18  # With fewer, they save a few hundredths at most, and take twice the time.
 # Format 1 is tried too if format 2 takes this many times the least that it could. So it is for frames that are nearly
@@ -40,7 +40,7 @@ class _Workspace(NamedTuple):
     band: Band
     band_rows: int
     encoder: Encoder
-    data: Array  # Room for the worst frame, after others that still fit the cache. Unused pages cost nothing.
+    data: Array  # Room for the worst frame, after `_PACK_BYTES` of others. Unused pages cost nothing.
 
 
 class Compressor:
@@ -81,7 +81,7 @@ class Compressor:
     ) -> tuple[list[bytes], list[int]]:
         """In one format, with the places of those for which format 1 should be tried.
 
-        Small frames are coded, and then compressed, in one call each: every call costs a wait for the GIL.
+        Several frames are coded, and then compressed, in one call each: every call costs a wait for the GIL.
         """
         blobs, doubted, work = list[bytes](), list[int](), self._work
         data, layout = work.data.data, np.empty((len(numbers), 7), np.int64)

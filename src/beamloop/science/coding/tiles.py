@@ -83,6 +83,9 @@ from beamloop.science.reduction.photons import Array
 VERSION = 2
 HEADER = struct.Struct("<BHxIIIIII")
 CHECKSUM_BYTES = 8
+_HASHED_BYTES = (
+    32 << 10
+)  # At once. For more, xxhash gives up the GIL, and the wait for it costs more than the hash.
 NOT_SMALL = 255
 STATES = 256  # With 128 the processor waits for their results. Each takes three bytes.
 
@@ -260,7 +263,8 @@ def blob(shape: tuple[int, int], n_states: int, sizes: list[int], listed: bytes,
     """From what `finish` left, with the list compressed."""
     head = HEADER.pack(VERSION, n_states, shape[0] * shape[1], shape[1], *sizes, len(listed)) + listed
     checksum = xxhash.xxh3_64(head)
-    checksum.update(words)
+    for at in range(0, len(words), _HASHED_BYTES):
+        checksum.update(words[at : at + _HASHED_BYTES])
     return b"".join((head, words, checksum.intdigest().to_bytes(CHECKSUM_BYTES, "little")))
 
 

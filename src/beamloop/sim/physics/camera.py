@@ -125,7 +125,7 @@ class Camera:
         """Rows as `Crystals.expose` takes them, grouped by what it needs to be the same."""
         groups: dict[_Form, list[list[int]]] = {}
         if len(places := np.flatnonzero(frames["crystals"])):
-            hits, chance = frames.take(places), self.truth.chance
+            hits, chance = frames[places], self.truth.chance
             seeds = chance.seeds("crystal", hits["crystal"]), chance.seeds("photons", hits["tick"])
             columns = hits["phase"], hits["second_cell"], places, *seeds, hits["crystals"], hits["indexable"]
             for phase, second_cell, *row in np.array([*columns, hits["tag"]]).T.tolist():
