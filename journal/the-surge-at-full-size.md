@@ -60,3 +60,22 @@ That is 2,300 times a second at the rate reached, where such a machine manages a
 
 1. With that room kept, and the edge nodes' new path for pixels, is the surge fresh on the same cluster?
 2. Is anything that was acknowledged lost when the power really goes? One machine can only emulate that. Four edge machines answer it, with 30 losses under load.
+
+## With room for rows
+
+These machines were Zen 5, so the gain is not the code's alone. Their hosts took up to half of some machines' processor time. One run each, at 7df32cf8:
+
+| | Counted | Fresh | Capture to viewer, p99 | Verdicts, s |
+|---|---|---|---|---|
+| The surge | About 66% of the live lanes' frames at 60% hits, 96% at 30%, and all at 2% | 96.1% | 0.94 s | 1.8, 2.3, 1.6 |
+| 35 kHz at 2% hits, and 1% from 30 s | 98.1%, all saved twice. Thirteen machines saved all, at 18.4 GB/s each | 100% | 0.33 s | 2.4 |
+
+No promise was breached. With full disks, results were 0.3 s old again. They were stale only while the lanes were behind, above all in the surge's first 5 s.
+
+**The first diagnosis was only part of it.** Machines that lost nothing to their hosts counted 85 to 95% at 60% hits, and still had 2.5 cores idle.
+Three more guesses, on four to eight machines each, showed no gain beside what the hosts took: blocks of 4 frames in place of 16, a lane that holds 0.6 GB in
+place of 4, and 14 threads in place of 7. With 14, the lane used no more processor time than before.
+
+A profile that included waiting threads had a fifth of its samples at three steps that do almost no work, but give up the GIL. So the GIL does matter there, and the
+count above was wrong too: it was taken without the mask, so that every frame was a hit. The coder now codes up to 8 MB in one call, and hashes without giving the GIL up.
+That leaves 1.9 waits a frame of about 4.2. Of those, 1.3 are the simulator's.
