@@ -113,7 +113,8 @@ that moved results by about a quarter. From the third row to the seventh, each i
 | Only bytes that have waited 0.06 s show a full network: without; with | 342 to 600; 378 to 623 | Copies put off: 40 to 50 a second; none |
 | With the archive, at 375 offered: `ssl`; the compiled TLS loop | 381; 351 | The archive was 5.7 s; 1.1 s behind |
 
-The TLS loop still reads a private pointer, so it is used only on CPython 3.11 to 3.13, and was run only on 3.11.
+The TLS loop still reads a private pointer, so it is used only on CPython 3.11 to 3.14, and only if a trial connection is found in the expected place.
+At first it crashed 3.13.16 on a socket that had dropped its TLS state. It has since run on all four, with peers that were killed, paused and cut in mid-packet.
 
 | Tried and not kept, one run each unless it says otherwise | |
 |---|---|
