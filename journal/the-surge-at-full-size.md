@@ -79,3 +79,11 @@ place of 4, and 14 threads in place of 7. With 14, the lane used no more process
 A profile that included waiting threads had a fifth of its samples at three steps that do almost no work, but give up the GIL. So the GIL does matter there, and the
 count above was wrong too: it was taken without the mask, so that every frame was a hit. The coder now codes up to 8 MB in one call, and hashes without giving the GIL up.
 That leaves 1.9 waits a frame of about 4.2. Of those, 1.3 are the simulator's.
+
+## Power losses
+
+Four Zen 5 edge machines took 400 frames/s of 2048 x 2048 at 8% hits for 470 s, with the archive pulling and the disks being trimmed. One at a time lost its power,
+31 times in all, and was started again 2 s later. Every check passed: all 146,867 acknowledged frames had two copies, results were always fresh, and capture to viewer was 0.38 s at p99.
+That is a light load, of 8 hits a second a machine, and those machines keep O_DIRECT writes. So it does not test torn writes, or the grouped saves of high rates.
+
+The same four machines can say whether fewer waits for the GIL help in the surge, since the waits were seen there.
