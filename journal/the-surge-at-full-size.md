@@ -87,3 +87,16 @@ Four Zen 5 edge machines took 400 frames/s of 2048 x 2048 at 8% hits for 470 s, 
 That is a light load, of 8 hits a second a machine, and those machines keep O_DIRECT writes. So it does not test torn writes, or the grouped saves of high rates.
 
 The same four machines can say whether fewer waits for the GIL help in the surge, since the waits were seen there.
+
+## Fewer waits for the GIL
+
+Each of the four took 625 frames/s at 60% hits for 14 s. Two ran the change and two did not, and they swapped after each of four runs. The share counted:
+
+| Machine | Before | With the change alone |
+|---|---|---|
+| 1 | 0.85, 0.79 | 0.81, 0.78 |
+| 2 | 0.73, 0.63 | 0.82, 0.82 |
+| 3 | 0.76, 0.73 | 0.94, 0.91 |
+| 4 | 0.65, 0.67 | 0.89, 0.83 |
+
+That is 318 hits a second against 272, where the surge needs 375. Still to try: the simulator's own two waits for each hit, and two lane processes on a machine.
