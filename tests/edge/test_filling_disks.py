@@ -55,7 +55,7 @@ def test_owed_copies_do_not_keep_crossing_to_full_disks(monkeypatch):
     take, sent_at = Peer.take, []
 
     async def noted(peer, caller, *rest):
-        if peer.node.role == "edge" and caller in peer.copies:
+        if peer.node.role == "edge" and caller is peer.copies:
             sent_at.append(asyncio.get_running_loop().time())
         await take(peer, caller, *rest)
 
