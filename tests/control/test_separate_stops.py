@@ -73,7 +73,8 @@ def test_a_stop_of_one_move_never_narrows_a_stop_of_everything(bench, onlys):
         before = await move_beside_a_turn_by_hand(bench, jet_um=100.0)
         bench.world.partition(["agent0", "agent1"], ["instrument"])
         for name, only in zip(("first", "second"), onlys, strict=True):
-            await bench.send(id=name, stop=True, only=only)
+            assert (await bench.send(id=name, stop=True, only=only)).code != "wrong_epoch"
+            await bench.until(lambda: bench.map.current.cause != "move")  # The first stop opens an epoch.
         bench.world.heal()
         setting = (await bench.settled(before)).setting
         assert setting["jet_um"] < 90 and setting["dilution"] < 29
@@ -93,6 +94,7 @@ def test_a_stop_that_names_a_stop_of_one_move_does_not_widen_it(bench):
         before = await move_beside_a_turn_by_hand(bench, jet_um=100.0)
         bench.world.partition(["agent0", "agent1"], ["instrument"])
         await bench.send(id="first", stop=True, only="move")
+        await bench.until(lambda: bench.map.current.cause == "first")
         assert (await bench.send(stop=True, only="first")).code == "nothing_moves"
         bench.world.heal()
         assert (await bench.settled(before)).setting["dilution"] == 30
