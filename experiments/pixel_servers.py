@@ -1,4 +1,4 @@
-"""Blocking pixel processes beside one node, under the load of `benchmarks.pixel_path`.
+"""Blocking pixel processes beside one node, under the load of `benchmarks.storage.pixel_path`.
 
     python -m experiments.pixel_servers --data /dev/shm --cores 8
 
@@ -39,7 +39,7 @@ from beamloop.science.reducer import reducer_for
 from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.batch import HEADER_BYTES, Batch, Header
 from beamloop.storage.segments import parity
-from benchmarks.pixel_path import (
+from benchmarks.storage.pixel_path import (
     BLOCK_FRAMES,
     POOL_FRAMES,
     Beforehand,

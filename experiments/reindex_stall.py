@@ -15,7 +15,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
 from beamloop.model.records import BatchId
 from beamloop.science.geometry import tiled_geometry
-from benchmarks.ledger_rig import CELL, Truth
+from benchmarks.ledger.ledger_rig import CELL, Truth
 
 # The work of this step goes with the number of slices, so a low frame rate will do.
 RATE_HZ, EPOCHS, STEADY_S, TRANSITION_S = 100, 1400, 60, 1

@@ -31,7 +31,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO
 from beamloop.net.access import host_in
 from beamloop.science.reducer import reducer_for
-from benchmarks.whole_machine import frame_pool, write_full_size_site
+from benchmarks.system.whole_machine import frame_pool, write_full_size_site
 
 DESIGNS = ("sockets", "ring", "copied-ring", "lane")
 BLOCK_FRAMES, WARM_UP_S = 4, 2.0

@@ -7,7 +7,7 @@ import numpy as np
 from beamloop.verdicts.trial import alternation
 from beamloop.verdicts.trial.alternation import RESOLUTION_RISK, YIELD_RISK, Alternation, Turn
 from beamloop.verdicts.trial.randomisation import LOG_RATIOS, RatioTest
-from benchmarks.trials import main
+from benchmarks.verdicts.trials import main
 
 GAINS = np.array([0.1, 0.25, 0.5, 0.9])  # The weight of the newest stay in each rival forecast.
 

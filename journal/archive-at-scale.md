@@ -6,7 +6,7 @@ In `scenarios/large-cluster.toml` on real machines (64 edge nodes, 16 archive no
 It stayed there for 150 s after the last frame, with the network idle, and the drill never drained. An earlier run, on hosts about 1.6 times
 as fast, had passed at 0.5 of a core. Only the processor logs were kept.
 
-`benchmarks/archive_scale.py` shows the same in virtual time, by holding each archive node up for a multiple of the processor time that it takes.
+`benchmarks/storage/archive_scale.py` shows the same in virtual time, by holding each archive node up for a multiple of the processor time that it takes.
 No change between the two runs is needed to explain it, though the older commit was not put through the benchmark.
 
 ## The cause
@@ -55,7 +55,7 @@ Each poll still carries whole sets, so encoding and comparing them grows with th
 Of the 16,000 objects that a full collection walked, 11,000 were batch sets and lists, mostly the bounds in the groups of loaded volumes. A `BatchSet` can be
 in no cycle, so the collector now ignores it. A group's bounds stay tuples until one of its streams changes. About 8,000 objects are left.
 
-`benchmarks/storage_upkeep.py --terabytes 10 --role edge --seconds 15`, in turn, at a load of 60 to 80:
+`benchmarks/storage/storage_upkeep.py --terabytes 10 --role edge --seconds 15`, in turn, at a load of 60 to 80:
 
 | | Longest collection, ms | Longest turn of the loop, ms | The same without waits for a core |
 |---|---|---|---|

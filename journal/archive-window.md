@@ -32,12 +32,12 @@ expected to cure that alone, and did not. What is already on its way cannot be c
 near three times the aim. 10 ms is a little better here, but leaves less room for the delays of busy processes, which
 would be taken for a queue.
 
-On real processes and the emulated link (`benchmarks/archive_link.py`), the first run gave a p99 of 79 ms with the
+On real processes and the emulated link (`benchmarks/storage/archive_link.py`), the first run gave a p99 of 79 ms with the
 link 100% used.
 
 ## A link that was not full before it slowed
 
-Every trial above began with a full link. Real peak lists (`benchmarks/brown_out.py --hit-prob 0.3 --mbit-s 819`) then had a p99 of 117, 185,
+Every trial above began with a full link. Real peak lists (`benchmarks/faults/brown_out.py --hit-prob 0.3 --mbit-s 819`) then had a p99 of 117, 185,
 215 and 256 ms. On a link with room no queue ever shows, and every burst of batches fills the window for a moment, so it grew without
 bound. When the link slowed, all of it went into the queue.
 
@@ -82,7 +82,7 @@ batches, and needs no second way to read.
 
 Moved from the manual, as it stood before release 0.5.0.
 
-`python -m benchmarks.brown_out` times every peak list while the link, 40 ms long and full of pixels, runs at a third for
+`python -m benchmarks.faults.brown_out` times every peak list while the link, 40 ms long and full of pixels, runs at a third for
 20 s. Three runs each, on 22 Zen 5 cores or, for the last, on 16 of a busy machine, with every epoch ending `final`:
 
 | Options | To the broker and back, p99 of each run (target 150 ms) | Link used (85%) | Slots busy while hits were shed (90%) |

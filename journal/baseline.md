@@ -13,11 +13,11 @@ The tag `baseline` is commit `a76a2b8`, the first at which the whole system ran 
 
 One virtual machine with 32 AMD EPYC cores ran the simulator, every node and 50 viewers, and nothing else. The nodes' disks
 were in memory, so these figures say nothing about disks. The store was SQLite. The two commits took turns, three times, and
-each pair shared a fresh seed. `benchmarks/pipeline.py` is the same file at both, and each commit's own checker judged its drills.
+each pair shared a fresh seed. `benchmarks/system/pipeline.py` is the same file at both, and each commit's own checker judged its drills.
 
 ```
-python -m benchmarks.pipeline verdict --changes 6 --data /dev/shm --seed SEED
-python -m benchmarks.pipeline rate --side SIDE --edges 8 --rates RATE --seconds 10 --data /dev/shm --seed SEED
+python -m benchmarks.system.pipeline verdict --changes 6 --data /dev/shm --seed SEED
+python -m benchmarks.system.pipeline rate --side SIDE --edges 8 --rates RATE --seconds 10 --data /dev/shm --seed SEED
 ```
 
 The machine's host had other tenants. In one turn of three drills, its cores waited for the host between 6 and 80 s in all, out of

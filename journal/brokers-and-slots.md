@@ -51,7 +51,7 @@ cores make up the throughput; the delay stays.
 
 ## A broker's load
 
-`python -m benchmarks.broker_load`: 1,000 workers on 8 brokers, 21,000 hits a second, one run of 6 s each. The workers and
+`python -m benchmarks.centre.broker_load`: 1,000 workers on 8 brokers, 21,000 hits a second, one run of 6 s each. The workers and
 sockets are real; the indexer sleeps.
 
 | Workers | The busiest broker, in cores |

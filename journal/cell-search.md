@@ -9,7 +9,7 @@ One still says little about lengths along the beam, and 40 peaks fit many wrong 
 already weighs evidence and costs about a millisecond, tests each guess on other frames. The vector search is the indexer's own ring scan over a ball in place of a shell.
 We did not build a search over all frames at once, such as fitting a cell to the virtual powder pattern: protein rings overlap too soon.
 
-| Step | Result on `benchmarks.cell_search` |
+| Step | Result on `benchmarks.science.cell_search` |
 |---|---|
 | First version: 80 peaks in every shell, and the smallest of the cells that explain about the most peaks | Right for all three real sets and 36 of 36 single forms, in 18 to 31 s of CPU |
 | Far shells take only the innermost 24 to 50 peaks; short vectors are preferred; evidence falls with the volume | 7 to 15 s |

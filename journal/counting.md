@@ -78,7 +78,7 @@ tells how it became one.
 
 ## Measured
 
-`python benchmarks/ledger_load.py`, first version, from a frame's capture to its committed result:
+`python -m benchmarks.ledger.ledger_load`, first version, from a frame's capture to its committed result:
 
 | Edge nodes | Rate | Hits | p50 | p99 | Ledger CPU |
 |---|---|---|---|---|---|

@@ -112,7 +112,7 @@ of 8-bit noise have far more sequences, and take 3 to 5 ms.
 
 ## Throughput
 
-`python -m benchmarks.dectris_gateway`, with such frames (1.1 MB each) and four edge nodes: 634, 609 and 720 frames a second,
+`python -m benchmarks.edge.dectris_gateway`, with such frames (1.1 MB each) and four edge nodes: 634, 609 and 720 frames a second,
 0.7 to 0.8 GB/s, with the gateway at 1.1 cores. On a heavily loaded machine it was 390 to 450. Its main thread was the limit,
 mostly in the CBOR decoder's copy of each chunk. We first judged that cutting the chunk out by hand would save little (0.57 ms against
 0.70), but that left ZeroMQ's own copy in. Without either, on a quiet machine with slower cores and six edge nodes, timed alternately:
@@ -160,7 +160,7 @@ a block holds eight large frames. The earlier trial of this had run short of CPU
 | Keep the planes that are not zero | The flags in a real detector's gaps fill every plane of every block. Not built |
 | **Keep the planes up to the one that all higher ones repeat, and unshuffle a row at a time** | Chosen. Real frames keep 4 to 7 planes, whether they have 16 or 32 bits. Records are the same, byte for byte |
 
-`python -m benchmarks.dectris_frames` on Zen 3, in frames a second, with only that switched:
+`python -m benchmarks.edge.dectris_frames` on Zen 3, in frames a second, with only that switched:
 
 | | Expanded whole | Planes |
 |---|---|---|

@@ -11,7 +11,7 @@ Counting the right hits of those frames would have thinned out errors elsewhere.
 
 ## Time
 
-`python -m benchmarks.drill_readback`: 9 million frames, 900,767 hits, four copies of 6.9 GB in memory, and 163,000 results. Three cores of a
+`python -m benchmarks.system.drill_readback`: 9 million frames, 900,767 hits, four copies of 6.9 GB in memory, and 163,000 results. Three cores of a
 very busy AMD EPYC, which also ran other benchmarks; steal was 1.4% at most.
 
 | | 0.2.2 | Now |

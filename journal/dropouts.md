@@ -30,7 +30,7 @@ That came from yield (4% to 3.5%) and resolution (1% to 0.5%).
 `python -m benchmarks.verdicts trust speed --only drop-outs --changes 400 --seed 1`: no false verdict in 406 moves on each of three jets
 with random drop-outs. With 15% of the time in drop-outs, a twofold change takes 2.23 s at the median and 7.7 s at p99. The same jet without drop-outs takes 1.98 and 5.1 s.
 
-`python -m benchmarks.trials --trials 300`, before and after. The second column was taken before a sure difference of the shares could choose the second test.
+`python -m benchmarks.verdicts.trials --trials 300`, before and after. The second column was taken before a sure difference of the shares could choose the second test.
 
 | Row | Before | After |
 |---|---|---|

@@ -20,7 +20,7 @@ see it in their copy of the entries, hide it from clients, and stop at a later o
 
 ## Timers
 
-Oldest watermark after harming the leader, `benchmarks/control_plane.py`, median and worst in ms:
+Oldest watermark after harming the leader, `benchmarks/system/control_plane.py`, median and worst in ms:
 
 | Heartbeat, election | Killed | Wiped | Paused | Trials each |
 |---|---|---|---|---|

@@ -19,7 +19,7 @@ DIALS needs a sensor, and we store none. A guess would apply a parallax that our
 
 ## Figures
 
-`benchmarks.dials_comparison export`, with DIALS 3.26 on an AMD EPYC, and the header's sensor. DIALS finds spots, indexes and integrates on each side.
+`benchmarks.science.dials_comparison export`, with DIALS 3.26 on an AMD EPYC, and the header's sensor. DIALS finds spots, indexes and integrates on each side.
 
 | Frames | Crystals, export and originals | Common reflections | CC | Worst frame | Slope |
 |---|---|---|---|---|---|
@@ -30,7 +30,7 @@ The thaumatin frames that both indexed have equal numbers of spots, but DIALS's 
 is half a turn about the beam from the one that DIALS makes of a CBF, which is the likely cause and was not tested. The frame that it
 did not index from the export has only 42% of its spots on a lattice.
 
-`benchmarks.dials_comparison commands --stills 100` ran `dials.sh` unchanged on 93 simulated hits on four panels. It gave
+`benchmarks.science.dials_comparison commands --stills 100` ran `dials.sh` unchanged on 93 simulated hits on four panels. It gave
 merged files of 4,576 and 4,295 reflections for the two tags. They were not compared with the truth.
 
 ## Failures

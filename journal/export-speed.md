@@ -34,7 +34,7 @@ now serve only their logs.
 
 ## Measurements
 
-`python -m benchmarks.files --data /dev/shm --seconds 8 --rate 2500`, on a quiet 32-core machine, old and new alternately. The times
+`python -m benchmarks.export.files --data /dev/shm --seconds 8 --rate 2500`, on a quiet 32-core machine, old and new alternately. The times
 are of the whole command on a stopped cluster, of which waking it and starting take about 2 s.
 
 | | Before | After |
@@ -80,7 +80,7 @@ are now parsed in one loop. The nodes still pay that cost, and are now more than
 
 ### Measurements
 
-`python -m benchmarks.export_shift`, with 2.0 million frames in batches of three real hits on four edge nodes. The cluster was stopped, so its
+`python -m benchmarks.export.export_shift`, with 2.0 million frames in batches of three real hits on four edge nodes. The cluster was stopped, so its
 nodes count in the CPU. Old and new ran alternately on three cores of a very busy AMD EPYC, which also ran another benchmark. Steal was 3.1% at most.
 
 | | 0.2.2 | CPU | Now | CPU |

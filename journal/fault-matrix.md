@@ -7,7 +7,7 @@ would begin with a healthy, empty cluster, which is the easiest case.
 
 ## Decision
 
-`benchmarks/fault_matrix.py` runs one drill for each role. Its faults last 3 s and start 9 s apart, and a setting is changed
+`benchmarks/faults/fault_matrix.py` runs one drill for each role. Its faults last 3 s and start 9 s apart, and a setting is changed
 half a second into each. The choice was made to save time. It turned out to matter more that a fault meets whatever the one
 before has left behind: three of the findings below need two faults.
 

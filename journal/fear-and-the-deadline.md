@@ -87,7 +87,7 @@ Those figures were from the seed that prompted the change. The constants were th
 
 ## The fixed delay
 
-`benchmarks/verdict_drill.py` now splits each time to verdict. In one drill of four changes on five cores, the transition took in 7 ms of settled frames, and a viewer had the verdict 28 ms after the capture of its
+`benchmarks/verdicts/verdict_drill.py` now splits each time to verdict. In one drill of four changes on five cores, the transition took in 7 ms of settled frames, and a viewer had the verdict 28 ms after the capture of its
 last frame. Partial slices count, so the slice length adds nothing. There is no fixed delay worth cutting: the rest is frames that the test needs. The benchmark keeps its 0.23 s, for slower motors and disks.
 
 Calls can now rest on 0.1 s of frames, so hits that arrive later than blanks would matter more. Over 24 moves without effect on starved cores, with a fifth to a third of the frames still on their way, the early

@@ -34,5 +34,5 @@ believes every frame is independent is always early. [wander.md](wander.md) show
 
 ## Backfill
 
-Serving the newest first must not leave slots idle. `python -m benchmarks.brown_out` adds up the time that each answered hit
+Serving the newest first must not leave slots idle. `python -m benchmarks.faults.brown_out` adds up the time that each answered hit
 held its slot. While there was a backlog, 1,024 expensive slots were 99% busy in two runs, and 8 built-in ones 94 to 96%.

@@ -25,7 +25,7 @@ points at socket buffers that one core writes and another reads. Lending avoids 
 
 ## What was tried
 
-`benchmarks/edge_throughput.py`, 2048 x 2048, 2% hits, 8 nodes of 4 threads, overloaded for 3 s. One run each, while other
+`benchmarks/edge/edge_throughput.py`, 2048 x 2048, 2% hits, 8 nodes of 4 threads, overloaded for 3 s. One run each, while other
 work took up to half of the machine, so the CPU times say more than the rates, and small differences say nothing.
 
 | Sender | Sockets | Frames a block | CPU a frame, ms: edge + lane | Frames/s |
@@ -56,7 +56,7 @@ With four nodes of three threads, 625 frames/s at 60% hits lost 27% of the frame
 
 ## The whole pipeline afterwards
 
-`python -m benchmarks.pipeline rate --data /dev/shm --seconds 8 --viewers 8 --edges 8`, with `--side`, `--hits` and
+`python -m benchmarks.system.pipeline rate --data /dev/shm --seconds 8 --viewers 8 --edges 8`, with `--side`, `--hits` and
 `--rates` as below. Each run shared the machine with the checking of earlier ones. The old code was not run beside it,
 so some of the gain over earlier figures may be due to a quieter machine.
 

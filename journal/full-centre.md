@@ -5,7 +5,7 @@
 In a drill with 25,600 slots and hits of 5 s, indexing fell from 5,200 hits/s to 750 once it reached shed hits. The ledger counted
 27,000 hits as outstanding while the brokers held 3,500. The ledgers took the lead from each other 15 times, and slow hits ended as hung.
 
-The drill needs 20 cores, so we first built `benchmarks/centre_load.py`. It runs real ledgers, brokers and workers in virtual time, and holds
+The drill needs 20 cores, so we first built `benchmarks/centre/centre_load.py`. It runs real ledgers, brokers and workers in virtual time, and holds
 each ledger and broker up for the CPU time that its callbacks really took. Release 0.2.2 gave 1,122 tries a second there, with the ledger's core full.
 [measurements.md](measurements.md#a-centre-of-full-size) has the figures before and after.
 

@@ -10,7 +10,7 @@ Unless a section says otherwise, the figures are from a shared AMD EPYC machine 
 
 ## The profile came first, and the guess was wrong
 
-`benchmarks/pipeline_cpu.py`, with `perf`, before any change, in cores:
+`benchmarks/system/pipeline_cpu.py`, with `perf`, before any change, in cores:
 
 | Role | Cores | Of which |
 |---|---|---|
@@ -43,7 +43,7 @@ The check after the read was kept, because it is what finds and mends damage on 
 
 ## Which bytes leave the loop
 
-`benchmarks/storage_cpu.py --edges 2 --batch-bytes 2000000 --seconds 3`, with TLS, the variants in turn. The second row from the bottom has only the run that is sure to be of that variant.
+`benchmarks/storage/storage_cpu.py --edges 2 --batch-bytes 2000000 --seconds 3`, with TLS, the variants in turn. The second row from the bottom has only the run that is sure to be of that variant.
 
 | On another thread | A save, median and p99 in ms | Edge loops, ms a batch | Edge processes, ms a batch |
 |---|---|---|---|

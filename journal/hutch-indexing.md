@@ -32,7 +32,7 @@ The thread indexes more, but stalls the ledger whenever numba loads or compiles.
 that crashed the indexer would end them all at once, and again after each restart. The child won. It is the plug-in host that workers
 already use.
 
-With `benchmarks/ledger_load.py` at 10 kHz and 60% hits, one run each, the ledger's own process took 0.47 cores with the sample and
+With `benchmarks/ledger/ledger_load.py` at 10 kHz and 60% hits, one run each, the ledger's own process took 0.47 cores with the sample and
 0.45 without. From capture to a committed result took 140 ms at p99, against 129 ms.
 
 ## Which verdict is shown

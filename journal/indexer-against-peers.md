@@ -2,7 +2,7 @@
 
 ## Method
 
-`python -m benchmarks.indexing --peer ...`, on a shared AMD EPYC machine that was busy, so times vary by up to half. Each
+`python -m benchmarks.science.indexing --peer ...`, on a shared AMD EPYC machine that was busy, so times vary by up to half. Each
 peer was wrapped as a plug-in and given the same frames, in the same process, one frame at a time on one thread.
 
 - TORO: its own `real_time` preset on PyTorch 2.13 for the CPU, with the 80 peaks at the lowest resolution, and the

@@ -3,7 +3,7 @@
 ## The problem
 
 `enough` called 947 crystals with unrelated intensities complete, since nothing measured an intensity. Integration must
-cost a few milliseconds a hit, and agree with DIALS. Figures are from `benchmarks/dials_comparison.py`, against DIALS 3.26,
+cost a few milliseconds a hit, and agree with DIALS. Figures are from `benchmarks/science/dials_comparison.py`, against DIALS 3.26,
 on an AMD EPYC.
 
 ## The choices

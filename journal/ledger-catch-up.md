@@ -29,7 +29,7 @@ for ever. So it copies at most once an hour.
 
 ## Measured
 
-`python benchmarks/ledger_load.py --rate 10000 --edges 4 --processes 2 --hits 0.6 --seconds 200 --epoch-s 30 --wipe-gap-s 9`: the standby is
+`python -m benchmarks.ledger.ledger_load --rate 10000 --edges 4 --processes 2 --hits 0.6 --seconds 200 --epoch-s 30 --wipe-gap-s 9`: the standby is
 wiped after 171 s, and the active ledger 9 s later. Old and new code ran at the same time on four cores, with other work beside the later runs.
 
 | | Fresh again after the second wipe |
@@ -39,7 +39,7 @@ wiped after 171 s, and the active ledger 9 s later. Old and new code ran at the 
 
 The new figures also owe 0.45 s to the lease, which a standby now takes at once from a process that has ended.
 
-After a whole shift at 2% hits (`benchmarks/ledger_shift.py`, a checkpoint of 460 MB), a standby with an empty disk was ready 2.5 s
+After a whole shift at 2% hits (`benchmarks/ledger/ledger_shift.py`, a checkpoint of 460 MB), a standby with an empty disk was ready 2.5 s
 after it was started, imports included (1.5 to 1.7 s before the files were synced first). That is over loopback. The time does grow with the run: a checkpoint takes 1 byte a frame at 2% hits
 and 8 at 60%, so a whole shift at 60% is 3.4 GB, or half a minute on a gigabit network.
 
@@ -77,7 +77,7 @@ Mistakes on the way:
   a hundred at a time.
 - With one epoch of twelve hours, the first result took 5.9 s. Both reviews walked its 864,000 empty slices. They now skip them, and it took 1.6 and 3.7 s in two runs.
 
-`python benchmarks/ledger_shift.py`, with stand-in logs and batches of three hits, on three busy cores of an AMD EPYC. The lone ledger is wiped three
+`python -m benchmarks.ledger.ledger_shift`, with stand-in logs and batches of three hits, on three busy cores of an AMD EPYC. The lone ledger is wiped three
 times in each run, and times include the start of its process. The runs followed each other; the wipes did not alternate.
 
 | | Fresh after | CPU until then | All read after |

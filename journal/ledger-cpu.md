@@ -21,7 +21,7 @@ set of vouched batches, which was joined to the accepted ones at every commit al
 
 ## Measured
 
-`python benchmarks/ledger_load.py --hits 0.6 --seconds 15`, old and new alternately, on that machine:
+`python -m benchmarks.ledger.ledger_load --hits 0.6 --seconds 15`, old and new alternately, on that machine:
 
 | | Ledger, cores | At 10 kHz with 16 edge nodes |
 |---|---|---|

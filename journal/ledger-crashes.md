@@ -9,7 +9,7 @@ In one run of the audit a ledger's process ended, and its log was not kept. So w
 | Search | Found |
 |---|---|
 | The seeded simulation on new seeds. An exception in any node fails its seed | Nothing |
-| The same with the ledger's bounds made tiny and a client that asks at random, `python -m benchmarks.ledger_corners`. Ordinary seeds are too short to read history or rest an epoch | Nothing in about 70 seeds |
+| The same with the ledger's bounds made tiny and a client that asks at random, `python -m benchmarks.ledger.ledger_corners`. Ordinary seeds are too short to read history or rest an epoch | Nothing in about 70 seeds |
 | Reading the code for what the simulation does not have: real pipes, long runs, and questions at a bad instant | The three below, each then shown by a test |
 
 | Fault | Fix |

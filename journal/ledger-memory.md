@@ -26,7 +26,7 @@ more.
 
 ## Measured
 
-`python benchmarks/ledger_shift.py`, on four cores of a busy machine, three restarts each:
+`python -m benchmarks.ledger.ledger_shift`, on four cores of a busy machine, three restarts each:
 
 | | 432 M rows, 1,400 epochs, 2% hits | 43 M rows, 140 epochs, 60% hits |
 |---|---|---|

@@ -66,7 +66,7 @@ The test now uses a thin shell, and a higher limit.
 
 ### At 6,000 hits/s
 
-`python -m benchmarks.centre_merge`, with 465 reflections a crystal. One run each, at a load average of 35 to 50 on 32 cores of an AMD EPYC, and of unequal lengths, so
+`python -m benchmarks.centre.centre_merge`, with 465 reflections a crystal. One run each, at a load average of 35 to 50 on 32 cores of an AMD EPYC, and of unequal lengths, so
 the rows show a direction only. The merge begins about 8 s late. The ledger took 0.44 to 0.54 cores, and indexing kept up in all.
 
 | After this change | Merged a second | Busiest broker, cores |

@@ -17,7 +17,7 @@ and discards. 2048 x 2048, 60% hits of 1.19 MB, disks in memory, lanes as fast a
 in turn, three times, for 4 s after 3 s of warm-up. Every run passed its checks. The node was a draft of the one with
 parallel committers, and the pixels had the older format.
 
-    python -m benchmarks.pixel_path --data /dev/shm --cores 12 --lanes-per-edge 4 [--logs 4 --archive-logs 2] [--beforehand]
+    python -m benchmarks.storage.pixel_path --data /dev/shm --cores 12 --lanes-per-edge 4 [--logs 4 --archive-logs 2] [--beforehand]
     python -m experiments.pixel_servers --data /dev/shm --cores 12 --lanes-per-edge 4 [--beforehand]
 
 | | Hits a second, a machine | Acknowledged, p99 in s | CPU ms a hit at the edge, without lanes | Archive behind, s |

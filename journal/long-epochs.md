@@ -24,7 +24,7 @@ The price: after 20 minutes an epoch's own intervals stop narrowing, and its hit
 
 ## Measured
 
-`python benchmarks/ledger_shift.py --rate 400 --hits 0.2 --rows 17280000 --epochs 2`: twelve hours in one epoch, at about 150 times real
+`python -m benchmarks.ledger.ledger_shift --rate 400 --hits 0.2 --rows 17280000 --epochs 2`: twelve hours in one epoch, at about 150 times real
 speed. One run each, on three busy cores of an AMD EPYC. The first was stopped after seven tenths.
 
 | | MB at each tenth | Longest time between commits in each, s |

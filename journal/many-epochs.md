@@ -22,7 +22,7 @@ All figures are from single runs on a heavily loaded AMD EPYC. Those of the API 
 
 ## Measured
 
-`python benchmarks/many_epochs.py --within 960`, which reached 29,000 epochs: two ledgers, an API process and SQLite, with stand-in
+`python -m benchmarks.ledger.many_epochs --within 960`, which reached 29,000 epochs: two ledgers, an API process and SQLite, with stand-in
 logs at 500 frames/s. With a move every 2 s and the page's polls, the active ledger took 0.66 of a core (0.53 at 600 epochs), and
 commits were at most 0.16 s apart. Results were fresh 0.61 s after the leader was killed. Every final count was right.
 
@@ -43,5 +43,5 @@ At 60 frames/s, a ledger goes from 0.20 of a core to 0.31 in an epoch's first mi
 whose work follows the slices and not the frames. After a minute it fits both ends. The older end's fit cannot be kept without changing
 answers, since its inputs depend on the whole epoch. It was left alone.
 
-`benchmarks/drill_cpu.py` on the quick drill at 1,000 frames/s, on four overloaded cores, gave 149 s against 146 s for 0.4.0. Before the first frame it was
+`benchmarks/system/drill_cpu.py` on the quick drill at 1,000 frames/s, on four overloaded cores, gave 149 s against 146 s for 0.4.0. Before the first frame it was
 45 s against 34. Both runs failed the drill's checks and were starved, so this does not explain the rise at 10,000 frames/s.

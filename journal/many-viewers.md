@@ -22,7 +22,7 @@ busy machine). The client needs only keep-alive and line-by-line reading.
 
 ## Measurements
 
-`python -m benchmarks.viewers --data /dev/shm --seconds 10 --archives 0`: 256 x 256 frames at 10 kHz, four edge nodes, 1,000
+`python -m benchmarks.viewing.viewers --data /dev/shm --seconds 10 --archives 0`: 256 x 256 frames at 10 kHz, four edge nodes, 1,000
 viewers on three API processes. One viewer in twenty never reads, and one in ten keeps reconnecting. The 32-core machine was
 doing other work, and its load average is given.
 
@@ -41,5 +41,5 @@ before the reducer was changed to give up the GIL three times a block, and no lo
 On a quiet machine (`--seconds 6`, 60% hits), the first version and today's whole pipeline alternately: a p99 of 227, 135 and 149 ms
 before, and 118, 114 and 114 after, with the busiest API process at 0.37 cores and 0.26. The 1,362 ms did not come back in either.
 
-`python -m benchmarks.interfaces` showed `status --json` at 390 ms until we noticed that the shell had bytecode caching off.
+`python -m benchmarks.viewing.interfaces` showed `status --json` at 390 ms until we noticed that the shell had bytecode caching off.
 With it the figure is about 200 ms, most of which is importing Typer. `beamloop epochs` with 1,400 rows takes as long.

@@ -4,7 +4,7 @@ The manual's [performance page](../docs/reference/performance.md) has the newest
 
 Every benchmark draws fresh seeds, uses uneven lanes and frame pools far larger than the cache, and checks its answers.
 Ranges cover all runs, the worse ones included; "one run" is said where there was only one. Run them from the checkout,
-after `make setup`. Rows of real data need `--real FOLDER`, with the files that [benchmarks/real_peaks.py](../benchmarks/real_peaks.py) names. Unless a figure says otherwise, it is of release 0.3.0. [What the fixes of 0.4.0 cost](#what-the-fixes-of-040-cost) is given apart. Its verdicts take at least 1.2 s, so shorter times below no longer hold. The figures were taken on virtual machines with AMD EPYC cores:
+after `make setup`. Rows of real data need `--real FOLDER`, with the files that [benchmarks/science/real_peaks.py](../benchmarks/science/real_peaks.py) names. Unless a figure says otherwise, it is of release 0.3.0. [What the fixes of 0.4.0 cost](#what-the-fixes-of-040-cost) is given apart. Its verdicts take at least 1.2 s, so shorter times below no longer hold. The figures were taken on virtual machines with AMD EPYC cores:
 
 | Name below | What |
 |---|---|
@@ -49,9 +49,9 @@ of rows and peaks, timed alone on one core. [verdicts.md](../docs/reference/verd
 
 | What | Command | 0.3.0 | 0.4.0 |
 |---|---|---|---|
-| Frames saved a second in an overload on 32 cores: 2048 x 2048, 2% hits, where the median is 11% lower. The host withheld 2 cores from 0.4.0, and under one from 0.3.0 | `python -m benchmarks.whole_machine --data /dev/shm --rates 9000 --seconds 8 --edges 4 --seed 1` | 8,809; 8,945; 8,793 | 8,018; 7,594; 7,848 |
-| The same at 256 x 256, where the median is 12% lower | `python -m benchmarks.whole_machine --data /dev/shm --side 256 --rates 100000 --seconds 8 --edges 2 --lanes-per-edge 1 --seed 1` | 64,860; 84,594; 83,945 | 66,202; 75,907; 74,202 |
-| Processor seconds in all: 256 x 256, 60% hits, 10 kHz | `python -m benchmarks.pipeline_cpu --data /dev/shm --seed 1` | 171.3; 147.7; 146.2 | 152.4; 158.5; 154.7 |
+| Frames saved a second in an overload on 32 cores: 2048 x 2048, 2% hits, where the median is 11% lower. The host withheld 2 cores from 0.4.0, and under one from 0.3.0 | `python -m benchmarks.system.whole_machine --data /dev/shm --rates 9000 --seconds 8 --edges 4 --seed 1` | 8,809; 8,945; 8,793 | 8,018; 7,594; 7,848 |
+| The same at 256 x 256, where the median is 12% lower | `python -m benchmarks.system.whole_machine --data /dev/shm --side 256 --rates 100000 --seconds 8 --edges 2 --lanes-per-edge 1 --seed 1` | 64,860; 84,594; 83,945 | 66,202; 75,907; 74,202 |
+| Processor seconds in all: 256 x 256, 60% hits, 10 kHz | `python -m benchmarks.system.pipeline_cpu --data /dev/shm --seed 1` | 171.3; 147.7; 146.2 | 152.4; 158.5; 154.7 |
 | Seconds to the two verdicts of a drill on 16 cores | `beamloop drill scenarios/rough-traffic.toml` | 0.2 to 0.3 | 1.4 to 2.2 |
 | Capture to viewer in it, p99 in seconds | The same | 0.23; 0.23; 0.23 | 0.25; 0.24; 0.25 |
 | The same while disks are lost | `beamloop drill scenarios/lost-disks.toml` | 2.12; 2.57; 2.86 | 2.69; 2.35; 2.73 |
@@ -64,8 +64,8 @@ These ran once on each release, on Zen 3, shortly before 0.4.0's last fixes.
 
 | What | Command | 0.3.0 | 0.4.0 |
 |---|---|---|---|
-| Seconds to a verdict on yield, for 15 twofold changes: median; worst. 0.4.0 **misses** the benchmark's deadlines of 1.5 and 2 s | `python -m benchmarks.verdict_drill --seed 7011` | 0.36; 1.10 | 1.94; 3.04 |
-| Frames missing and promises breached in 99 faults, at 5 kHz | `python -m benchmarks.fault_matrix --rate 5000 --seed 7011` | None | None |
+| Seconds to a verdict on yield, for 15 twofold changes: median; worst. 0.4.0 **misses** the benchmark's deadlines of 1.5 and 2 s | `python -m benchmarks.verdicts.verdict_drill --seed 7011` | 0.36; 1.10 | 1.94; 3.04 |
+| Frames missing and promises breached in 99 faults, at 5 kHz | `python -m benchmarks.faults.fault_matrix --rate 5000 --seed 7011` | None | None |
 | Seconds until viewers are fresh again beside a slowed ledger, in five runs, against a limit of 2 | The same, with `--roles ledger` | 0 to 3.1 | 2.8 to 3.1 |
 | Seconds until a wiped edge node is whole | The same | 10.7 | 3.1 |
 | Capture to viewer, p99 in seconds, with [a centre of full size](#a-centre-of-full-size) | | 0.14 | 0.28 |
@@ -77,7 +77,7 @@ With the full centre, one of 662,000 hits was still unrefined on 0.4.0 when the 
 
 ## The whole pipeline on one machine
 
-`python -m benchmarks.whole_machine --data /dev/shm --shares S`: 2048 x 2048 with three gains, uneven lanes and 8 edge nodes, on Zen 3 unless another is named.
+`python -m benchmarks.system.whole_machine --data /dev/shm --shares S`: 2048 x 2048 with three gains, uneven lanes and 8 edge nodes, on Zen 3 unless another is named.
 The simulator shares the cores, and the disks are in memory. The network card's writes into memory are not in these figures. A rate is held if
 the drill passes every check, with a window of 1 s. The first two lines were taken alternately. The first has 16 lanes, and the others, unless they say so, one for each edge node (`--lanes-per-edge 1`).
 Steal is the cores that the host withheld.
@@ -106,7 +106,7 @@ Zen 5's memory bandwidth. The other roles take 6 to 10 of the 32 cores, over hal
 At 60% hits and 30% of the reducer's rate, the lanes take 12 cores and the edge nodes 7, and 7 stay idle. The archive yields to the frames, and catches up
 after the beam has stopped, so these rates are not shown to last. That drill has no TLS. [journal/hit-path.md](hit-path.md) has a hit's costs and their floor.
 
-Small frames were last measured with release 0.2.2, on Zen 5: `python -m benchmarks.pipeline rate --data /dev/shm --seconds 30 --viewers 8 --edges 8 --hits H --rates R`.
+Small frames were last measured with release 0.2.2, on Zen 5: `python -m benchmarks.system.pipeline rate --data /dev/shm --seconds 30 --viewers 8 --edges 8 --hits H --rates R`.
 
 | Frames | Frames/s | Runs held | Capture to viewer, p99 in ms |
 |---|---|---|---|
@@ -128,7 +128,7 @@ The last three were measured whole, in one run each. The second is of a release 
 
 ## Overload
 
-`python -m benchmarks.overload --virtual --seed 0`: three uneven lanes in virtual time, overloaded for 13 s, with 0.1 s allowed for publishing.
+`python -m benchmarks.faults.overload --virtual --seed 0`: three uneven lanes in virtual time, overloaded for 13 s, with 0.1 s allowed for publishing.
 A cell gives the share of the bottleneck's capacity that was acknowledged, and of the time that results were fresh. The targets are 90% and 99%.
 
 | Bottleneck | 1.5 times | 3 times | 10 times |
@@ -161,7 +161,7 @@ without effect got a verdict.
 
 ## Recovery from faults
 
-`python -m benchmarks.fault_matrix --data /dev/shm`: 10,000 frames/s of 256 x 256, 60% hits, etcd, on 16 Zen 5 cores, with the other 16 often busy. Faults last 3 s and
+`python -m benchmarks.faults.fault_matrix --data /dev/shm`: 10,000 frames/s of 256 x 256, 60% hits, etcd, on 16 Zen 5 cores, with the other 16 often busy. Faults last 3 s and
 start 9 s apart, and a setting is changed during each. Each column is one run. Every promise held and no frame went missing.
 
 A cell gives the oldest result that a viewer held, in seconds; about 0.23 is usual. Where a viewer was stale, the time from the fault to its last stale moment
@@ -192,14 +192,14 @@ where the benchmark pauses the store to copy its disk for the next row.
 **This load needs cores of full speed.** At half the rate on machines of 8 cores with busy hosts, six of the nine columns failed. No promise was breached, but up to 26% of the
 frames were dropped before they were acknowledged, and viewers were stale for most of some rows.
 
-`python -m benchmarks.repair_drills lost-disk --data /dev/shm`, Zen 5: at 10 kHz and 60% hits, with the link down, a wiped edge node's
+`python -m benchmarks.faults.repair_drills lost-disk --data /dev/shm`, Zen 5: at 10 kHz and 60% hits, with the link down, a wiped edge node's
 records are back to two copies 0.9 and 1.5 s after it returns (3.5 s on a busy machine, where backfill then did not end in time), and results are never stale. In the matrix, where the disk holds two
 minutes of frames, it takes 10.7 s. A wiped archive node was not yet whole when the matrix stopped watching it.
 [archive-window.md](archive-window.md#peak-lists-through-a-brown-out) has the link's figures.
 
 ## A DECTRIS stream
 
-`python -m benchmarks.dectris_gateway --rate R`: a mock detector sends 2048 x 2048 images of 16 bits in bslz4 (1.4 MB each, 2% hits) over loopback to one
+`python -m benchmarks.edge.dectris_gateway --rate R`: a mock detector sends 2048 x 2048 images of 16 bits in bslz4 (1.4 MB each, 2% hits) over loopback to one
 gateway and a whole cluster. The disks are in memory, and a network card's work is not in the figures. Every frame's row, and every hit's peaks and
 pixels, are checked on two edge nodes. The target is 4,000 frames/s on one machine of 32 cores.
 
@@ -209,13 +209,13 @@ pixels, are checked on two edge nodes. The target is 4,000 frames/s on one machi
 | 4,000 offered | 3,156 | 7.8, 6.2 | 11 |
 | 4,000 offered, as the machine's first run; stopped before its checks | 2,406 | 9.2, 7.1 | 54 |
 
-The target is **missed** on Zen 3. Zen 5 meets it: offered 4,000 frames/s for 15 s, it saved all 60,500 frames, at 6.0 ms of CPU each and 4.3 in the gateway (one run). `python -m benchmarks.dectris_frames` gives the ceiling, by decoding and reducing
+The target is **missed** on Zen 3. Zen 5 meets it: offered 4,000 frames/s for 15 s, it saved all 60,500 frames, at 6.0 ms of CPU each and 4.3 in the gateway (one run). `python -m benchmarks.edge.dectris_frames` gives the ceiling, by decoding and reducing
 the same chunks on all cores with no sockets and no cluster. On that Zen 3 it is 6,400 to 6,900 frames/s (five runs), at 4.2 to 4.4 ms each, and 5,300 for images of 32 bits (one run).
 One core by itself takes 2.8 ms a frame there. [journal/dectris-gateway.md](dectris-gateway.md#batches-and-bit-planes) says where the rest goes.
 
 ## Peak finding
 
-`python -m benchmarks.peak_finding --om PYTHON --real FOLDER --rounds 20`, busy, one core: 240 frames a case, of 2048 x 2048 with three gains and 100 spots.
+`python -m benchmarks.edge.peak_finding --om PYTHON --real FOLDER --rounds 20`, busy, one core: 240 frames a case, of 2048 x 2048 with three gains and 100 spots.
 OM 23.8.3 ran in the same rounds. Speed is against its fast mode plus numpy calibration; recall and false peaks against the best of ten settings of its normal mode.
 
 | Frames | ms a frame | Speed-up: worst round, median | Recall: ours, OM | False peaks in all: ours, OM |
@@ -235,12 +235,12 @@ no calibration, 0.4.0 finds 481 and 1,682 peaks on the lattice against OM's 302 
 Compiled for AVX2 alone and run on a busy Zen 5, the reducer takes 0.80 of 0.2.2's CPU time for a large blank, 0.70 if its counts have 32 bits, and 0.96 for a hit
 (three runs each, side by side; [method](peak-finding.md#avx2)). A radial background of 2,500 photons a pixel with three gains takes 12 to 16 ms a frame.
 
-`python -m benchmarks.pixel_compression`, on a busy AMD EPYC: a typical hit takes 1.06 MB, against 1.43 for bitshuffle with LZ4, and about 3 ms to write or to read.
+`python -m benchmarks.edge.pixel_compression`, on a busy AMD EPYC: a typical hit takes 1.06 MB, against 1.43 for bitshuffle with LZ4, and about 3 ms to write or to read.
 With AVX2 alone, writing takes about 4 ms. [Faint, bright and real frames](pixels-at-the-entropy.md#results).
 
 ## Indexing
 
-`python -m benchmarks.indexing --real FOLDER --peer ...`, busy, one core. TORO ran in the same three runs, one frame at a time. xgandalf ran once,
+`python -m benchmarks.science.indexing --real FOLDER --peer ...`, busy, one core. TORO ran in the same three runs, one frame at a time. xgandalf ran once,
 on shared cores, and is 2 to 4 times quicker on idle ones.
 
 | | Built in | TORO | xgandalf, fast | xgandalf |
@@ -260,7 +260,7 @@ than the reference does. The real data is from the amarcord test suite (CPV) and
 
 Busy, four Zen 5 cores, one run each. [The advice](../docs/how-to/advice.md) runs both in the background.
 
-`python -m benchmarks.geometry_refinement --real FOLDER --trials 10` takes 200 hits, with the centre up to 15 pixels off, the distance up to 6%, or both. Errors are the worst that are left
+`python -m benchmarks.science.geometry_refinement --real FOLDER --trials 10` takes 200 hits, with the centre up to 15 pixels off, the distance up to 6%, or both. Errors are the worst that are left
 after the offered correction. CPV's are those of its authors' geometry, from which they are measured.
 
 | Peaks | Right geometries that got an offer | Centre, pixels | Distance | Indexed, of those that the true geometry indexes | CPU time |
@@ -269,7 +269,7 @@ after the offered correction. CPV's are those of its authors' geometry, from whi
 | LD91 | 0 of 10 | 0.01 | 0.12% | 100% | 1.4 to 2.5 s |
 | Three made-up cells | 0 of 30 | 0.04 | 0.07% | 100% | 1.8 to 4.0 s |
 
-`python -m benchmarks.cell_search --real FOLDER --trials 3` takes 100 hits. Right means the Bravais lattice, and edges within 1%.
+`python -m benchmarks.science.cell_search --real FOLDER --trials 3` takes 100 hits. Right means the Bravais lattice, and edges within 1%.
 
 | Peaks | Right | Slowest |
 |---|---|---|
@@ -280,7 +280,7 @@ after the offered correction. CPV's are those of its authors' geometry, from whi
 
 ## Processor time, and a full archive
 
-`python -m benchmarks.pipeline_cpu --data /dev/shm` is the **whole** drill: 10 s of 256 x 256 at 60% hits and 10 kHz, with the simulator and 50 viewers, until the archive has everything.
+`python -m benchmarks.system.pipeline_cpu --data /dev/shm` is the **whole** drill: 10 s of 256 x 256 at 60% hits and 10 kHz, with the simulator and 50 viewers, until the archive has everything.
 It ran on Zen 3, in turn with release 0.2.2. Steal was 1.1% or less, and every drill passed. The figures are processor seconds.
 
 | | All roles | Workers | Simulator, lanes and edge nodes | Ledgers | Archive and link |
@@ -290,7 +290,7 @@ It ran on Zen 3, in turn with release 0.2.2. Steal was 1.1% or less, and every d
 
 That is 64%, so the aim of half is **missed**. Those runs had no advice on geometry and no tags; with them the drill takes 5% more (three alternating runs). Indexing takes a third, mostly for hits that cannot be indexed, and making and reducing the frames over a quarter.
 
-`python benchmarks/storage_upkeep.py` is measured **on a part**: one node that saves 100 MB/s, serves old batches and scrubs for 12 s. Batches hold two to four hits of 1.15 MB. Its folders and summaries are
+`python -m benchmarks.storage.storage_upkeep` is measured **on a part**: one node that saves 100 MB/s, serves old batches and scrubs for 12 s. Batches hold two to four hits of 1.15 MB. Its folders and summaries are
 real and in memory, and the bytes of old segments and indexes are made up as they are read. A cold disk was not measured.
 The archive ran on two busy Zen 5 cores, and the edge node for 15 s on four. The last three rows are from a machine at a load of 60 to 70.
 
@@ -307,21 +307,21 @@ The aims of 30 s and 2 GB are met, and the archive meets that of 20 ms. An edge 
 
 | Command | Conditions | Result |
 |---|---|---|
-| `python benchmarks/ledger_load.py --hits 0.6 --stand-ins --seconds 12 --epoch-s 4` | Busy; a part: 35 kHz from stand-ins for 64 edge nodes and 8 brokers, every hit dispatched; four runs | The ledger takes 0.40 to 0.45 cores, and 0.25 at 2% hits (one run). Its indexer at the hutch is another process. Edge nodes deliver at shared ticks of the wall clock, so it takes more if their clocks differ by over about 10 ms |
-| `python -m benchmarks.broker_load --workers 125 --slots 2 --rate 2600 --cost-s 0.001` | Busy; a part: one of the eight brokers of 1,000 workers; two runs | It takes 0.25 to 0.27 cores |
-| `python benchmarks/ledger_shift.py` | Busy; the ledger alone, through a whole shift of 432 million frames and 1,400 epochs, in batches of three hits; one run | 533 MB after a tenth, **632 MB** at the end, and 690 MB at most. That is not flat: [about 4 MB of results and evidence](ledger-memory.md#what-still-grows-in-a-whole-shift) stay for each hour. Restart 3.4 to 3.9 s |
+| `python -m benchmarks.ledger.ledger_load --hits 0.6 --stand-ins --seconds 12 --epoch-s 4` | Busy; a part: 35 kHz from stand-ins for 64 edge nodes and 8 brokers, every hit dispatched; four runs | The ledger takes 0.40 to 0.45 cores, and 0.25 at 2% hits (one run). Its indexer at the hutch is another process. Edge nodes deliver at shared ticks of the wall clock, so it takes more if their clocks differ by over about 10 ms |
+| `python -m benchmarks.centre.broker_load --workers 125 --slots 2 --rate 2600 --cost-s 0.001` | Busy; a part: one of the eight brokers of 1,000 workers; two runs | It takes 0.25 to 0.27 cores |
+| `python -m benchmarks.ledger.ledger_shift` | Busy; the ledger alone, through a whole shift of 432 million frames and 1,400 epochs, in batches of three hits; one run | 533 MB after a tenth, **632 MB** at the end, and 690 MB at most. That is not flat: [about 4 MB of results and evidence](ledger-memory.md#what-still-grows-in-a-whole-shift) stay for each hour. Restart 3.4 to 3.9 s |
 | The same, with `--rate 400 --hits 0.05 --rows 17280000` | A part: all of a shift's epochs and seconds, with a 25th of its frames; one run each | 425 to 474 MB from the second tenth on, or 480 to 624 MB with `--answered 0.2`. Without checkpoint or peer, fresh after 2.7 to 3.0 s, and once **2.3 s** old while reading the history |
 | The same, with `--rows 12000000 --epochs 40` | A part: 20 minutes at 10 kHz | Without checkpoint or peer, fresh after 1.1 to 2.3 s. The history is read 13 to 24 s later, with results at most 0.47 s old meanwhile |
 | The same, with `--rate 400 --hits 0.2 --rows 17280000 --epochs 2` | A part: one setting for 12 hours; one run | 458 MB after a tenth, **601 MB** at the end, and 622 MB at most: an open epoch keeps about 8 MB an hour. Commits at most 0.67 s apart. Restart 3.5 to 4.3 s. Without checkpoint or peer, fresh after 3.7 s, and its verdict moves again after 15 s |
-| `python -m benchmarks.archive_scale --slowdown 4 --beam-s 12` | Busy; a part: 16 archive nodes and stand-ins for 64 edge nodes in virtual time, 2,900 batches/s, each node charged four times its processor time but nothing for sockets or disks; one run | 0.3 to 0.4 cores a node, and 0.1 to 0.15 when idle. Nothing is left 4 s after the beam |
-| `python benchmarks/edge_restart.py` | Busy; the indexes of 9 million batches | 2.7 to 3.1 s |
-| `python -m benchmarks.viewers` | Quiet; 1,000 viewers, 3 API processes, 10 kHz, 60% hits | Capture to viewer p99 114 to 118 ms. The busiest API process takes 0.26 cores |
+| `python -m benchmarks.storage.archive_scale --slowdown 4 --beam-s 12` | Busy; a part: 16 archive nodes and stand-ins for 64 edge nodes in virtual time, 2,900 batches/s, each node charged four times its processor time but nothing for sockets or disks; one run | 0.3 to 0.4 cores a node, and 0.1 to 0.15 when idle. Nothing is left 4 s after the beam |
+| `python -m benchmarks.edge.edge_restart` | Busy; the indexes of 9 million batches | 2.7 to 3.1 s |
+| `python -m benchmarks.viewing.viewers` | Quiet; 1,000 viewers, 3 API processes, 10 kHz, 60% hits | Capture to viewer p99 114 to 118 ms. The busiest API process takes 0.26 cores |
 
 Reading a whole shift's history at 10 kHz and 2% hits takes 8 to 15 minutes, extrapolated from those 20 minutes. The current epoch is fresh meanwhile.
 
 ## Export, audit and long drills
 
-`python -m benchmarks.export_shift` makes 2 million frames in batches of three real 2048 x 2048 hits, on four edge nodes. All figures
+`python -m benchmarks.export.export_shift` makes 2 million frames in batches of three real 2048 x 2048 hits, on four edge nodes. All figures
 are from three to five cores of a very busy machine, with the nodes already served and sharing those cores. Steal was under 3%.
 
 | What | Target | Measured | How | |
@@ -331,14 +331,14 @@ are from three to five cores of a very busy machine, with the nodes already serv
 | Memory of an export | Flat | 775 MB in the largest process, for a full part of 600,000 hits. A shift is such parts, one after the other | On a part; one run | Bounded by a part |
 | Export with pixels | Half the disk's speed | 180 to 200 MB/s into memory on four Zen 5 cores, start-up included, at 10 to 11 ms of CPU a hit and 2 ms in the nodes. The disk writes 180 to 1,800 MB/s. 470 MB | On a part: 1,200 hits | Missed on a fast disk: it takes about 11 cores for each GB/s, and a task for each 500 MB/s |
 | `audit` | A shift in 10 minutes on 32 cores | 18 s, at 13 to 14 µs of CPU a frame and 19 µs in the nodes. A shift would take 8.5 minutes with 16 edge nodes, and 34 with four | Extrapolated | Met only by extrapolation |
-| Reading back and checking a half-hour drill (`python -m benchmarks.drill_readback`) | 1 minute | 38 s on four Zen 5 cores, for 9 million frames and 900,000 hits. About 20 s of that do not divide among cores. 4.7 GB | Whole, on made-up logs; one run | Met |
+| Reading back and checking a half-hour drill (`python -m benchmarks.system.drill_readback`) | 1 minute | 38 s on four Zen 5 cores, for 9 million frames and 900,000 hits. About 20 s of that do not divide among cores. 4.7 GB | Whole, on made-up logs; one run | Met |
 
 ## A centre of full size
 
 **Measured whole**, in one drill on real processes: 16 edge nodes, 25,600 slots, hits of 5 s on average, and 110 s of 60% hits at 10 kHz. It ran on 28 Zen 5 cores, and every check passed.
 Results were always fresh, and capture to viewer p99 was 0.15 s. Backfill had ended two minutes after the last frame.
 
-`python -m benchmarks.centre_load`, **measured on a part**: real ledgers, brokers and workers in virtual time, with stand-in edge nodes and indexer. Frames come at 10 kHz with 60% hits
+`python -m benchmarks.centre.centre_load`, **measured on a part**: real ledgers, brokers and workers in virtual time, with stand-in edge nodes and indexer. Frames come at 10 kHz with 60% hits
 throughout, in batches of three hits of 100 peaks. Ledgers and brokers are held up for the CPU time that they take, garbage collection aside. One run each, on a busy machine (load average 30 to 130) whose
 cores ran at a half to a third of their best speed. There was no change of leader without a fault, and no result older than 0.4 s except when the leader was lost (0.85 s).
 
@@ -358,7 +358,7 @@ All but the backfill, the 97% and the loss of the ledger were measured with a di
 
 ## Interfaces
 
-`python -m benchmarks.interfaces` gives the first four, as medians, busy. `python -m benchmarks.files` gives the next, quiet.
+`python -m benchmarks.viewing.interfaces` gives the first four, as medians, busy. `python -m benchmarks.export.files` gives the next, quiet.
 
 | Action | Time |
 |---|---|
@@ -371,7 +371,7 @@ All but the backfill, the 97% and the loss of the ledger were measured with a di
 
 ## The control store
 
-`python benchmarks/control_plane.py --store sqlite|etcd --faults 4`: real processes on loopback, a 10 kHz counter, edge
+`python -m benchmarks.system.control_plane --store sqlite|etcd --faults 4`: real processes on loopback, a 10 kHz counter, edge
 nodes that take no frames, 100 changes. Three runs each, on a 32-core machine that was oversubscribed by other work.
 Each cell gives the highest median of the three, and the worst single value, in ms.
 

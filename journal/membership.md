@@ -71,7 +71,7 @@ On real processes, `tests/members/test_system.py` was run twice at 1,000 frames/
 and one archive node were added, and one of each retired. All 9,376 and 16,354 frames were counted, and lay on both edge nodes that stayed. Each command took 1.6 to 3.8 s,
 with only a few megabytes to move.
 
-`benchmarks/storage_repair.py --gb 1.8 --retire yes|no`, with the folders in memory, three runs each in turn:
+`benchmarks/storage/storage_repair.py --gb 1.8 --retire yes|no`, with the folders in memory, three runs each in turn:
 
 | 1.8 GB on one of four edge nodes | Done after, s | p99 of a save meanwhile, ms |
 |---|---|---|

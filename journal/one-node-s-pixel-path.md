@@ -23,7 +23,7 @@ The archive's feed from memory, and reading a lane's packet in one call, were no
 
 ## In the whole node
 
-`benchmarks/pixel_path.py --beforehand --archives 0`, disks in memory. "None" has only the threads for second copies and compiled parity.
+`benchmarks/storage/pixel_path.py --beforehand --archives 0`, disks in memory. "None" has only the threads for second copies and compiled parity.
 
 | Five busy cores for both nodes, two runs | Hits/s | The nodes' CPU, ms a hit |
 |---|---|---|

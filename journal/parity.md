@@ -7,7 +7,7 @@ acknowledged frames in one run and 16 in another, both on overloaded machines. T
 on the inference that it had not come round.
 
 Those records were gone, so the drill was repeated on two overloaded cores. With 45 s between the faults it lost nothing, even with the slower
-scrub: these disks held 1 GB at most, and all ten flips were found within 12 s. With 4 s between them (`benchmarks/repair_drills.py archive`)
+scrub: these disks held 1 GB at most, and all ten flips were found within 12 s. With 4 s between them (`benchmarks/faults/repair_drills.py archive`)
 it lost 92 frames, and the record showed why:
 
 - The scrub had found two of the ten flips when the other node was wiped, and found the rest 3 to 9 s after.
@@ -58,7 +58,7 @@ every set of ids, for a case that needs both heavy damage and the loss of the ot
 Parity takes 0.10 to 0.15 ms of processor time a megabyte, about 5% of the storage path. Bytes gather in a stripe of 1 MiB, so that the GIL is given up
 once for each. In return the scrub fell to 1% of the time at the edge and 5% in the archive.
 
-`benchmarks/storage_cpu.py --seconds 10` on four cores of a busy machine, disks in memory, old and new in turn. Processor time for each batch, in ms, over all nodes of a site:
+`benchmarks/storage/storage_cpu.py --seconds 10` on four cores of a busy machine, disks in memory, old and new in turn. Processor time for each batch, in ms, over all nodes of a site:
 
 | Batch | Edge, before | Edge, after | Archive, before | Archive, after |
 |---|---|---|---|---|
@@ -71,7 +71,7 @@ full rate holds the GIL for about 15% of the time.
 
 ## Result
 
-`benchmarks/repair_drills.py archive --rate 1500 --first-s 60 --workers 2`, confined to two cores, old and new in turn. Of 124,500 acknowledged frames:
+`benchmarks/faults/repair_drills.py archive --rate 1500 --first-s 60 --workers 2`, confined to two cores, old and new in turn. Of 124,500 acknowledged frames:
 
 | | Lost, with seeds 1, 2 and 3 |
 |---|---|

@@ -16,7 +16,7 @@ filter, and it passes about 25 false candidates a frame, so that the second stag
 background and three filter sizes.
 
 It also finds more. OM's normal mode was given the best of ten settings that made at most one false peak a frame
-(`python -m benchmarks.peak_finding --om ... --rounds 20`: 240 new frames and 24,000 spots a case, on a machine with a load of
+(`python -m benchmarks.edge.peak_finding --om ... --rounds 20`: 240 new frames and 24,000 spots a case, on a machine with a load of
 50 to 75 on 32 CPUs). Speed is against OM's fast mode with numpy calibration, in each round of 12 frames.
 
 | Case | Recall, ours and OM's | False peaks in 240 frames, ours and OM's | Our ms a frame | Speed-up: worst round, median |

@@ -26,7 +26,7 @@ processor. In hindsight it might have beaten this coder on AVX2.
 
 Simulated frames are 2048 x 2048 with three gains. Each cell has the first format, then the new one. Times are ms of one core of a busy AMD EPYC (Zen 5), and include
 calibration. The two coders ran in turn, 40 frames each, in three runs: the cells give the range of the runs' medians. AVX2 is the same processor, with the code compiled for Haswell.
-`python -m benchmarks.pixel_compression` times one version.
+`python -m benchmarks.edge.pixel_compression` times one version.
 
 | Frames | kB | Encoding | Decoding | Encoding, AVX2 | Decoding, AVX2 |
 |---|---|---|---|---|---|

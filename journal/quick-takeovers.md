@@ -20,7 +20,7 @@ A first rule wanted results over 0.8 s old for 0.4 s on end. A slow leader's dip
 
 ## Measured
 
-Two real ledgers and SQLite on four cores of an AMD EPYC, with the stand-in logs of `benchmarks/ledger_shift.py`, at 100 frames/s
+Two real ledgers and SQLite on four cores of an AMD EPYC, with the stand-in logs of `benchmarks/ledger/ledger_shift.py`, at 100 frames/s
 and with their folders in memory. One run, at epoch 43,000, while that epoch stayed open.
 
 | What | Result |

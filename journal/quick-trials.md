@@ -31,7 +31,7 @@ None gains more than a pair of stays, which does not pay for a second set of con
 
 ## On fresh seeds
 
-`python -m benchmarks.trials --quick --seed 480113`, 1,000 trials a row, in virtual time. The medians for 20% are 11.1 s and 19.2 s, and the 95th percentiles 34 s and 53 s.
+`python -m benchmarks.verdicts.trials --quick --seed 480113`, 1,000 trials a row, in virtual time. The medians for 20% are 11.1 s and 19.2 s, and the 95th percentiles 34 s and 53 s.
 Between settings that are alike, any statement counts as wrong. Otherwise it is wrong if the other setting would have given more from the trial's start up to then.
 
 | Jet | Wrong |

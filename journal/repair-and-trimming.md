@@ -34,7 +34,7 @@ whenever the network or the receiving disk is the limit, which gains nothing. Th
 without privileges. But a repair takes the same processor time whether it is quick or slow. So *if frames are being lost anyway*, doing it at
 once costs none more. Only a lane knows that, so it now says so in its blocks, and the node then takes no frames while it has last copies to send.
 
-`benchmarks/repair_under_load.py --archived no --batches 4000 --rate 14000 --seconds 20`, on two cores that can save about half of those frames,
+`benchmarks/storage/repair_under_load.py --archived no --batches 4000 --rate 14000 --seconds 20`, on two cores that can save about half of those frames,
 with other work on the rest of the machine. 550 MB are repaired. Times count from the wiped node's first answer.
 
 | Repair | Two copies after, s | Acknowledged, of 280,000 frames |
@@ -46,11 +46,11 @@ with other work on the rest of the machine. 550 MB are repaired. Times count fro
 The first row also has an older reducer, so its frame counts do not compare. At 12,000 frames a second, one run each, eight copiers took 7.6 s
 and chunks of 24 MiB 2.9 s, against 3.7 s. Larger chunks hold up the frames that share their sync, so they were not taken.
 
-The loss itself did not come back in `benchmarks/repair_drills.py two-disks` on two cores, with the old code (four runs) or the new (three), though a third
+The loss itself did not come back in `benchmarks/faults/repair_drills.py two-disks` on two cores, with the old code (four runs) or the new (three), though a third
 to a half of the frames aged out at 7,000 a second. The old repair ended within a second of the wipe. So the gain rests on the table, and two disks lost
 closely enough together will always lose frames.
 
-With room to spare, `benchmarks/repair_drills.py lost-disk --rate 3000 --workers 3` on four cores had two copies again 1.1 and 1.6 s after the wiped node was
+With room to spare, `benchmarks/faults/repair_drills.py lost-disk --rate 3000 --workers 3` on four cores had two copies again 1.1 and 1.6 s after the wiped node was
 started, with the link down, and no result was older than 0.3 s. An earlier run, while other work took those cores, needed 3.1 s and was stale for 0.5 s, as it had been before the wipe.
 
 What is left is mostly the 5 s for which a silent node is believed. A shorter wait would copy gigabytes at every restart while the link
@@ -67,7 +67,7 @@ Now the unarchived go first, as fast as before. The archived follow in one strea
 so that reading takes 15% of its time. A busy node reads slowly and so rests long, with no signal needed from the intake.
 No other share was tried.
 
-`benchmarks/repair_under_load.py`: four edge nodes on 14 cores, 11,000 archived batches, 15 s of beam at 60% hits. Times
+`benchmarks/storage/repair_under_load.py`: four edge nodes on 14 cores, 11,000 archived batches, 15 s of beam at 60% hits. Times
 include the wiped node's start. Other work ran on the rest of the machine. No frame was lost in any run.
 
 | Frames a second | Repair | Two copies after, s | p99 to acknowledgement, ms | Frames over 0.5 s |
@@ -77,7 +77,7 @@ include the wiped node's start. Other work ran on the rest of the machine. No fr
 | 13,000 (one run) | All at full speed | 8.0 | 3074 | 37,762 |
 | 13,000 (one run) | **Archived ones paced** | 17.2 | 2549 | 7,584 |
 
-With no archive, `benchmarks/storage_repair.py` then took 5.4 s, and 10.7 s when the node stayed away (one run each, in memory).
+With no archive, `benchmarks/storage/storage_repair.py` then took 5.4 s, and 10.7 s when the node stayed away (one run each, in memory).
 
 After 130 s at the full rate, that pace was about 200 batches a second on each node, and the repair took 35 s. Each table was read with
 three system calls, and the thread waited for the GIL after each. With one descriptor for a chunk, and chunks of 2 MiB, reading a table beside two

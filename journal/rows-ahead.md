@@ -32,7 +32,7 @@ In virtual time, with the fault tests' own links, disks and seeds. A range is ov
 On real processes (AMD EPYC), with the disks full and an archive machine or the link away, results were stale for 0 of 20 s and three moves got three verdicts.
 
 The surge below has 1024 x 1024 frames at 2,500 Hz. Each is one run on 16 hardware threads, beside another drill on the same disk, and **that was too few**: lanes
-dropped frames unreduced. The network rows of `benchmarks/shortage.py` also had an emulator that made each packet cross twice, which is mended.
+dropped frames unreduced. The network rows of `benchmarks/faults/shortage.py` also had an emulator that made each packet cross twice, which is mended.
 
 | Bottleneck | Fresh | Counted | p99 to viewer | Used for acknowledged pixels | Hits with a copy |
 |---|---|---|---|---|---|
@@ -93,7 +93,7 @@ Without steps, shorter runs on such disks were fresh under 2% of the time. Tripl
 On real processes, probes varied from 6 to 150 ms, so steps follow the quickest recent write. A raw block whose rows alone were saved may take 0.7 s without
 shrinking its window, and a partner's long queue returns raw blocks too. Before those three, the audit's raw lane still lost whole frames. They were not measured singly.
 
-One run of `benchmarks/shortage.py` at 30 times (AMD EPYC, 28 cores) then gave: fresh 100%, counted 97.7%, p99 0.51 s, disks 85% used, and 76% acknowledged promptly after the surge.
+One run of `benchmarks/faults/shortage.py` at 30 times (AMD EPYC, 28 cores) then gave: fresh 100%, counted 97.7%, p99 0.51 s, disks 85% used, and 76% acknowledged promptly after the surge.
 Where a block takes a disk 0.35 s and a surge begins at once, first blocks are sent twice, and only 44 to 60% of the virtual disks' time gives acknowledged pixels.
 
 ## What remains

@@ -18,7 +18,7 @@ Only the second was built.
 
 The second gives up steering for the 0.7 s of an agent failover, in which nothing could have moved anyway; the API
 retries for 3 s, so a client sees only a slower reply. A command is answered in a median of 4.1 ms, worst 7.0
-(`benchmarks/control_plane.py`, 60 changes, SQLite, before the witness).
+(`benchmarks/system/control_plane.py`, 60 changes, SQLite, before the witness).
 
 ## Details that mattered
 

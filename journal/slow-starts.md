@@ -2,7 +2,7 @@
 
 ## Problem
 
-Between two runs of `benchmarks/fault_matrix.py`, `restart`, `pause` and `partition` of every hutch role went from no stale moment to about the
+Between two runs of `benchmarks/faults/fault_matrix.py`, `restart`, `pause` and `partition` of every hutch role went from no stale moment to about the
 whole 3 s of the fault. The suspect was the new sync of each watermark, or some wait that one silent node could hold up.
 
 ## How it was found

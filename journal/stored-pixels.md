@@ -14,7 +14,7 @@ bits. The gain has to come from entropy coding. A Rice coder of our own would, o
 bit-extract instructions and is a format nobody else can read; it was not built. Instead a kernel packs two pixels into a byte, with
 escapes for the rest, and Zstandard codes the bytes with its match search turned almost off.
 
-`python -m benchmarks.pixel_compression`, 2048 x 2048, one busy core. Our times include calibration. Bitshuffle with LZ4
+`python -m benchmarks.edge.pixel_compression`, 2048 x 2048, one busy core. Our times include calibration. Bitshuffle with LZ4
 was given calibrated 16-bit counts, and was called through HDF5.
 
 | Photons a pixel | First version | Now | Bitshuffle and LZ4 |

@@ -90,5 +90,5 @@ Moved from the manual, as it stood before release 0.5.0.
 
 With `--moves 60 --only Twofold`, it times twofold changes in one tag or both. Like any verdict, a tag's takes at least 1.2 s.
 
-At 10 kHz and 30% hits, a ledger took 0.54 cores without tags, 0.60 with two and 0.68 with eight (`benchmarks/ledger_load.py --tags`, one run each on a busy Zen 5).
+At 10 kHz and 30% hits, a ledger took 0.54 cores without tags, 0.60 with two and 0.68 with eight (`benchmarks/ledger/ledger_load.py --tags`, one run each on a busy Zen 5).
 In a stay of 20 minutes, each tag takes about 25 MB more, and about as much again with indexing at the hutch.

@@ -101,6 +101,6 @@ Each of the four took 625 frames/s at 60% hits for 14 s. Two ran the change and 
 
 That is 318 hits a second against 272, where the surge needs 375. Still to try: the simulator's own two waits for each hit, and two lane processes on a machine.
 
-**On one quiet machine it gained nothing.** There, `benchmarks.pixel_path` with 8 cores, one lane, no archive and blocks of only 4 frames saved 326, 350 and 325 hits a second before,
+**On one quiet machine it gained nothing.** There, `benchmarks.storage.pixel_path` with 8 cores, one lane, no archive and blocks of only 4 frames saved 326, 350 and 325 hits a second before,
 and 326, 338 and 318 after, timed alternately. Offered 450, it saved 296, 260 and 306 before, and 241, 320 and 263 after. So an overload costs about 15%.
 With records made beforehand, a node took 601 to 650 hits a second, and wrote 1.3 to 1.4 GB/s.

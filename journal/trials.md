@@ -98,5 +98,5 @@ until it decides anybody else's command. That outlasts a lost or rolled-back sto
 | It cannot go back within a minute of its last turn | It leaves the knobs alone, since people have got used to them, and reports where they are. A process that has just started takes that minute from the wall clock |
 | Its commands cannot be decided then, as with one of two edge nodes down | The report says that the setting is unknown, and names it once the cluster is back. The agent gives up a move that it could not send within a minute |
 
-`python -m benchmarks.trials` runs the product's turns and test in virtual time, on many kinds of jet and fault, with the default limits and, unless a row says otherwise, for a knob that declares `upset_s = 0`. The detector runs at 10 kHz with
+`python -m benchmarks.verdicts.trials` runs the product's turns and test in virtual time, on many kinds of jet and fault, with the default limits and, unless a row says otherwise, for a knob that declares `upset_s = 0`. The detector runs at 10 kHz with
 2% to 60% hits, and a move costs 0.6 s from stay to stay. With a new setting that swings by 30% over 30 s, at 700 Hz, 2.5% of 200 trials got a false verdict (seed 60137).

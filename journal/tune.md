@@ -1,6 +1,6 @@
 # Finding the jet and holding it
 
-**Problem.** A jet drifts, and a person chased it by reading verdicts. [The manual](../docs/how-to/tune.md) has the main figures. All here are from `benchmarks/tune.py`, in virtual time.
+**Problem.** A jet drifts, and a person chased it by reading verdicts. [The manual](../docs/how-to/tune.md) has the main figures. All here are from `benchmarks/verdicts/tune.py`, in virtual time.
 
 ## Choices
 

@@ -7,7 +7,7 @@ Quick trials of a knob that declared up to 1.2 s had none, and no trial used wha
 
 ## Options
 
-All figures are of quick trials in virtual time (`benchmarks.trials`, AMD EPYC), 120 a cell, on seeds 11 and 12. "Wrong" is between equal settings, with an upset at one of them.
+All figures are of quick trials in virtual time (`benchmarks.verdicts.trials`, AMD EPYC), 120 a cell, on seeds 11 and 12. "Wrong" is between equal settings, with an upset at one of them.
 
 **Only wait for the time that verdicts use.** That was the first guess, and it fails twice.
 

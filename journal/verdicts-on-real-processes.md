@@ -7,7 +7,7 @@ of them late, and a round trip that was timed with probes. We wanted 300 changes
 
 ## Verdicts
 
-`benchmarks/verdict_drill.py` pools drills, and notes for each late verdict what its epoch held at the deadline. That tells a
+`benchmarks/verdicts/verdict_drill.py` pools drills, and notes for each late verdict what its epoch held at the deadline. That tells a
 late pipeline (few frames in) from an unlucky jet (all in, and a ratio well under two). Of 9 late changes in 360, one was the
 jet, which is about what virtual time predicts. Eight came at or just after 60% hits, on machines of 8 cores that also ran the
 simulator and fell seconds behind. The figures are in [docs/reference/verdicts.md](../docs/reference/verdicts.md).

@@ -24,7 +24,7 @@ New segments are written straight into their volume's folder, so nothing is ever
 
 ## What the benchmark found
 
-`benchmarks/storage_upkeep.py` at 203 TB, on a busy machine. Once the scan had gone, every stall that was left came from the number of Python objects.
+`benchmarks/storage/storage_upkeep.py` at 203 TB, on a busy machine. Once the scan had gone, every stall that was left came from the number of Python objects.
 
 | State | Longest turn of the loop | Fetching an old batch, median |
 |---|---|---|

@@ -36,7 +36,7 @@ would give away 250 ms of settled frames, and the design allows 150. Instead the
 reading after the motor came to rest, and the epoch starts there once the rest is confirmed. Under virtual time a
 stalled move's epoch starts within 20 ms of the stall.
 
-**Two polling rates.** `benchmarks/control_plane.py`, real processes, SQLite, 25 changes a row, one run each on a
+**Two polling rates.** `benchmarks/system/control_plane.py`, real processes, SQLite, 25 changes a row, one run each on a
 shared 32-core machine. Median and worst, in ms:
 
 | Beat | Poll while settling | Settled to first watermark | Settled frames in the transition | Age of the watermark |

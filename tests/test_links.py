@@ -38,3 +38,11 @@ def test_the_manual_names_every_expected_failure_and_only_tests_that_exist():
                     expected_failures.add(name)
     assert named - tests == set()
     assert expected_failures - named == set()
+
+
+def test_every_benchmark_that_the_manual_or_the_journal_names_exists():
+    pages = [*DOCS.rglob("*.md"), *DOCS.parent.glob("journal/*.md")]
+    named = {name for page in pages for name in re.findall(r"benchmarks(?:[./][a-z]\w*)+", page.read_text())}
+    paths = [DOCS.parent / name.removesuffix(".py").replace(".", "/") for name in named]
+    assert len(paths) > 30
+    assert [path for path in paths if not path.is_dir() and not path.with_suffix(".py").exists()] == []

@@ -1,4 +1,4 @@
-"""OM's side of `benchmarks.peak_finding`. It runs in OM's own environment, which has no beamloop.
+"""OM's side of `benchmarks.edge.peak_finding`. It runs in OM's own environment, which has no beamloop.
 
 Reads FOLDER/case.npz, and writes FOLDER/om.json: for each setting, the seconds and peaks of each frame.
 """

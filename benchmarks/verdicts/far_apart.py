@@ -1,4 +1,6 @@
-"""How `compare` and the best setting do on epochs that lie far apart: `python -m benchmarks.verdicts.far_apart`.
+"""How `compare` and the best setting do on epochs that lie far apart.
+
+    python -m benchmarks.verdicts.far_apart
 
 Each shift has 20 stays of 15 s. One move in the middle doubles the yield, and the others change nothing.
 """

@@ -1,4 +1,6 @@
-"""The most that any rule can call in a given time: python -m benchmarks.verdicts.observer
+"""The most that any rule can call in a given time.
+
+    python -m benchmarks.verdicts.observer
 
 An observer is told that a move either made one given change, up or down, or did one given harmless thing. It knows the
 jet, looks once, and may be wrong about the harmless thing 5% of the time. Its best test is the likelihood ratio (Neyman

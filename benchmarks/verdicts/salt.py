@@ -1,4 +1,6 @@
-"""Verdicts while screening takes frames for salt or ice: `python -m benchmarks.verdicts.salt`.
+"""Verdicts while screening takes frames for salt or ice.
+
+    python -m benchmarks.verdicts.salt
 
 Salt hides two crystals in five. They are the weaker ones: 57% of them index, against 71% of the others, and their
 resolution is worse. Ice lights up blank frames.

@@ -1,4 +1,6 @@
-"""How quick and how true the quick statement is: python -m benchmarks.verdicts.so_far [speed] [trust] [upsets] [ledger]
+"""How quick and how true the quick statement is.
+
+    python -m benchmarks.verdicts.so_far [speed] [trust] [upsets] [ledger]
 
 Shifts have 50 moves, and mostly declare no upset. Figures for the first five moves come from further, short shifts.
 Beside each share stands that of an observer who knows the jet, looks once, and may be wrong 5% of the time.

@@ -9,7 +9,7 @@ from beamloop.sim.checks.record import Record
 from beamloop.sim.drill.runner import run_drill
 from beamloop.sim.record import Seen, read_lines
 from beamloop.sim.scenario import Scenario, read_scenario
-from benchmarks.substitution import substitute_in_every_node
+from benchmarks.system.substitution import substitute_in_every_node
 
 
 def print_verdicts(scenario: Scenario, out: Path) -> None:

@@ -2,7 +2,7 @@
 
 **Found by.** A model that ran the release checks.
 
-**How it showed.** `scenarios/rough-traffic.toml`, and the worker column of `benchmarks/fault_matrix.py` on a quiet machine, each failed
+**How it showed.** `scenarios/rough-traffic.toml`, and the worker column of `benchmarks/faults/fault_matrix.py` on a quiet machine, each failed
 "no viewer steps backwards" once, by one result. In the first's `results.jsonl` the versions rose from line to line, but the turn to stale of
 version 1259 had a time 0.3 ms after the arrival of version 1261. The second's record was not kept. It failed 0.9 s after the last frame, when results turn stale.
 

@@ -4,7 +4,7 @@
 
 **Found by.** A model that ran the release checks.
 
-**How it showed.** `python -m benchmarks.fault_matrix --rate 5000 --roles ledger --kinds partition_out,cpu_slow` runs the leading ledger at a fifth of its speed for 3 s.
+**How it showed.** `python -m benchmarks.faults.fault_matrix --rate 5000 --roles ledger --kinds partition_out,cpu_slow` runs the leading ledger at a fifth of its speed for 3 s.
 Viewers were stale until 2.8 to 3.05 s in five runs of five, against a target of 2 s, and it never handed over. Release 0.3.0 missed in three of five.
 The results were marked stale, so no answer was wrong.
 

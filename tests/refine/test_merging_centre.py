@@ -7,8 +7,8 @@ import pytest
 
 from beamloop.errors import Unreachable
 from beamloop.refine.quality.archive_reader import PixelReader
-from benchmarks import centre_load
-from benchmarks.centre_merge import MergingSurge, merge_parser
+from benchmarks.centre import centre_load
+from benchmarks.centre.centre_merge import MergingSurge, merge_parser
 
 
 @pytest.fixture

@@ -15,7 +15,7 @@ from beamloop.model.results import Verdict
 from beamloop.model.trials import Stay, Trial, TrialRequest
 from beamloop.verdicts.trial.alternation import FEWEST_PAIRS, Alternation, is_ready, winner_of
 from beamloop.verdicts.trial.randomisation import RatioTest, Reading
-from benchmarks.trials import rows, run_trial
+from benchmarks.verdicts.trials import rows, run_trial
 
 ROWS = {row.name: row for row in rows([])}
 

@@ -14,7 +14,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.trials import Stay, Trial, TrialRequest
 from beamloop.verdicts.trial.alternation import GAVE_MORE_RISK, Alternation
 from beamloop.verdicts.trial.randomisation import RatioTest, Reading
-from benchmarks.trials import rows, run_trial
+from benchmarks.verdicts.trials import rows, run_trial
 
 ROWS = {row.name: row for row in rows([])}
 

@@ -10,7 +10,7 @@ from beamloop.model.records import PEAK, ROW, Kind, Records
 from beamloop.model.trials import Stay
 from beamloop.verdicts.tune.readings import crystals_of, index_rate
 from beamloop.verdicts.tune.scan import Visit, best_of
-from benchmarks.tune import FAR, ONCE, WALKS, play
+from benchmarks.verdicts.tune import FAR, ONCE, WALKS, play
 
 
 @pytest.mark.parametrize(

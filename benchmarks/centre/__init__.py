@@ -1,0 +1,1 @@
+"""The compute centre's brokers and workers under load."""

@@ -1,0 +1,1 @@
+"""Export, audit and replay of finished runs."""

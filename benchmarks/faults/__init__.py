@@ -1,0 +1,1 @@
+"""The whole pipeline through faults and overloads."""

@@ -1,0 +1,1 @@
+"""Counting at high rates and over long shifts."""

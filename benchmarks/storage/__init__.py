@@ -1,0 +1,1 @@
+"""Logs, their repair, and the way to the archive."""
