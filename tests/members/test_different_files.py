@@ -76,7 +76,7 @@ class SiteAfterARetirement(Site):
 
         async def program(host, cluster, node):
             host.membership.members.listed = (*cluster.nodes("edge"), *cluster.nodes("archive"))
-            host.membership.members.earlier_folders = self.folders if node.role == "edge" else None
+            host.earlier_folders = self.folders if node.role == "edge" else None
             await programs[node.role](host, cluster, node)
 
         for name in names:

@@ -71,7 +71,7 @@ class SecondBeamTime(ChangingSite):
         write_whole(self.cluster, machine / "cluster.toml")
         cluster, members = replace(self.cluster, folder=str(machine)), host.membership.members
         as_it_ran = partial(chosen_cluster, machine / "cluster.toml")
-        members.earlier_folders = RealEarlierFolders(cluster, node.name, as_it_ran, KEPT_FILE)
+        host.earlier_folders = RealEarlierFolders(cluster, node.name, as_it_ran, KEPT_FILE)
         members.earlier_experiments = earlier_experiments(cluster, node.name)
         await super()._run(node, host)
 

@@ -15,10 +15,10 @@ from beamloop.net.access import credentials_of
 from beamloop.net.calls import Router
 from beamloop.net.health import answer_health
 from beamloop.net.host import Host
+from beamloop.net.tokens import renew_tokens
 from beamloop.net.transport.sockets import is_loopback, listening_socket
 from beamloop.net.trust.credentials import Credentials
 from beamloop.net.trust.local_user import kernel_tells_users
-from beamloop.net.trust.tokens import renew_tokens
 
 log = logging.getLogger(__name__)
 

@@ -22,7 +22,7 @@ def new(name: str, cluster_file: ClusterFile = _USUAL) -> None:
     from beamloop.config.cluster import machine_of
     from beamloop.config.file import read_cluster
     from beamloop.deploy.experiments import start_next
-    from beamloop.net.trust.tokens import renew_tokens
+    from beamloop.net.tokens import renew_tokens
 
     before, cluster = read_cluster(cluster_file), start_next(cluster_file, name)
     print(f"{cluster_file} now names the experiment {name}. Its data will be in {cluster.experiment_folder}.")

@@ -76,7 +76,7 @@ def node(
     host.membership.members.listed = (*cluster.nodes("edge"), *cluster.nodes("archive"))
     host.membership.members.earlier_experiments = earlier_experiments(cluster, chosen.name)
     if not log_only:
-        host.membership.members.earlier_folders = RealEarlierFolders(
+        host.earlier_folders = RealEarlierFolders(
             cluster, chosen.name, partial(chosen_cluster, cluster_file), KEPT_FILE
         )
     run = reader_of(cluster, chosen.role) if log_only else program_of(chosen.role)

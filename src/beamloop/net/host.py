@@ -7,11 +7,14 @@ its order differs from run to run.
 """
 
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, AbstractContextManager
 from random import Random
-from typing import Any, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.members import MemberList
 from beamloop.net.experiment import Membership
+from beamloop.net.members import EarlierList
 from beamloop.net.wire import Buffer, Message, Packet
 
 T = TypeVar("T")
@@ -81,6 +84,40 @@ class Disk(Protocol):
         """The name of its file system and disks, as `net/devices.py` gives it. Empty if it is not known."""
 
 
+class Opened(NamedTuple):
+    """An earlier experiment, as one node sees it."""
+
+    host: "Host"  # With the node's folder of it, its identity and its members. It makes no connection.
+    cluster: Cluster
+    cluster_file: str  # The text that it last ran with. Empty if that was not kept.
+    listed: tuple[Node, ...] = ()  # The nodes of its cluster file, retired ones included.
+
+
+class EarlierFolders(Protocol):
+    """A node's folders of the experiments that do not run. Every call blocks."""
+
+    def names(self) -> list[str]: ...
+
+    def under_other_names(self) -> list[str]:
+        """Those in which a node of another name had this one's address, and has left a folder on this machine."""
+
+    def deleted(self) -> list[str]:
+        """The identities of those that were deleted on this machine."""
+
+    def lists(self) -> list[EarlierList]: ...
+
+    def open(self, name: str) -> Opened: ...
+
+    def claim(self, name: str) -> AbstractContextManager[object]:
+        """No process can start on the folder until this is left. Raises `OSError` if one has."""
+
+    def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
+        """Make the folder if there is none, and `learn`."""
+
+    def learn(self, name: str, members: MemberList) -> None:
+        """Sync changes to that experiment's nodes, if this one has a folder of it."""
+
+
 Handler = Callable[[Connection], Awaitable[None]]
 Digest = Callable[[Packet], Packet]
 
@@ -90,6 +127,7 @@ class Host(Protocol):
     cores: int  # That this process may run on.
     random: Random
     membership: Membership  # No connection is made or taken with a process of another experiment.
+    earlier_folders: EarlierFolders | None  # Only a node that may write has them.
 
     @property
     def disk(self) -> Disk: ...

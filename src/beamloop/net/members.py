@@ -2,25 +2,12 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, ItemsView, Iterator, Mapping, Sequence, ValuesView
-from contextlib import AbstractContextManager
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, Protocol, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
-from beamloop.config.cluster import Cluster, Node
+from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList, Stage
 
-if TYPE_CHECKING:
-    from beamloop.net.host import Host
-
 T = TypeVar("T")
-
-
-class Opened(NamedTuple):
-    """An earlier experiment, as one node sees it."""
-
-    host: "Host"  # With the node's folder of it, its identity and its members. It makes no connection.
-    cluster: Cluster
-    cluster_file: str  # The text that it last ran with. Empty if that was not kept.
-    listed: tuple[Node, ...] = ()  # The nodes of its cluster file, retired ones included.
 
 
 class EarlierList(NamedTuple):
@@ -31,31 +18,6 @@ class EarlierList(NamedTuple):
     members: MemberList
 
 
-class EarlierFolders(Protocol):
-    """A node's folders of the experiments that do not run. Every call blocks."""
-
-    def names(self) -> list[str]: ...
-
-    def under_other_names(self) -> list[str]:
-        """Those in which a node of another name had this one's address, and has left a folder on this machine."""
-
-    def deleted(self) -> list[str]:
-        """The identities of those that were deleted on this machine."""
-
-    def lists(self) -> list[EarlierList]: ...
-
-    def open(self, name: str) -> Opened: ...
-
-    def claim(self, name: str) -> AbstractContextManager[object]:
-        """No process can start on the folder until this is left. Raises `OSError` if one has."""
-
-    def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
-        """Make the folder if there is none, and `learn`."""
-
-    def learn(self, name: str, members: MemberList) -> None:
-        """Sync changes to that experiment's nodes, if this one has a folder of it."""
-
-
 class Members:
     """Each host has one. Whatever the process hears from the hutch's nodes goes into `learn`."""
 
@@ -64,7 +26,6 @@ class Members:
         self.saved = MemberList()  # What is synced in the node's folder.
         self.listed: tuple[Node, ...] = ()  # The edge and archive nodes of this node's cluster file.
         self.earlier_experiments: tuple[str, ...] = ()  # Those of which this node has a folder too.
-        self.earlier_folders: EarlierFolders | None = None
         self._waiting: list[asyncio.Future[None]] = []
 
     def learn(self, heard: MemberList | None) -> None:

@@ -22,7 +22,7 @@ from beamloop.net.computing import compute
 from beamloop.net.corruption import note_corruption
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
-from beamloop.net.host import Connection, Digest, Disk, Handler
+from beamloop.net.host import Connection, Digest, Disk, EarlierFolders, Handler
 from beamloop.net.transport.bulk import open_bulk
 from beamloop.net.transport.channel import Channel, TlsChannel
 from beamloop.net.transport.sockets import is_loopback, is_own, listening_socket, tune, tune_for_frames
@@ -58,6 +58,7 @@ class RealHost:
         self.cores = len(os.sched_getaffinity(0))
         self.random = Random()
         self.membership = membership or Membership()
+        self.earlier_folders: EarlierFolders | None = None
         self._far = far
         if credentials:
             _ = credentials.secrets  # A missing one is named now, and not at the first connection.

@@ -15,7 +15,8 @@ from beamloop.config.members import MemberList
 from beamloop.errors import InputError, Refused
 from beamloop.net.access import experiments_here, folder_of, host_in, members_here
 from beamloop.net.disk import FolderDisk
-from beamloop.net.members import EarlierList, Opened
+from beamloop.net.host import Opened
+from beamloop.net.members import EarlierList
 from beamloop.net.members_file import FILE, encode_members, members_in
 from beamloop.net.stamps import DELETED_PREFIX, STAMP_SUFFIX, experiments_of, files_in, stamp_among
 

@@ -17,8 +17,7 @@ from beamloop.config.members import MemberList
 from beamloop.control.earlier.scrub import EarlierScrub
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller
-from beamloop.net.host import Host
-from beamloop.net.members import EarlierFolders
+from beamloop.net.host import EarlierFolders, Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import held_apart, places_of
 from beamloop.storage.log import Log

@@ -12,8 +12,7 @@ from functools import partial
 from typing import NoReturn, Protocol
 
 from beamloop.errors import BeamloopError, Refused
-from beamloop.net.host import Disk, Host
-from beamloop.net.members import EarlierFolders
+from beamloop.net.host import Disk, EarlierFolders, Host
 from beamloop.storage import segment as files
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log

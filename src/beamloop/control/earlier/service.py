@@ -24,8 +24,7 @@ from beamloop.control.members import rules
 from beamloop.control.members.protocol import HandedOver
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Refusal, expect, receive_within, session
-from beamloop.net.host import Connection, Disk, Host
-from beamloop.net.members import EarlierFolders, Opened
+from beamloop.net.host import Connection, Disk, EarlierFolders, Host, Opened
 from beamloop.net.wire import Message
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
@@ -84,13 +83,13 @@ class HandOver:
         self._progress: dict[Member | None, HandedOver] = {}
         self._quota_bytes = storage.log.space.quota_bytes
         self._repair: EarlierRepair | None = None
-        if folders := self._members.earlier_folders:
+        if folders := self._host.earlier_folders:
             copy = partial(self._copy, folders)
             self._repair = repair = EarlierRepair(host, node, storage, folders, self._turn, copy)
             storage.router.session(opening, partial(self._take, folders, repair))
 
     def progress(self) -> HandedOver:
-        if not self._members.earlier_folders:
+        if not self._host.earlier_folders:
             return HandedOver()
         return self._progress.get(self._due(), HandedOver("a look at its earlier experiments"))
 
@@ -102,7 +101,7 @@ class HandOver:
 
     async def _hand_over_when_due(self) -> NoReturn:
         while True:
-            known, folders, entry = self._members.known, self._members.earlier_folders, self._due()
+            known, folders, entry = self._members.known, self._host.earlier_folders, self._due()
             if not (folders and entry and self.progress().waits_for):
                 await self._members.changed_from(known)
                 continue

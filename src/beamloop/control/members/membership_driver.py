@@ -78,7 +78,7 @@ class MembershipDriver:
             tasks.create_task(self._keep_telling())
             if self._members.listed:
                 tasks.create_task(self._keep_comparing_files())
-            if self._members.earlier_folders:
+            if self._host.earlier_folders:
                 tasks.create_task(keep_level(self._host, self._cluster))
                 tasks.create_task(self._keep_checking_the_retired())
             tasks.create_task(keep_witnessed(self._members, self._witness))

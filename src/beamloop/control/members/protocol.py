@@ -137,14 +137,14 @@ def hear_members(
         )
 
     async def lists(_: AskEarlierLists, __: memoryview) -> EarlierLists:
-        folders = members.earlier_folders
+        folders = host.earlier_folders
         return EarlierLists(host.name, await host.offload(folders.lists) if folders else [])
 
     async def save(request: TellEarlier, _: memoryview) -> Done:
         for name, changed in request.changes.items():
             try:
-                if members.earlier_folders:
-                    await host.offload(members.earlier_folders.learn, name, changed)
+                if host.earlier_folders:
+                    await host.offload(host.earlier_folders.learn, name, changed)
             except OSError as error:
                 raise Refused(f"Its disk fails: {error}") from None
         return Done()

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.net.calls import running_background
 from beamloop.net.experiment import Membership, OtherExperiment
-from beamloop.net.host import Connection, Digest, Handler
+from beamloop.net.host import Connection, Digest, EarlierFolders, Handler
 from beamloop.net.real import CONNECT_TIMEOUT_S
 from beamloop.sim.virtual.disk import Snapshot, VirtualDisk
 from beamloop.sim.virtual.loop import CURRENT, Process, VirtualLoop
@@ -39,6 +39,7 @@ class VirtualHost:
         self.disk = world.disks[name]
         self.random = Random(world.random.getrandbits(64))
         self.membership = Membership(world.data)
+        self.earlier_folders: EarlierFolders | None = None
         self.process = Process()
         self.connections: dict[VirtualConnection, None] = {}
         self._world = world
