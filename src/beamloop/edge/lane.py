@@ -145,6 +145,11 @@ class Lane:
         return self._held.record_bytes
 
     @property
+    def reducer(self) -> Any:
+        """The edge nodes' reducer, or None while the lane lacks it."""
+        return self._reducer.reducer
+
+    @property
     def saves_only_rows(self) -> bool:
         """Whether the edge nodes take rows, and none takes pixels, as when their disks are full."""
         return self._outbox.takes_only_rows

@@ -6,7 +6,7 @@ An image's pixels are not decoded. Its type and shape come from its own tags, si
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from datetime import datetime
 from typing import Annotated, Any, NamedTuple, cast
@@ -94,6 +94,14 @@ class Image(NamedTuple):
     time_s: float  # When its exposure began, from the start of the series.
     pixels: Pixels | InputError  # The frame was captured, even if it cannot be read.
     series_date_s: float | None = None  # By the detector's own clock.
+    queued_s: float = math.inf  # The longest that it can have lain in queues, if its source can tell.
+    warnings: tuple[str, ...] = ()  # For the results. Each is "detector: a sentence".
+    # Given the lane's reducer, if it has one: why that would count wrong photons in this image, or "".
+    misfit: Callable[[Any], str] | None = None
+
+
+Parsed = Start | Image | End | InputError
+"""A message, or why one could not be read."""
 
 
 def parse_message(raw: Buffer, channel: str | None = None) -> Start | Image | End:

@@ -29,6 +29,8 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     retold: bool = (
         False  # Another book had it first, so later messages of its socket may have been told before it.
     )
+    queued_s: float = math.inf  # The longest that the latest image can have lain in queues.
+    warnings: tuple[str, ...] = ()  # About these images.
 
 
 class ReportSightings(Message, frozen=True):

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.messages import End, Image, Pixels, Start, parse_message
+from beamloop.adapters.dectris.messages import End, Image, Parsed, Pixels, Start, parse_message
 from beamloop.adapters.dectris.overload import Overload
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.adapters.dectris.socket_queue import SocketQueue
@@ -39,8 +39,8 @@ _TROUBLE_SHOWN_S = 30.0
 _TAKEOVER_S = 1.0
 _STOPPING_BUFFER_BYTES = 64 << 20
 
-Fetch = Callable[[], Awaitable[Sequence[Buffer]]]
-"""The next few messages of the stream, or none after a short wait."""
+Fetch = Callable[[], Awaitable[Sequence[Buffer | Parsed]]]
+"""The next few messages of the stream, or none after a short wait. Those that come as bytes are Stream V2."""
 
 Report = Callable[[ReportSightings], Awaitable[SeriesKnown]]
 
@@ -160,7 +160,7 @@ class Receiver:
             pass
         return not self.full
 
-    async def _take(self, batch: Sequence[Buffer], drained: bool) -> None:
+    async def _take(self, batch: Sequence[Buffer | Parsed], drained: bool) -> None:
         parsed = list(self._parsed(batch))
         if batch or drained:
             self.backlog.on_fetched(self._host.now(), images=any(isinstance(it, Image) for it in parsed))
@@ -202,12 +202,20 @@ class Receiver:
         held = ((it.series_id, it.images[0].number) for it in self._held if it.series_id and it.images)
         return next(chain(offered, held), None)
 
-    def _parsed(self, batch: Sequence[Buffer]) -> Iterator[Start | Image | End]:
+    def _parsed(self, batch: Sequence[Buffer | Parsed]) -> Iterator[Start | Image | End]:
         for raw in batch:
             try:
-                yield parse_message(raw, self._channel)
+                it = raw if isinstance(raw, Parsed) else parse_message(raw, self._channel)
             except InputError as error:
-                self._complain(str(error))
+                it = error
+            if isinstance(it, InputError):
+                self._complain(str(it))
+            elif isinstance(it, Image) and it.misfit and (cause := it.misfit(self._lane.reducer)):
+                yield it._replace(
+                    pixels=InputError(cause), warnings=(f"detector: frames are refused. {cause}",)
+                )
+            else:
+                yield it
 
     def _sighting(self, group: list[Start | Image | End]) -> Sighting:
         if isinstance(first := group[0], Start):
@@ -223,15 +231,16 @@ class Receiver:
             )
         if isinstance(first, End):
             return Sighting(first.key, end=True)
-        numbers, times_s = zip(
-            *((it.number, it.time_s) for it in group if isinstance(it, Image)), strict=True
-        )
+        images = [it for it in group if isinstance(it, Image)]
+        numbers, times_s = zip(*((it.number, it.time_s) for it in images), strict=True)
         return Sighting(
             first.key,
             images=len(group),
             numbers=(min(numbers), max(numbers)),
             times_s=(min(times_s), max(times_s)),
             series_date_s=first.series_date_s,
+            queued_s=images[-1].queued_s,
+            warnings=tuple({warning: None for it in images for warning in it.warnings}),
         )
 
     async def _tell(self, report: ReportSightings) -> SeriesKnown:

@@ -41,6 +41,7 @@ _RECEIVER_GONE_S, _STOPPING_RECEIVER_GONE_S = 600.0, 20.0
 _UNFED_S = 0.5  # A receiver that reads reports far more often.
 _REFILL_S = 1.0  # A socket that was not being read gets its backlog within this time.
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
+_WARNED_S = 2.0  # A sighting's warning stands for so long.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 
 _SECOND_CLIENT = (
@@ -66,6 +67,7 @@ class _Entry:
     received: int = 0
     reviewed: tuple[float, int, int] | None = None  # When, and the counts of seen and received then.
     warnings: dict[str, str] = field(default_factory=dict)
+    warned_at: dict[str, float] = field(default_factory=dict)  # When a sighting last had each warning.
 
     @property
     def number(self) -> int:
@@ -267,6 +269,10 @@ class SeriesBook:
             behind_s = max([behind_s, *(it.count.waiting_s(now) for it in self._entries[self._listed :])])
         # Such a one may be overdue too: a book that has seen no image of the higher one takes it to follow a reboot.
         out_of_turn = any(it.number > entry.number for it in self._entries[: self._entries.index(entry)])
+        # A source that warns of its own images knows the cause, which the book can only guess.
+        warnings = [
+            it for it, at in entry.warned_at.items() if now < at + _WARNED_S
+        ] or entry.warnings.values()
         return Series(
             entry.listed_as,
             entry.arming.first_frame,
@@ -277,7 +283,7 @@ class SeriesBook:
             late_s=count.worst_s,
             behind_s=min(behind_s, UNKNOWN_DELAY_S),
             misjudged=count.misjudged or entry.overdue or (out_of_turn and count.in_doubt),
-            warnings=(*entry.warnings.values(), *count.warnings, *_if_short(entry) * (over or not is_last)),
+            warnings=(*warnings, *count.warnings, *_if_short(entry) * (over or not is_last)),
             may_grow=may_grow,
             header=entry.arming.header,
             joined_late=entry.arming.first_frame > 0,
@@ -331,13 +337,14 @@ class SeriesBook:
                 self._overdue.append(entry)
             entry.reviewed = entry.reviewed or (now, max(entry.count.seen, sighting.numbers[0]), 0)
             entry.received += sighting.images
+            entry.warned_at |= dict.fromkeys(sighting.warnings, now)
             entry.active_at, self._quiet = now, False
             if entry is not self._imaged and not entry.overdue and entry in self._entries:
                 later = self._entries[self._entries.index(entry) :]
                 self._imaged = self._imaged if self._imaged in later else entry
             # A series that comes after a later one has been held up, whatever delay is declared.
             held_up = sighting.retold or entry.overdue
-            idle_at = -math.inf if held_up else progress.idle_at
+            idle_at = -math.inf if held_up else max(progress.idle_at, now - sighting.queued_s)
             entry.count.note(sighting, idle_at, now, in_turn=entry is self._imaged)
             if entry is self._imaged:
                 self._imaged_at, self._punctual = now, entry.count.is_punctual(sighting.times_s[1], now)
