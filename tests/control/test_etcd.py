@@ -114,15 +114,15 @@ async def term_of(stores, name):
     return int((await patiently(partial(ask_member, stores, name, "status")))["raftTerm"])
 
 
-async def hold_an_election(stores):
-    """store1 is to lead, or store0 if it does."""
+async def hold_an_election(stores, winner="store1"):
+    """`winner` is to lead, or store0 if it does."""
     ask = partial(ask_member, stores)
 
     async def attempt():
         states = {name: await ask(name, "status") for name in stores.names}
         ids = {name: it["header"]["member_id"] for name, it in states.items()}
         leader = next((name for name, it in states.items() if it.get("leader") == ids[name]), "store0")
-        await ask(leader, "transfer-leadership", targetID=ids["store0" if leader == "store1" else "store1"])
+        await ask(leader, "transfer-leadership", targetID=ids["store0" if leader == winner else winner])
 
     await patiently(attempt)
 
@@ -183,6 +183,38 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
                 await asyncio.sleep(0.1)
         first.close()
         survivor.close()
+
+    stores.run(story)
+
+
+def test_a_leader_that_wakes_after_the_rollback_of_both_others_is_not_obeyed(tmp_path):
+    """Its term is later than any on their disks, so plain etcd follows it, and loses what they have committed since."""
+    stores = RealStores("etcd", tmp_path, witnessed=True)
+
+    async def story(_):
+        await opened(stores)
+        await stores.all_serving()
+        await asyncio.sleep(1)
+        for name in ("store0", "store1"):
+            back_up(stores, name)
+        for winner in ("store1", "store0", "store1", "store2"):
+            await hold_an_election(stores, winner)
+        for _ in range(30):
+            await put(stores.client(restoring=True), value=b"lost")
+        os.kill(member := etcd_of(stores, "store2"), signal.SIGSTOP)
+        await stores.stop("store0", "store1")
+        for name in ("store0", "store1"):
+            roll_back(stores, name)
+            stores.start(name)
+        first, survivor = (
+            Store(stores.host("other"), [stores.cluster.named(name).address], restoring=True)
+            for name in ("store0", "store2")
+        )
+        with closing(first), closing(survivor):
+            await put(first, **{SEAL_KEY: None, "value": b"new"})
+            os.kill(member, signal.SIGCONT)
+            for store in survivor, first:
+                assert await patiently(partial(store.get, "value")) == b"new"
 
     stores.run(story)
 

@@ -15,6 +15,7 @@ from beamloop.control.store.etcd.membership import (
     Standing,
     Step,
     faster_than,
+    left_out,
     sponsor_among,
 )
 from beamloop.control.store.etcd.peers import Peers
@@ -65,7 +66,7 @@ class OwnMember:
         self._members: list[Member] = []
         self._admitting = asyncio.Lock()
         self._admitted_at = float("-inf")
-        self._founded_from_disk = False
+        self._founded_from_disk = self._resumed = False
         self._stalls_s = deque([0.0], maxlen=2)
         self._others: list[Standing] = []
         self._membership = Membership(host.now())
@@ -85,6 +86,7 @@ class OwnMember:
             process.has_snapshot,
             min(self._stalls_s),
             self._membership.joining,
+            self._resumed,
         )
 
     async def keep_running(self) -> NoReturn:
@@ -94,6 +96,9 @@ class OwnMember:
                 await self._discard_disk()
             others = await self._peers.standings()
             self._others = others or self._others
+            if self._resumed:
+                with suppress(BeamloopError):
+                    await self._remove_left_out(others)
             if step := membership.next_step(self.standing(), others, self._host.now()):
                 try:
                     await self._take(step, others)
@@ -167,6 +172,14 @@ class OwnMember:
         present = {url for member in members for url in member.peer_urls}
         return MemberAdmitted({name: url for name, url in self._urls.items() if url in present})
 
+    async def _remove_left_out(self, others: list[Standing]) -> None:
+        if (names := left_out(self._urls, self.standing(), others)) is None:
+            return
+        for member in await self._change("list"):
+            if not member.learner and any(self._urls[name] in member.peer_urls for name in names):
+                await self._change("remove", ID=str(member.id))
+        self._resumed = False
+
     async def _change(self, verb: str, **request: object) -> list[Member]:
         self._members = (
             await self._gateway.call(f"cluster/member/{verb}", request, Members, CHANGE_TIMEOUT_S)
@@ -174,7 +187,7 @@ class OwnMember:
         own_url = self._urls[self._node.name]
         self._founded_from_disk = False
         voters = [member.peer_urls[0] for member in self._members if not member.learner]
-        self._database.usable = len(voters) >= 2 and own_url in voters
+        self._database.usable = len(voters) >= 2 and own_url in voters and not self._resumed
         return self._members
 
     async def _discard_disk(self) -> None:
@@ -195,6 +208,7 @@ class OwnMember:
         await self._host.offload(process.stop)
         self._database.forget()
         self._members, self._database.usable = [], False
+        self._resumed = step is Step.RESUME
         if step in (Step.RESUME, Step.RESTART):
             process.start(alone)
         elif admitted:

@@ -3,7 +3,8 @@
 - While any other node has a quorum, a member's disk is never trusted. The member is replaced by an empty one, which
   has no vote until it is current.
 - Members start from their disks only when every node will doubt the result: all say so, or there has been no quorum
-  for longer than `DOUBT_S`. So the store is then sealed and compared with the witness.
+  for longer than `DOUBT_S`. So the store is then sealed and compared with the witness. Those disks may be old,
+  so a member that has no part in their quorum is removed before any client is served. It could wake as a leader.
 - If those disks make no quorum, one node founds an empty cluster, which the others join and the witness fills. Only
   where there is no witness is the best disk used. It does not wait for a quorum that cannot come: that of one voter
   and one member that has yet to get its vote.
@@ -12,6 +13,7 @@ A node runs one member, and clients are served only by a cluster with at least t
 clusters never serve at once.
 """
 
+from collections.abc import Iterable
 from enum import Enum, auto
 
 from beamloop.control.store.etcd.database import DOUBT_S
@@ -40,6 +42,7 @@ class Standing(Message, frozen=True):
     has_snapshot: bool = False
     stall_s: float = 0.0  # What its disk and its process have lately taken for one small synced write.
     joining: bool = False  # Its member is new, and has had no vote yet.
+    resumed: bool = False  # Its member has started from its disk, and serves no clients yet.
 
 
 class Step(Enum):
@@ -52,6 +55,13 @@ class Step(Enum):
 def sponsor_among(standings: list[Standing]) -> Standing | None:
     """The node through which others join. Of two founders that did not see each other, one gives way."""
     return min((it for it in standings if it.voters), key=lambda it: (it.voters < 2, it.name), default=None)
+
+
+def left_out(names: Iterable[str], own: Standing, others: list[Standing]) -> set[str] | None:
+    """The nodes that have no part in the quorum of a resumed member. None until two nodes have that quorum."""
+    if not own.voters or not any(it.voters for it in others):
+        return None
+    return set(names) - {it.name for it in (own, *others) if it.voters or it.resumed}
 
 
 def faster_than(own: Standing, others: list[Standing]) -> list[Standing]:
