@@ -22,6 +22,8 @@ def trial(
     ] = None,
     url: Url = None,
     as_json: Json = False,
+    # It ends a trial several times sooner. It is off because a setting that only swings can be kept. Use it when any
+    # setting that gives more for now will do. See journal/quick-trials.md.
     quick: Annotated[
         bool,
         typer.Option(

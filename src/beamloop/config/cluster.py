@@ -30,6 +30,8 @@ class Node(Section, frozen=True):
     # host:port. The next port is reserved too: an edge node takes frames there, and etcd meets its peers.
     address: str = ""
     machine: str | None = None  # Where `beamloop up` starts it. By default, the host in its address.
+    # Nodes that fail together. Second copies go to another rack, and so outlast this one. Only the site knows its
+    # racks, so there is no default. Name them if machines share power or a switch. See journal/two-copy-log.md.
     rack: str | None = None
     slots: Annotated[int, Meta(ge=1)] = 1  # Worker: hits indexed at once.
     threads: Annotated[int, Meta(ge=1)] = 2  # Edge: frames reduced at once.
@@ -65,7 +67,9 @@ class Cluster(Section, frozen=True):
     verdicts: VerdictConfig = VerdictConfig()
     tags: TagsConfig = TagsConfig()
     metrics: dict[MetricName, MetricConfig] = {}
-    credentials: str | None = None  # A folder from `beamloop init`. Needed for any address but loopback.
+    # A folder of secrets, with which peers are authenticated and the link is encrypted. It must be made first, by
+    # `beamloop init`, so there is no default. Any address but loopback needs it. See journal/api-safety.md.
+    credentials: str | None = None
     data: str = "data"  # Each node keeps its files in a folder of its name below this one.
     experiment: str = DEFAULT_EXPERIMENT  # Any other has those folders below DATA/experiments/NAME.
     earlier_experiments: tuple[

@@ -34,6 +34,8 @@ class DetectorConfig(Section, frozen=True):
     lone_pixels: bool = False
     resend_window_s: Positive = 5.0
     # For a DECTRIS stream that cannot be dated: the longest from the start of an exposure to a waiting gateway.
+    # With it, such a stream gives fresh results. It is off because it makes the gateway ignore all dates, so that a
+    # backlog can go unseen. Set it only if the dates are absent or wrong. See journal/detector-clock.md.
     stream_delay_s: Positive | None = None
 
     @property

@@ -40,6 +40,8 @@ class KnobConfig(Section, frozen=True):
     # Whether frames that were taken at its different values belong to one data set. None: only `ALIGNMENT_KNOBS` do.
     alignment: bool | None = None
     # The longest that a move may upset the jet after `lag_s`. Verdicts wait for this long. None: it is learnt.
+    # A declaration makes the knob's first ten verdicts, and its trials, several times quicker. There is none by
+    # default, since one that is too short gives false calls. Declare it if you know it. See journal/upsets-by-knob.md.
     upset_s: Seconds | None = None
     ioc: str | None = None  # The address of the IOC that has `pv`: see `split_ioc`.
 
@@ -76,11 +78,12 @@ class InstrumentConfig(Section, frozen=True):
     readback_lag_s: Seconds = 0.0  # How old a readback may be.
     counter_lag_s: Seconds = 0.0  # How old a reading of the counter may be, one exposure included.
     move_timeout_s: Seconds = 120.0  # A move that takes longer is stopped.
-    counter_pv: str | None = (
-        None  # Counts the images of the present acquisition, also those that never arrive.
-    )
-
-    standby_counters: tuple[str, ...] = ()  # Where further DECTRIS gateways answer for it when they must.
+    # A PV that counts the images of the present acquisition, so that a series' last ones show as missing if they never
+    # arrive. Not every IOC counts exposures, so there is no default. Set it if yours does: journal/counter-steps.md.
+    counter_pv: str | None = None
+    # Where further DECTRIS gateways answer for `counter`, so that the run goes on when its gateway dies. Each needs an
+    # address, so there is no default. Set it if a second machine can reach the detector: journal/dectris-gateway.md.
+    standby_counters: tuple[str, ...] = ()
     counter_ioc: str | None = None  # The address of the IOC that has `counter_pv`: see `split_ioc`.
 
     @property
@@ -122,6 +125,8 @@ class InstrumentConfig(Section, frozen=True):
 
 
 class StoreConfig(Section, frozen=True):
+    # With "etcd", results and steering go on while a store node is down. It is not the default, since it needs three
+    # machines and the program `etcd`. Choose it if you have three, as `beamloop init` does: journal/etcd-members.md.
     kind: Literal["sqlite", "etcd"] = "sqlite"
     endpoints: tuple[
         str, ...

@@ -332,8 +332,9 @@ class Client:
     ) -> Trial:
         """Let the present setting and a new one take turns until the verdict is sure, and stay at the winner.
 
-        With `quick`, it ends as soon as one setting has surely given more during the trial, and keeps that one. It may
-        only have swung, so `gave_more` names it and the verdict stays undecided.
+        With `quick`, it ends as soon as one setting has surely given more during the trial, and keeps that one. That
+        is several times sooner, so use it when any setting that gives more for now will do. It is off because the
+        setting may only have swung: `gave_more` names it, and the verdict stays undecided (journal/quick-trials.md).
 
         `progress` is called a few times a second, and must return within one. After an exception, such as that of
         Ctrl-C, the trial goes back to the old setting, and `progress` is told so before the exception goes on.
