@@ -11,7 +11,7 @@ from beamloop.sim.seeded import standins
 from tests.ledger.corrections import Shift, Telltale, shifted
 
 WRONG_BY = 5  # Pixels.
-PLAIN_REDUCE, PLAIN_INDEX = standins.OnePixelReducer.reduce, Telltale.index
+PLAIN_REDUCE = standins.OnePixelReducer.reduce
 
 
 def ice(frame):

@@ -5,6 +5,7 @@ import socket
 from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.errors import InputError
 from beamloop.model.addresses import is_host
+from beamloop.net.transport.sockets import is_own
 
 
 def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:
@@ -20,11 +21,5 @@ def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:
 
 
 def is_here(machine: str) -> bool:
-    if not is_host(machine):
-        return False
-    try:
-        with socket.socket() as sock:
-            sock.bind((machine, 0))
-    except OSError:
-        return machine == socket.gethostname()
-    return True
+    """Whether this is a name or an address of this machine. Looking up a name may block."""
+    return is_host(machine) and (is_own(machine) or machine == socket.gethostname())

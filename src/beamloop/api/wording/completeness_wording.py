@@ -2,7 +2,7 @@
 
 from msgspec.structs import asdict
 
-from beamloop.api.wording.quality_wording import WordedMerge, worded_merge
+from beamloop.api.wording.quality_wording import WordedMerge, is_old, worded_merge
 from beamloop.api.wording.wording import setting_text
 from beamloop.ledger.quality.queries import NO_ARCHIVE
 from beamloop.model.completeness import Completeness, Prediction, State
@@ -16,7 +16,6 @@ _STATES: dict[State, str] = {
     "no_crystals": "No such crystal has been indexed at the compute centre.",
     "failed": "",
 }
-OLD_AFTER_S = 15
 
 
 class Worded(Completeness, frozen=True, kw_only=True):
@@ -41,7 +40,7 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
         f"multiplicity {overall.multiplicity:,.1f}."
     )
     sampled = predicted.crystals_used < predicted.crystals
-    old = it.state != "current" and (it.state != "working" or (it.age_s or 0) > OLD_AFTER_S)
+    old = is_old(it.state, it.age_s)
     notes = [
         old and f"These figures are {_duration(it.age_s or 0)} old. {it.reason or _STATES[it.state]}",
         bool(it.knobs) and f"Only the frames at {setting_text(it.knobs)} count.",

@@ -27,6 +27,11 @@ class WordedMerge(MergeReport, frozen=True, kw_only=True):
     notes: list[str]
 
 
+def is_old(state: str, age_s: float | None) -> bool:
+    """Whether a reader must be told the age of the centre's figures."""
+    return state != "current" and (state != "working" or (age_s or 0) > OLD_AFTER_S)
+
+
 def worded_merge(it: MergeReport) -> WordedMerge:
     if (figures := it.figures) is None:
         why = it.reason or _STATES[it.state] or f"The integrator failed on all {it.broken:,} frames."
@@ -55,7 +60,7 @@ def merged_text(figures: Quality) -> str:
 def merge_notes(it: MergeReport, figures: Quality) -> Iterator[str]:
     if it.reason:
         yield it.reason
-    if it.state != "current" and (it.state != "working" or (it.age_s or 0) > OLD_AFTER_S):
+    if is_old(it.state, it.age_s):
         yield f"The merged figures are {it.age_s or 0:.0f} s old. {_STATES[it.state]}".strip()
     lacking = {
         "wait for the archive or for a worker": it.indexed - it.dealt_with,
