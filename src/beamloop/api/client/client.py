@@ -7,7 +7,6 @@ and ages results on its own timer. Only a result that it returns counts as shown
 import math
 import os
 import secrets
-import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from contextlib import closing, nullcontext, suppress
@@ -19,15 +18,16 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from beamloop.api.client.command_sender import RETRY_PAUSE_S, CommandSender, checked
+from beamloop.api.client.current_result import CurrentResult
 from beamloop.api.client.quality_client import merged, mtz_file
 from beamloop.api.client.transport import Transport, decoded
 from beamloop.api.client.trial_client import attend, end_trial, later_state
-from beamloop.api.held import Held, StreamClock, aged
+from beamloop.api.held import aged
 from beamloop.api.wording.completeness_wording import Worded
 from beamloop.api.wording.quality_wording import WordedMerge
 from beamloop.api.wording.wording import METRIC_NAMES
 from beamloop.config.api import DEFAULT_URL
-from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
+from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
 from beamloop.model.exclusions import Exclusion
@@ -50,7 +50,6 @@ from beamloop.model.user_metrics import UserMetric, UserMetrics
 T = TypeVar("T")
 
 DECIDED_WITHIN_S = 10.0
-STALE_REPEAT_S = 1.0
 REINDEXING_POLL_S = 0.5
 
 
@@ -84,9 +83,8 @@ class Client:
     def __init__(self, transport: Transport, name: str) -> None:
         self._transport = transport
         self._name = name
-        self._held = Held()
-        self._news = threading.Condition()
-        self._sender = CommandSender(transport, self._newest)
+        self._current = CurrentResult(transport)
+        self._sender = CommandSender(transport, self._current.newest)
 
     @property
     def last_command(self) -> Command | None:
@@ -108,7 +106,7 @@ class Client:
 
     def current(self) -> Result:
         """The current epoch's result. While no API answers, it is the last one known, growing stale."""
-        return self._shown(self._newest())
+        return self._shown(self._current.newest())
 
     def glimpse(self) -> Glimpse:
         """Figures of the newest second's frames, which come also while results are stale. Base no decision on them.
@@ -141,7 +139,7 @@ class Client:
         """
         _check_keywords(aim)
         query = urlencode({name: value for name, value in aim.items() if value is not None})
-        path = f"epochs/{self._newest().epoch if epoch is None else epoch}/completeness?{query}"
+        path = f"epochs/{self._current.newest().epoch if epoch is None else epoch}/completeness?{query}"
         began_s, indexed = time.monotonic(), None
         while True:
             answer: Worded = self.get(path, Worded)
@@ -162,13 +160,15 @@ class Client:
         It waits for figures that cover what is indexed by now. After `wait_s`, it gives the last ones.
         """
         _check_keywords(aim)
-        return merged(self._transport, self._newest().epoch if epoch is None else epoch, wait_s, **aim)
+        return merged(
+            self._transport, self._current.newest().epoch if epoch is None else epoch, wait_s, **aim
+        )
 
     def mtz(
         self, epoch: int | None = None, *, wait_s: float = 60, tag: str = "", space_group: str = ""
     ) -> bytes:
         """That merge as the content of an MTZ file. Raises `InputError` if nothing is merged within `wait_s`."""
-        number = self._newest().epoch if epoch is None else epoch
+        number = self._current.newest().epoch if epoch is None else epoch
         return mtz_file(self._transport, number, wait_s, tag, space_group)
 
     def user_metrics(self, *epochs: int) -> dict[str, UserMetric]:
@@ -181,7 +181,7 @@ class Client:
 
         It reconnects by itself. A result that turns stale is given again at once, and then every second.
         """
-        with closing(self._watch(timeout_s)) as results:
+        with closing(self._current.watch(timeout_s)) as results:
             yield from map(self._shown, results)
 
     def steer(
@@ -486,36 +486,6 @@ class Client:
                 )
             time.sleep(RETRY_PAUSE_S)
 
-    def _newest(self) -> Result:
-        try:
-            answer = self._transport.request("/api/v1/epochs/current")
-            self._accept(decoded(answer, Result), answer.requested_s)
-        except Unreachable:
-            if self._held.result is None:
-                raise
-        return self._aged()
-
-    def _watch(self, timeout_s: float) -> Generator[Result, None, None]:
-        deadline_s = time.monotonic() + timeout_s
-        self._newest()
-        done = threading.Event()
-        failures: list[BeamloopError] = []
-        threading.Thread(target=self._read_stream, args=(done, failures), daemon=True).start()
-        try:
-            while not failures:
-                result = self._aged()
-                yield result
-                with self._news:
-                    if self._held.result and self._held.result.version == result.version:
-                        now_s = time.monotonic()
-                        wake_s = now_s + STALE_REPEAT_S if result.edge.stale else self._held.stale_at_s
-                        self._news.wait(min(wake_s, deadline_s) - now_s)
-                if time.monotonic() >= deadline_s:
-                    return
-            raise failures[0]
-        finally:
-            done.set()
-
     def _follow(
         self, epoch: int | None, timeout_s: float, *, or_later: bool = False
     ) -> Generator[tuple[Result, bool], None, None]:
@@ -524,7 +494,7 @@ class Client:
         With `or_later`, the default is the current epoch if that is later than the one after the last move.
         """
         number, move, run = epoch, None, None
-        with closing(self._watch(timeout_s)) as results:
+        with closing(self._current.watch(timeout_s)) as results:
             for current in results:
                 aged_s = time.monotonic()  # The questions below may take long.
                 if move and run != current.run and self._sender.moved_from.is_undone(move):
@@ -560,37 +530,6 @@ class Client:
     def _shown(self, result: Result) -> Result:
         self._sender.note_shown(result)
         return result
-
-    def _accept(self, result: Result, as_of_s: float) -> None:
-        with self._news:
-            if self._held.accept(result, as_of_s):
-                self._news.notify_all()
-
-    def _aged(self) -> Result:
-        with self._news:
-            result = self._held.shown(time.monotonic())
-        if result is None:
-            raise AssertionError("a result is fetched before any is shown")
-        return result
-
-    def _read_stream(self, done: threading.Event, failures: list[BeamloopError]) -> None:
-        clock = StreamClock(time.monotonic())
-        while not done.is_set():
-            clock.reopen(time.monotonic())
-            try:
-                for event in self._transport.events("/api/v1/stream"):
-                    if done.is_set():
-                        return
-                    if event:
-                        sent_s = clock.sent_s(float(event[b"clock"]), time.monotonic())
-                        self._accept(msgspec.json.decode(event[b"data"], type=Result), sent_s)
-                    if time.monotonic() > clock.reopen_at_s:
-                        break
-            except Unreachable:
-                done.wait(RETRY_PAUSE_S)
-            except BeamloopError as error:
-                failures.append(error)
-                return
 
 
 def _is_empty(result: Result) -> bool:
