@@ -6,7 +6,10 @@ from types import ModuleType
 
 
 class BeamloopError(Exception):
-    """Its message names the cause and what to do. The command line prints it without a traceback."""
+    """The base of every error that bad input or a fault can cause.
+
+    Its message names the cause and what to do. The command line prints it without a traceback.
+    """
 
 
 class InputError(BeamloopError, ValueError):

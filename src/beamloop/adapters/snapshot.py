@@ -50,7 +50,7 @@ class Snapshot(NamedTuple):
 async def open_cluster(
     cluster_file: Path, name: str, experiment: str | None = None
 ) -> AsyncIterator[Snapshot]:
-    """Of the experiment that the file names, or of an earlier one. Nodes of any other are never read."""
+    """A snapshot of the experiment that the file names, or of an earlier one. Nodes of any other are never read."""
     cluster = chosen_cluster(cluster_file, experiment)
     check_one_experiment(cluster)
     cluster = (await present_members(cluster)).applied_to(cluster)

@@ -19,7 +19,7 @@ Start = tuple[float, int, int]  # A clock time, with its epoch and frame.
 
 
 def starts_of(result: Result) -> list[Start]:
-    """Those of its frames whose clock times are known. None of a transition."""
+    """The starts of the result's frames whose clock times are known. A transition has none."""
     return [(unix_s, result.epoch, frame) for frame, unix_s in result.frame_times if result.kind == "steady"]
 
 

@@ -74,7 +74,7 @@ class ResultIndex(Mapping[int, Result]):
         return found
 
     def passing(self, numbers: Sequence[int]) -> set[int]:
-        """Those of these epochs that lie within a trial."""
+        """The epochs among these that lie within a trial."""
         causes = dict.fromkeys(numbers, "")
         for number in numbers if self._by_trials else ():
             later = bisect_right(self._by_trials, number, key=lambda it: it[0])

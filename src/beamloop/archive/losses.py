@@ -25,7 +25,7 @@ FETCH_TIMEOUT_S = 5.0
 
 
 class Extent(NamedTuple):
-    """Of some lost batches, from the rows of an even sample that includes each stream's first and last."""
+    """The frames of some lost batches, from the rows of an even sample that includes each stream's first and last."""
 
     batches: BatchSet
     frames: int  # That had pixels.

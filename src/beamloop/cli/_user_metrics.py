@@ -26,7 +26,7 @@ def marked(mean: Mean | None) -> str:
 
 
 def lines(metrics: Sequence[UserMetric], result: Result, against: Result | None) -> list[str]:
-    """Those that begin with `!` are warnings."""
+    """The user metrics as lines for the terminal. Those that begin with `!` are warnings."""
     found = []
     for metric in metrics:
         mean, before = metric.epochs.get(result.epoch), against and metric.epochs.get(against.epoch)

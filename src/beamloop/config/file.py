@@ -21,6 +21,7 @@ _NODE_TABLE = re.compile(
 
 
 def read_cluster(path: Path) -> Cluster:
+    """Read a cluster file. Raises `InputError` if it cannot be read, is not valid, or lacks a needed node."""
     try:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         folder = path.resolve().parent / str(table.get("folder", ""))

@@ -104,11 +104,11 @@ class MemberList(msgspec.Struct, frozen=True):
         ]
 
     def read(self, nodes: Sequence[Node]) -> list[Node]:
-        """Those whose logs must be read in place of those of `nodes`."""
+        """The nodes whose logs must be read in place of those of `nodes`."""
         return [node for node in self.ever(nodes) if self.stage(node.name).is_read]
 
     def active(self, nodes: Sequence[Node]) -> list[Node]:
-        """Those that take new batches in place of `nodes`."""
+        """The nodes that take new batches in place of `nodes`."""
         return [node for node in self.ever(nodes) if self.stage(node.name) == Stage.ACTIVE]
 
     def with_all(self, cluster: Cluster) -> Cluster:

@@ -61,12 +61,12 @@ def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, by
 
 
 def geometry_name(epoch: Epoch) -> str:
-    """Of the one that its hits are indexed with."""
+    """The name of the geometry that the epoch's hits are indexed with."""
     return epoch.indexing.geometry or loaded_geometry_name(epoch)
 
 
 def loaded_geometry_name(epoch: Epoch) -> str:
-    """Of the one that the edge nodes had."""
+    """The name of the geometry that the edge nodes had during the epoch."""
     return epoch.setup.geometry if epoch.setup else INHERITED
 
 
@@ -87,7 +87,7 @@ def exclusion_writes(exclusion: Exclusion) -> dict[str, bytes]:
 
 
 def highest_version_in(writes: dict[str, bytes]) -> int:
-    """Of the indexing versions that these writes give to epochs."""
+    """The highest of the indexing versions that these writes give to epochs."""
     lists = (value for key, value in writes.items() if key.startswith(_REVISION_PREFIX))
     revisions = (it for value in lists for it in msgspec.json.decode(value, type=list[Revision]))
     return max((it.indexing.version for it in revisions), default=0)

@@ -56,7 +56,7 @@ def readable_cell(text: str) -> str:
 
 
 def shortened(text: str) -> str:
-    """It begins like `text`, and differs from that of any other."""
+    """A name of bounded length that begins like `text`, and differs from that of any other."""
     if len(text) <= MAX_NAME_CHARS:
         return text
     return text[: MAX_NAME_CHARS // 2] + content_name(text.encode())

@@ -31,7 +31,7 @@ class AskSetting(Message, frozen=True):
 
 
 class PresentSetting(Message, frozen=True):
-    """That of the epoch which the agent has open. It may never be committed."""
+    """The setting of the epoch which the agent has open. It may never be committed."""
 
     setting: dict[str, float | str]
 

@@ -98,7 +98,7 @@ class Supervisor:
             os.killpg(self.processes[name].pid, number)
 
     async def stop(self, name: str, *, kill: bool = False) -> None:
-        """It stays down until `start`."""
+        """End a process, which stays down until `start`."""
         if (keeper := self._keepers.pop(name, None)) is None:
             return
         keeper.cancel()

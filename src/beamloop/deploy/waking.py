@@ -69,7 +69,7 @@ def moved(cluster: Cluster, addresses: Mapping[str, str]) -> Cluster:
 
 
 async def survey(cluster: Cluster, nodes: Sequence[Node]) -> tuple[list[Node], list[OtherExperiment]]:
-    """Those that answer, and why others were refused."""
+    """The nodes that answer, and why others were refused."""
     host, refusals = host_in(cluster, "survey"), []
     host.membership.badge = replace(host.membership.badge, looking=True)
 

@@ -126,7 +126,7 @@ def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes) -> P
 
 
 def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
-    """They point into `payload` only if it is read-only."""
+    """The records of a block. They point into `payload` only if it is read-only."""
     _check_run(block.run)
     data, peaks_start = np.frombuffer(payload, np.uint8), block.count * ROW.itemsize
     data = data.copy() if data.flags.writeable else data

@@ -52,7 +52,7 @@ def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> lis
 
 
 def fingerprint(pixels: Pixels) -> bytes:
-    """It shows that a frame's buffer has been used again.
+    """A sample of the pixels, which shows that a frame's buffer has been used again.
 
     It is the first values of each frame and a few from all over it. Sparse frames often agree in all of those, so more
     of them is hashed.
@@ -110,7 +110,10 @@ def _native(frames: npt.NDArray[Any]) -> npt.NDArray[Any]:
 
 
 def _opened(frame: CompressedFrame) -> Any:
-    """It lies in the thread's own buffers, since the page faults of new ones cost more than expanding a frame."""
+    """A compressed frame, as bit planes or as pixels.
+
+    It lies in the thread's own buffers, since the page faults of new ones cost more than expanding a frame.
+    """
     from beamloop.science.formats.bslz4 import read_planes
     from beamloop.science.formats.planes import Planes
 

@@ -108,7 +108,10 @@ class LedgerState:
         return min(place, Place(*mark.unsaved_from)) if place and mark and mark.unsaved_from else place
 
     def age_s(self, epoch: int) -> float:
-        """Of the newest 50 ms of frames that are mostly included. An epoch without any is as fresh as the last."""
+        """The age of the newest 50 ms of frames that are mostly included.
+
+        An epoch without any is as fresh as the last.
+        """
         for number in range(epoch, -1, -1):
             if (book := self.tally.books[number]).full_until:
                 age_s = self.clock.age_s(book.epoch.run, book.full_until, self._host.now())

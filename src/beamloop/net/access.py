@@ -27,12 +27,14 @@ class Across:
 
 
 def credentials_of(cluster: Cluster, members: Members | None = None) -> Credentials | None:
+    """The cluster's secrets on this machine. None if its file names none."""
     if not cluster.credentials:
         return None
     return Credentials(cluster.path(cluster.credentials), centre=Across(cluster, members or Members(), False))
 
 
 def folder_of(cluster: Cluster, name: str) -> Path:
+    """A node's folder of the present experiment."""
     return cluster.experiment_folder / name
 
 
@@ -42,7 +44,7 @@ def members_here(cluster: Cluster) -> MemberList:
 
 
 def experiments_here(cluster: Cluster) -> dict[Path, str]:
-    """Of each node that has a folder with a stamp or data on this machine."""
+    """The experiment of each node that has a folder with a stamp or data on this machine."""
     credentials = credentials_of(cluster)
     shared = credentials.secrets[Trust.WORKER] if credentials else b""
     digest = hmac.digest(shared, b"upgraded " + cluster.experiment_path.encode(), "sha256")
@@ -51,14 +53,17 @@ def experiments_here(cluster: Cluster) -> dict[Path, str]:
 
 
 def hutch_experiments_here(cluster: Cluster) -> dict[Path, str]:
-    """The centre's folders are left out. They may have outlasted the hutch's, which then begins another experiment."""
+    """`experiments_here` without the centre's folders, which may be of an experiment that the hutch has lost."""
     nodes = members_here(cluster).with_all(cluster).node
     remote = {folder_of(cluster, node.name) for node in nodes if node.role in REMOTE_ROLES}
     return {folder: it for folder, it in experiments_here(cluster).items() if folder not in remote}
 
 
 def membership_of(cluster: Cluster, name: str) -> Membership:
-    """A node's own folder decides. Any other process goes by the hutch's folders on its machine, if there are any."""
+    """The experiment that a process belongs to, and its members.
+
+    A node's own folder decides. Any other process goes by the hutch's folders on its machine, if there are any.
+    """
     credentials, here = credentials_of(cluster), experiments_here(cluster)
     secret = credentials.secrets[credentials.rank] if credentials else b""
     experiment = here.get(folder_of(cluster, name)) or prevailing(hutch_experiments_here(cluster))
@@ -68,7 +73,7 @@ def membership_of(cluster: Cluster, name: str) -> Membership:
 
 
 def addresses_across(cluster: Cluster, remote: bool) -> frozenset[str]:
-    """Those beyond the link, seen from the compute centre if `remote`, else from the hutch."""
+    """The addresses beyond the link, seen from the compute centre if `remote`, else from the hutch."""
     return frozenset(
         address
         for node in cluster.node
@@ -78,6 +83,7 @@ def addresses_across(cluster: Cluster, remote: bool) -> frozenset[str]:
 
 
 def host_in(cluster: Cluster, name: str, remote: bool = False) -> RealHost:
+    """The `Host` with which a process called `name` reaches this cluster; from the compute centre, if `remote`."""
     membership = membership_of(cluster, name)
     credentials = credentials_of(cluster, membership.members)
     remote = remote or (credentials is not None and credentials.rank < Trust.HUTCH)

@@ -21,7 +21,7 @@ os.register_at_fork(after_in_child=_idle.clear)
 
 
 def compute(function: Callable[..., T], *arguments: Any) -> Future[T]:
-    """It begins at once, so the caller must bound how many it waits for."""
+    """Run `function` on a thread. It begins at once, so the caller must bound how many it waits for."""
     try:
         tasks = _idle.pop()
     except IndexError:

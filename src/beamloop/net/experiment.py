@@ -83,5 +83,5 @@ class Membership:
         return [f"experiment: {reason}" for at, reason in self._refused.values() if now < at + ALARM_FOR_S]
 
     def signature(self, content: bytes) -> bytes:
-        """It holds for this experiment only, and takes the hutch's secret to make."""
+        """A signature that holds for this experiment only, and takes the hutch's secret to make."""
         return hmac.digest(self._secret, b"signed for %b\0%b" % (self.experiment.encode(), content), "sha256")

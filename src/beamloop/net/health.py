@@ -38,7 +38,7 @@ class WorkerHealth(msgspec.Struct, frozen=True):
 
 
 class Progress(msgspec.Struct, frozen=True):
-    """Of a node that is being added or retired."""
+    """The progress of a node that is being added or retired."""
 
     waits_for: str = ""  # Empty once it may go on to its next stage.
     left_batches: int | None = None  # That need a copy before it can be retired.

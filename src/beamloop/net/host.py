@@ -51,12 +51,15 @@ class Disk(Protocol):
     """
 
     def sizes(self, folder: str = "") -> dict[str, int]:
-        """Of the files that lie directly in the disk's folder, or in this one within it."""
+        """The bytes in each of the files that lie directly in the disk's folder, or in this one within it."""
 
     def folders(self) -> list[str]: ...
 
     def stamp(self, folder: str) -> str:
-        """It changes when a file there is made, replaced or removed, and differs in a copy of the folder."""
+        """A fingerprint of the folder.
+
+        It changes when a file there is made, replaced or removed, and differs in a copy of the folder.
+        """
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         """Short only at the end of the file."""
@@ -99,7 +102,7 @@ class EarlierFolders(Protocol):
     def names(self) -> list[str]: ...
 
     def under_other_names(self) -> list[str]:
-        """Those in which a node of another name had this one's address, and has left a folder on this machine."""
+        """The experiments in which a node of another name had this one's address, and left a folder on this machine."""
 
     def deleted(self) -> list[str]:
         """The identities of those that were deleted on this machine."""

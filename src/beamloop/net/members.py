@@ -72,7 +72,7 @@ class ByNode(Mapping[str, T]):
         self._current()
 
     def ever(self) -> list[T]:
-        """Those of retired nodes too."""
+        """Every value, those of retired nodes too."""
         return list(self._made.values())
 
     async def run_each(self, work: Callable[[T], Coroutine[Any, Any, object]]) -> NoReturn:

@@ -78,7 +78,10 @@ def files_in(folder: Path) -> list[str]:
 
 
 def experiments_of(folders: Iterable[Path], upgraded: str) -> dict[Path, str]:
-    """Of those node folders that belong to one. `upgraded` is for data without a stamp, unless a neighbour has one."""
+    """The experiments of those node folders that belong to one.
+
+    `upgraded` is for data without a stamp, unless a neighbour has one.
+    """
     listings = {folder: files_in(folder) for folder in folders}
     stamps = {folder: stamp_among(names, folder) for folder, names in listings.items()}
     upgraded = next(filter(is_upgraded, stamps.values()), upgraded)

@@ -65,7 +65,7 @@ class _Flight:
 
     @property
     def tries(self) -> int:
-        """Those that have failed, and those that still run."""
+        """The number of tries that have failed or still run."""
         return len(self.mishaps) + len(self.holders)
 
 

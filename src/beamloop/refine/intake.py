@@ -49,7 +49,7 @@ class Taker(Protocol):
     def rerank(self, order: Rerank) -> None: ...
 
     def forget(self, keys: list[Key]) -> None:
-        """These hits have left the backlog unanswered."""
+        """Note that these hits have left the backlog unanswered."""
 
 
 class Intake:

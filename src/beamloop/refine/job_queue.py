@@ -70,7 +70,7 @@ class JobQueue:
         return next((queue.popitem(last=False)[1] for queue in self.waiting if queue), None)
 
     def put_back(self, job: Job) -> None:
-        """It has waited its turn already, so it goes to the front of its priority."""
+        """Put a job at the front of its priority, since it has waited its turn already."""
         queue = self.waiting[job.priority]
         queue[job.key] = job
         queue.move_to_end(job.key, last=False)

@@ -56,7 +56,7 @@ _SPACE_GROUP = re.compile(
 
 @dataclass(frozen=True)
 class Cell:
-    """Edges in angstrom, angles in degrees."""
+    """A unit cell, with edges in angstrom and angles in degrees."""
 
     a: float
     b: float
@@ -125,6 +125,7 @@ class Cell:
         return np.asarray((np.abs(primitive - np.rint(primitive)) < 0.1).all(axis=-1))
 
     def text(self) -> str:
+        """The content of a CrystFEL cell file."""
         lines = [HEADER, "", f"lattice_type = {self.lattice_type}", f"centering = {self.centering}"]
         if self.unique_axis != "*":
             lines.append(f"unique_axis = {self.unique_axis}")
@@ -144,7 +145,7 @@ def cell_parameters(basis: npt.NDArray[np.floating]) -> Matrix:
 
 
 def read_cell(path: str | Path) -> Cell:
-    """Read a CrystFEL cell file, or the CRYST1 record of a PDB file."""
+    """Read a CrystFEL cell file, or the CRYST1 record of a PDB file. Raises `InputError` for anything else."""
     try:
         text = Path(path).read_text(encoding="utf-8-sig", errors="replace")
     except OSError as error:
@@ -153,6 +154,7 @@ def read_cell(path: str | Path) -> Cell:
 
 
 def parse_cell(text: str, source: str = "the cell file") -> Cell:
+    """The cell in the text of a file that `read_cell` takes. An `InputError` names `source`."""
     try:
         if record := re.search(r"^CRYST1.*", text, re.MULTILINE):
             return _from_pdb(record[0])

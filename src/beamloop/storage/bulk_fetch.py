@@ -42,7 +42,7 @@ class BulkFetcher:
         self._surveying = asyncio.Lock()
 
     async def fetch(self, batches: Iterable[BatchId]) -> AsyncGenerator[list[Tables], None]:
-        """Those that some node gives, in a few lots. That the others did not come does not prove them lost."""
+        """The batches that some node gives, in a few lots. That the others did not come does not prove them lost."""
         asked: dict[BatchId, tuple[str, ...]] = dict.fromkeys(batches, ())  # Of those still missing.
         calls: dict[asyncio.Task[Tables | None], str] = {}
         surveyed = False

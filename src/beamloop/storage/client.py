@@ -32,6 +32,8 @@ HEDGE_AFTER_S = 0.3
 
 
 class Delivery(NamedTuple):
+    """The batches that a node sends to a follower in one packet."""
+
     batches: list[tuple[BatchId, Records]]  # Synced on this node. Rows and details, without pixels.
     caught_up: bool  # The node has now sent all that it can vouch for.
 
@@ -72,7 +74,9 @@ async def follow_unparsed(
 
 
 class LogClient:
-    """Calls may run concurrently. Each turns to another node when one is slow, silent or refuses.
+    """Saves batches in the two-copy log, and fetches them.
+
+    Calls may run concurrently. Each turns to another node when one is slow, silent or refuses.
 
     `nodes` are those of the cluster file. It follows the changes to them that the host knows of.
     """

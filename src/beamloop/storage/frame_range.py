@@ -22,7 +22,10 @@ UNINDEXED_ACCEPTED = (
 
 
 class RangeReader:
-    """A node that fails is left out from then on, and others that hold its batches are asked instead."""
+    """Reads the records of a range of frames from the nodes' logs.
+
+    A node that fails is left out from then on, and others that hold its batches are asked instead.
+    """
 
     def __init__(self, host: Host, nodes: Sequence[Node]) -> None:
         self.silent: set[str] = set()

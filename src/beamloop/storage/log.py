@@ -284,7 +284,7 @@ class Log:
         return found
 
     async def sizes(self, wanted: BatchSet) -> list[tuple[BatchId, int]]:
-        """Of those that lie whole in the few oldest segments that have any."""
+        """The sizes of the wanted batches that lie whole in the few oldest segments that have any."""
         found: list[tuple[BatchId, int]] = []
         for _ in range(LISTED_SEGMENTS):
             segment = await self.volumes.find(partial(_has_whole, wanted), oldest_first=True)

@@ -12,6 +12,8 @@ from beamloop.storage.segment import SEGMENT_SUFFIX, Segment, intact_batches, is
 
 
 class Stored(NamedTuple):
+    """One copy of a batch, as it lies in a node's folder."""
+
     id: BatchId
     records: Records
     whole: bool  # False: this copy's pixels were trimmed, and `records.bulk` is empty.

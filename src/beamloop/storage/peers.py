@@ -76,7 +76,7 @@ class Peer:
 
     @property
     def stopped(self) -> bool:
-        """It has failed to take a copy, and has answered no question since."""
+        """Whether it has failed to take a copy, and has answered no question since."""
         return self.asked_at <= self.stopped_at
 
     async def take(
@@ -179,7 +179,7 @@ class Peers:
         return [it for name, it in self.by_name.items() if self._members.known.stage(name) == Stage.ACTIVE]
 
     def keepers(self) -> list[Peer]:
-        """Those whose copies count as second ones, best first."""
+        """The peers whose copies count as second ones, best first."""
         peers = self.by_name.values()
         best = max((self.separation(peer) for peer in peers if peer.accepting), default=())
         return [peer for peer in peers if self.separation(peer) >= best]

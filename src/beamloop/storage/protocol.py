@@ -261,7 +261,7 @@ class EarlierBatches(Message, frozen=True):
 
 
 class EarlierTaken(Message, frozen=True):
-    """They are synced."""
+    """The answer that batches of an earlier experiment are synced."""
 
     least_rank = Trust.CENTRE
 

@@ -59,7 +59,7 @@ class Reading(NamedTuple):
 
 
 class Remains(NamedTuple):
-    """Of a batch of frames whose table is intact, and whose pixels are not."""
+    """What is left of a batch of frames whose table is intact, and whose pixels are not."""
 
     records: Records
     sound: npt.NDArray[np.bool_]  # For each row, whether its own pixels are, or it has none.
@@ -399,7 +399,7 @@ def _places(entries: Table, pixels: bool) -> list[_Place]:
 
 
 def _runs(places: Sequence[_Place]) -> list[list[_Place]]:
-    """Those that lie so close together that one read should take them in."""
+    """Groups of places that lie so close together that one read should take them in."""
     runs: list[list[_Place]] = []
     for place in places:
         if runs and place.start - runs[-1][-1].end <= _SKIPPED_BYTES:

@@ -35,7 +35,7 @@ def marked(membership: Membership, stream: int) -> int:
 
 
 def short_signature(membership: Membership, header: Header, table: Buffer) -> int:
-    """Of all that a copy without pixels keeps."""
+    """A signature of all that a copy without pixels keeps."""
     head = struct.pack(
         "<qqqBIQ", *header.id, header.run, header.kind, header.row_bytes, header.pixel_checksum
     )

@@ -75,7 +75,7 @@ class Space:
 
     @property
     def pinned_share(self) -> float:
-        """Of the space for pixels, what trimming could not free."""
+        """The share of the space for pixels that trimming could not free."""
         return self._pinned[-1][1] / max(self._pixels_bytes, 1) if self._pinned else 0.0
 
     @property

@@ -26,7 +26,10 @@ class _Sent(NamedTuple):
 
 
 class Window:
-    """It grows only while it is used, and keeps its size through a rest."""
+    """A bound on the bytes that are sent and not yet answered.
+
+    It grows only while it is used, and keeps its size through a rest.
+    """
 
     def __init__(self) -> None:
         self.size_bytes = 0.0

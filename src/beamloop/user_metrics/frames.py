@@ -63,7 +63,10 @@ class Second:
 
 
 class Frames:
-    """It asks only for what is stored, in calls that an edge node puts behind fresh frames."""
+    """Reads frames for user metrics, a second's worth at a time.
+
+    It asks only for what is stored, in calls that an edge node puts behind fresh frames.
+    """
 
     def __init__(self, host: Host, cluster: Cluster, epoch_map: EpochMap) -> None:
         self.rate_hz = cluster.detector.rate_hz
@@ -86,7 +89,10 @@ class Frames:
                 self._watermarks.popleft()
 
     async def second(self, epoch: Epoch, frames: range) -> Second:
-        """It waits for frames that may still be resent. Raises `Unreachable` if stored ones may be out of reach."""
+        """The stored records of one second's frames.
+
+        It waits for frames that may still be resent. Raises `Unreachable` if stored ones may be out of reach.
+        """
         end = (epoch.run, frames.stop)
         passed_at = next((at for at, mark in self._watermarks if mark >= end), self._host.now())
         for wait_s in (SAVED_WITHIN_S, 3 * SAVED_WITHIN_S, self._awaited_s):

@@ -52,7 +52,10 @@ class _Task(msgspec.Struct, frozen=True):
 
 
 def default_receivers(cluster: Cluster) -> int:
-    """It depends on the cluster file alone, since each gateway numbers its lanes after those of the others."""
+    """The number of sockets that a gateway opens unless it is told.
+
+    It depends on the cluster file alone, since each gateway numbers its lanes after those of the others.
+    """
     for_rate = min(math.ceil(cluster.detector.rate_hz / _HZ_A_RECEIVER), _MOST_FOR_RATE)
     return min(max(len(cluster.nodes("edge")), for_rate), _MOST_RECEIVERS)
 

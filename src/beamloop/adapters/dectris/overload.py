@@ -8,7 +8,9 @@ _RELIEVED_AFTER_S = 2.0
 
 
 class Overload:
-    """It begins once a full receiver has fallen `MOST_BEHIND_S` further behind the detector, though frames were
+    """Notices a lasting overload of a receiver.
+
+    It begins once a full receiver has fallen `MOST_BEHIND_S` further behind the detector, though frames were
     being saved all the time, or their rows could have been. It ends once the receiver has had room for a while.
     """
 

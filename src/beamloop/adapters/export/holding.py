@@ -25,7 +25,7 @@ def frames_held(paths: Iterable[Path]) -> Array:
 
 
 def run_held(path: Path) -> int | None:
-    """Of a CXI file or a stream. None if it cannot be opened."""
+    """The run of a CXI file or a stream. None if it cannot be opened."""
     with suppress(OSError, KeyError, InputError):
         if path.suffix == ".cxi":
             return run_in(path)

@@ -100,11 +100,11 @@ class Receipts:
         return None
 
     def streams(self) -> set[int]:
-        """Those that the folder's files came from."""
+        """The streams of batches that the folder's files came from."""
         return {stream for _, it in receipts_in(self._folder) for stream in it.basis.batches.bounds}
 
     def batches_by_run(self, epochs: Sequence[Epoch]) -> dict[int, BatchSet]:
-        """Those that the folder's files came from. A receipt that names no run is taken to have its epoch's."""
+        """The batches that the folder's files came from. A receipt that names no run is taken to have its epoch's."""
         runs, found = {f"{it.number:04d}": it.run for it in epochs}, defaultdict[int, BatchSet](BatchSet)
         for number, receipt in receipts_in(self._folder):
             run = runs.get(number) if receipt.basis.run is None else receipt.basis.run

@@ -307,6 +307,6 @@ def _stretches(cut_after: Array) -> Iterator[tuple[int, int]]:
 
 
 def _places(firsts: Array, counts: Array) -> Array:
-    """Those of these spans, one after the other."""
+    """The indices of these spans, one after the other."""
     counts = counts.astype(np.int64)
     return np.asarray(np.repeat(firsts - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum()))

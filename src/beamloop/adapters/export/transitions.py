@@ -8,7 +8,10 @@ from beamloop.model.epochs import Epoch
 
 
 def geometry_known(epoch: Epoch, known: EpochMap, config: InstrumentConfig) -> bool:
-    """It must have the geometry, distance and energy of the steady epochs around it, and the readbacks must agree."""
+    """Whether the epoch's geometry is known.
+
+    A transition must have the geometry, distance and energy of the steady epochs around it, and readbacks must agree.
+    """
     if epoch.kind == "steady":
         return True
     if epoch.distance_unknown:

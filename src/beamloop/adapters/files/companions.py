@@ -39,7 +39,10 @@ def groups_beside(file: Any, frames: str) -> list[Any]:
 
 
 class Companions:
-    """Those of one stack, in an open file. Masks among `handled` are applied by somebody else."""
+    """The fields that accompany the frames of one stack, in an open file.
+
+    Masks among `handled` are applied by somebody else.
+    """
 
     def __init__(
         self, file: Any, series: Series, stack: Stack, ignored: Collection[str], handled: list[Any]

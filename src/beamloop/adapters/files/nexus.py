@@ -15,7 +15,7 @@ _STILL_MM, _STILL_RADIANS = 0.1, 2e-4  # An axis that varies by less during a ru
 
 
 def texts(value: Any) -> list[str]:
-    """Of an attribute's value or of a dataset, which may hold one string or several."""
+    """The strings of an attribute's value or of a dataset, which may hold one string or several."""
     items = np.ravel(value[()] if hasattr(value, "attrs") else value).tolist()
     return [
         (item.decode(errors="replace") if isinstance(item, bytes) else str(item)).strip() for item in items

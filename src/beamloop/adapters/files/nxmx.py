@@ -155,7 +155,7 @@ def axes_of(rank: int, detector: Any, channels: list[str], channel: int, n_slabs
 
 
 def _detectors(entry: Any) -> list[Any]:
-    """Those that take images. An instrument may also list a diode or a fluorescence detector."""
+    """The detector groups that take images. An instrument may also list a diode or a fluorescence detector."""
     instruments = nexus.groups([entry], "NXinstrument", "instrument")
     members = [it for instrument in instruments for it in instrument.values() if nexus.is_group(it)]
     declared = nexus.groups(instruments, "NXdetector", "detector")

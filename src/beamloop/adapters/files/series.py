@@ -78,7 +78,7 @@ class Series:
 
     @property
     def stored_shape(self) -> tuple[int, ...]:
-        """Of one frame, without a channel axis."""
+        """The shape of one frame, without a channel axis."""
         return self.stacks[0].written.frame_shape[self.axes.channel is not None :]
 
     @property

@@ -80,6 +80,11 @@ def connect(
 
 
 class Client:
+    """Reads a cluster's results and steers its instrument. `connect` makes one, and `with` closes it.
+
+    Calls block. Unless a method says otherwise, it raises `Unreachable` if no API process answers.
+    """
+
     def __init__(self, transport: Transport, name: str) -> None:
         self._transport = transport
         self._name = name
@@ -88,6 +93,7 @@ class Client:
 
     @property
     def last_command(self) -> Command | None:
+        """The command that `retry` would send again."""
         return self._sender.last_command
 
     def __enter__(self) -> Self:
@@ -120,9 +126,11 @@ class Client:
         return self.get(f"live?pictures={pictures:d}", LiveView)
 
     def epoch(self, number: int) -> Result:
+        """The latest result of one epoch."""
         return self.get(f"epochs/{number}", Result)
 
     def epochs(self, last: int | None = None) -> list[Result]:
+        """The latest results of all epochs, or of the `last` ones, oldest first."""
         return self.get("epochs" if last is None else f"epochs?last={last}", list[Result])
 
     def compare(self, against: int, epoch: int) -> Result:
@@ -167,7 +175,10 @@ class Client:
     def mtz(
         self, epoch: int | None = None, *, wait_s: float = 60, tag: str = "", space_group: str = ""
     ) -> bytes:
-        """That merge as the content of an MTZ file. Raises `InputError` if nothing is merged within `wait_s`."""
+        """The data set's merge as the content of an MTZ file.
+
+        Raises `InputError` if nothing is merged within `wait_s`.
+        """
         number = self._current.newest().epoch if epoch is None else epoch
         return mtz_file(self._transport, number, wait_s, tag, space_group)
 

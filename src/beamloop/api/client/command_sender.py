@@ -84,7 +84,10 @@ class CommandSender:
             self._shown[result.kind].note(mark_of(result))
 
     def note_trial_ended(self, trial_id: str, epoch: int) -> None:
-        """It rests on the trial's end, if that is logged, since a backup may have been made during the trial."""
+        """Remember the epoch in which a trial ended.
+
+        It rests on the trial's end, if that is logged, since a backup may have been made during the trial.
+        """
         mark = Mark(epoch, trials.command_id(trial_id, trials.END))
         if self.moved_from.is_undone(mark):
             mark = Mark(epoch, trials.command_id(trial_id, trials.BEGIN))
@@ -179,7 +182,7 @@ class CommandSender:
             errand.go_on(0.0)
 
     def withdraw_stop(self) -> None:
-        """Likewise, but take it back. It is tried once."""
+        """Withdraw the stop whose outcome is not known. It is tried once."""
         errand = self._errand
         if self._stop_unheard and errand and errand.command.stop:
             self._stop_unheard = self._post(_withdrawal(errand.command), 0.0).status == "unknown"
@@ -208,7 +211,7 @@ class CommandSender:
         return decision
 
     def knows_last_outcome(self) -> bool:
-        """It asks, if the last command's reply was `unknown`."""
+        """Whether the last command's outcome is known. If its reply was `unknown`, this asks again."""
         if (errand := self._errand) and not errand.command.stop:
             return False
         if (last := self.last_command) and last.id in self._undecided:

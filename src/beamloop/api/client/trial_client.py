@@ -39,7 +39,7 @@ def attend(post: Post, request: TrialRequest, show: Callable[[Trial], object], *
 
 
 def later_state(post: Post, request: TrialRequest) -> Trial:
-    """It takes a quarter of a second while the trial runs, and says that its client is still there."""
+    """The trial's next state. The call takes 0.25 s while the trial runs, and shows that its client is there."""
     return _patiently(post, request, f"trials/{request.id}/hold", {})
 
 

@@ -219,7 +219,7 @@ class TrialRunner:
         return reply
 
     async def _send(self, command: Command) -> Reply:
-        """It is sent only while this process owns the trial, and has heard of any cancellation."""
+        """Send a command, but only while this process owns the trial and has heard of any cancellation."""
         reply = Reply("unknown", command.id)
         with suppress(Unreachable):
             async with self._saving:
@@ -309,7 +309,7 @@ class TrialRunner:
 
     @property
     def counted_frames(self) -> int:
-        """Those of the epoch `_here` that the results know of."""
+        """The captured frames of the epoch `_here` that the results know of."""
         shown = self._services.feed.held()
         return shown.edge.coverage.captured if shown and shown.epoch == self._here else 0
 

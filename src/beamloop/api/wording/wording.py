@@ -68,7 +68,7 @@ def headline(result: Result) -> Headline:
 
 
 def so_far_text(result: Result) -> str:
-    """Of the first rate that has a statement. Empty once that rate has a verdict, which says more."""
+    """The first quick statement on a rate, in words. Empty once that rate has a verdict, which says more."""
     verdict = result.verdict
     for rate in "yield", "hit_rate", "index_rate":
         call, held_s = verdict.so_far[rate].call, verdict.so_far[rate].held_s

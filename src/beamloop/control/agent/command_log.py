@@ -157,7 +157,7 @@ class CommandLog:
             self._first_rest_at, self._timed_from = since, now
 
     def on_outdated(self, knobs: list[str]) -> None:
-        """These knobs have moved since the move under way was accepted, so it is not sent."""
+        """Fail the move under way without sending it, since these knobs have moved after it was accepted."""
         reason = f"{' and '.join(knobs)} had moved meanwhile, so the move was not sent, or not sent again."
         self._start(Failure("outdated", reason))
 

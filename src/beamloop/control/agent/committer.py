@@ -205,7 +205,10 @@ class Committer:
             await asyncio.sleep(RETRY_S)
 
     async def _keep(self, mark: Watermark | None, dispensable: tuple[Domain, ...] = ()) -> None:
-        """It precedes every commit and follows its entry, so an agent that is fenced off has witnessed all it did."""
+        """Have edge nodes keep the watermark.
+
+        It precedes every commit and follows its entry, so an agent that is fenced off has witnessed all it did.
+        """
         try:
             committed_beat = self._newest[1].beat if self._newest else 0
             follows = Follows(self._opened, self._next - 1, self._lease.term) if mark else None

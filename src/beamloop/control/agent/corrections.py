@@ -229,7 +229,7 @@ def _reached(known: Sequence[Epoch], catalogue: Catalogue, *, shifts: bool) -> l
 
 
 def _with_old(epochs: Sequence[Epoch], value_of: Callable[[Epoch], Hashable], new: Hashable) -> list[Epoch]:
-    """Those with the newest value that is not `new`.
+    """The epochs with the newest value that is not `new`.
 
     If later epochs have been corrected already, it is those that still have their fault. So repeating a command does
     not reach further and further back.
@@ -276,7 +276,7 @@ def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue, s
 def _replacements(
     target: _Target, newest: Epoch, chosen: Sequence[Epoch], catalogue: Catalogue
 ) -> Replacements:
-    """Those made under the target's layout so far, and its own values for all that `newest` has had.
+    """The corrections made under the target's layout so far, and its own values for all that `newest` has had.
 
     If the edge nodes loaded the target for `newest`, nothing says whether its values came by a move or a correction.
     """

@@ -82,7 +82,7 @@ class Devices:
         return self._epics is not None and self._host.now() < self._epics.in_flight_until
 
     def resume_from(self, readback: Setting, stamp: str) -> None:
-        """Those of the last steady epoch."""
+        """Start from the readback and the stamp of the last steady epoch."""
         self._lags = GatewayLags(self._config, readback, stamp)
 
     async def read_counter(

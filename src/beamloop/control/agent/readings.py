@@ -54,7 +54,7 @@ def require_energy_in_ev(config: InstrumentConfig) -> None:
 
 
 def checked_values(config: InstrumentConfig, values: Setting, knobs: Collection[str]) -> Setting:
-    """Those of these knobs. Raises `Refused` unless each is one that its knob can have."""
+    """The readbacks of these knobs. Raises `Refused` unless each is one that its knob can have."""
     checked = {name: values.get(name, math.nan) for name in knobs}
     for name, value in checked.items():
         if not isinstance(value, str) and not math.isfinite(value):

@@ -40,7 +40,7 @@ class SettleDetector:
         self._starts_left = 0
 
     def expect(self, knobs: Collection[str]) -> None:
-        """These knobs are about to move, or may have moved unseen."""
+        """Note that these knobs are about to move, or may have moved unseen."""
         self.wait_for(knobs)
         self._starts_left, self.current = len(knobs), None
 

@@ -126,7 +126,7 @@ class Timeline:
         return True
 
     def note_header(self, header: DetectorHeader | None) -> bool:
-        """That of the current run's series. True if the open epoch had none yet."""
+        """Note the header of the current run's series. True if the open epoch had none yet."""
         if header is None or (header := header.plausible()) is None:
             return False
         self._headers.seen = self.run, header

@@ -15,7 +15,7 @@ ENDS_A_TRIAL = "This has ended the trial that was running, which leaves the knob
 
 
 class Permit(msgspec.Struct, frozen=True):
-    """That of the newest trial."""
+    """The newest trial's permission to move the knobs."""
 
     trial_id: str = ""
     valid: bool = False

@@ -207,7 +207,7 @@ class EarlierRepair:
         return [it for it in self._singles if it.holder == self._node.name]
 
     def _digests(self) -> dict[str, str]:
-        """Of the nodes that answer. A node that has not taken stock has an empty one."""
+        """The digests of the nodes that answer. A node that has not taken stock has an empty one."""
         return {self._node.name: self.digest} | {
             it.name: held.earlier if isinstance(held.earlier, str) else ""
             for it, held in self._peers.answering()

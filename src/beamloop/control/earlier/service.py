@@ -181,7 +181,7 @@ class HandOver:
     async def _takers(
         self, opened: Opened, staying: list[Peer], sessions: AsyncExitStack
     ) -> tuple[list[_Taker], MemberList, str]:
-        """Those with the most room come first. With them, the list that has them, and why the others are left out."""
+        """The nodes that take copies, most room first; the list that has them; and why others are left out."""
         takers, known, reasons = [], opened.host.membership.members.known, []
         watermark = await self._host.offload(_watermark_on, opened.host.disk)
         # In the order of their names, or two nodes that leave together could wait for each other.

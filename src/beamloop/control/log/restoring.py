@@ -65,7 +65,7 @@ class Restorer:
         self._awaited_archive = False
 
     async def attempt(self) -> None:
-        """It may return with the store still sealed, if somebody else has come between."""
+        """Try once to restore and open the store. It stays sealed if somebody else has come between."""
         witness = self._witness
         testimony, silent = await witness.gather(self._patience_s, whole=False)
         testimony, held = await self._compared(testimony, silent)

@@ -205,7 +205,7 @@ def _check_room(tier: Sequence[Node], staying: Sequence[str], answers: Answers) 
 
 
 def _usable_bytes(sharing: Sequence[Room], everything_bytes: float) -> float:
-    """Of the nodes on one file system. None is of use for more than one copy of everything."""
+    """The usable space of the nodes on one file system. None is of use for more than one copy of everything."""
     usable = sum(min(room.capacity_bytes, everything_bytes) for room in sharing)
     if len(sharing) == 1:
         return usable

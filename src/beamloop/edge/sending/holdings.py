@@ -126,7 +126,7 @@ class Holdings:
         return None
 
     def least_useful(self, now: float) -> Block | None:
-        """Of those that nobody has begun."""
+        """The least useful block of those that nobody has begun."""
         if block := next((it for it in self._doubtful.values() if it.ticket in self.records), None):
             return block
         order = self._fuller()[0] or max(self.raw, self.records, key=len)

@@ -31,11 +31,14 @@ class LaneSetups:
 
     @property
     def highest_generation(self) -> int:
-        """Of the settings that any lane follows. A lane may have outlived the nodes that told it of them."""
+        """The highest generation of the settings that any lane follows.
+
+        A lane may have outlived the nodes that told it of them.
+        """
         return max((state.generation for state in self._states.values()), default=0)
 
     def announce(self, news: SetupNews) -> None:
-        """It gets its `serial` here."""
+        """Tell the lanes, if the news differs from the last. It gets its `serial` here."""
         old = self.news
         if old == replace(news, serial=old.serial):
             return

@@ -157,7 +157,7 @@ class LaneWatch:
 
 
 def _absent_share(books: Sequence[EpochEntries], first: Place, end: Place) -> float:
-    """Of the frames in the slices that end after `first`, and not after `end`. Leaps are left out."""
+    """The absent share of the frames in the slices that end after `first`, and not after `end`. Leaps are left out."""
     captured = included = 0
     for book in reversed(books):
         run, begin = book.epoch.run, book.epoch.first_frame

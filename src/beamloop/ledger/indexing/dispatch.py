@@ -146,7 +146,7 @@ class Dispatcher:
 
     @property
     def stuck_epochs(self) -> set[int]:
-        """Those with hits that cannot be done for now."""
+        """The epochs with hits that cannot be done for now."""
         return self._retries.stuck_epochs
 
     @property

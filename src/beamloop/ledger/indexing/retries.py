@@ -45,7 +45,7 @@ class Retries:
         self._probes += 2 * self._forget(order.epoch, order.frames)
 
     def put_off(self, order: Order, now: float) -> None:
-        """These could not be done."""
+        """Plan another try at hits that could not be done."""
         undone = self._undone[order.epoch]
         undone.update(order.frames)
         self._stuck_hits += Counter({order.epoch: sum(undone[frame] == 2 for frame in order.frames)})

@@ -79,7 +79,7 @@ class Scheduler:
         return [order for order in orders if order.frames]
 
     def backfill(self, room: int) -> list[Order]:
-        """Of any epoch, for room that nothing else wants."""
+        """Orders for hits of any epoch, for room that nothing else wants."""
         return [order for order in self._backfill(room, Priority.BACKFILL, ()) if order.frames]
 
     def has_work(self, besides: Container[int] = ()) -> bool:

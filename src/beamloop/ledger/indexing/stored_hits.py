@@ -159,7 +159,7 @@ class StoredHits:
                 )
 
     async def save_outcomes(self, records: Records, /) -> None:
-        """They are counted when the edge nodes report them, like any other record."""
+        """Save outcomes in the log. They are counted when the edge nodes report them, like any other record."""
         await self._edge_log.save(records)
 
 

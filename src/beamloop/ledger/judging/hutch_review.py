@@ -137,7 +137,7 @@ class HutchReview:
             self._unsettled.add(number)
 
     def tallies(self, number: int, first: int, end: int) -> Table:
-        """Of these slices of an epoch that is being sampled, or was lately."""
+        """The tallies of these slices of an epoch that is being sampled, or was lately."""
         if number in self._samples:
             return self._samples[number].tallies_of(first, end)
         start, tail = self._tails.get(number, (0, np.zeros(0, TALLY)))

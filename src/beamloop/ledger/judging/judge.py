@@ -139,7 +139,10 @@ class Judge:
         self._pending.pop(number)
 
     def _supersede(self, book: EpochEntries) -> None:
-        """It has a new indexing version. Unless the current verdict needs it, it rests until backfill comes near."""
+        """Set aside what was judged of an epoch.
+
+        It has a new indexing version. Unless the current verdict needs it, it rests until backfill comes near.
+        """
         review, number = self.review, book.epoch.number
         if self.hutch:
             self.hutch.forget(number)
@@ -232,7 +235,7 @@ class Judge:
         return judged_tags(number, result.verdict, last, shown=shown, judging=judging)
 
     def indexed_rate(self, result: Result) -> IndexedRate | None:
-        """Of an open, steady epoch, by the indexer whose figures the result shows."""
+        """The indexed rate of an open, steady epoch, by the indexer whose figures the result shows."""
         if (result.state, result.kind) != ("open", "steady") or not result.indexing.has_cell:
             return None
         return (self.hutch if self.hutch and result.indexer == "hutch" else self.review).indexed_rate(

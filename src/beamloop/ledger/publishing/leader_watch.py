@@ -57,7 +57,7 @@ class LeaderWatch:
         return True
 
     def _avoidable_age_s(self, holder: Holder) -> float:
-        """That of the result which viewers hold, or 0 unless this ledger would do better.
+        """The age of the result which viewers hold, or 0 unless this ledger would do better.
 
         A holder that has yet to publish is catching up, which this ledger would have to do too.
         """

@@ -18,7 +18,10 @@ class AskFloor(Message, frozen=True):
 
 
 class FloorEntries(Message, frozen=True):
-    """They are in the payload, since those of a day are too many for a body."""
+    """What a ledger has seen published.
+
+    The entries are in the payload, since those of a day are too many for a body.
+    """
 
 
 class LedgerPeers(Handover):

@@ -382,7 +382,10 @@ class Publisher:
         )
 
     def _warnings(self, book: EpochEntries) -> tuple[str, ...]:
-        """They take a pass over the whole epoch, so a long open one gets them once a window."""
+        """An epoch's warnings.
+
+        They take a pass over the whole epoch, so a long open one gets them once a window.
+        """
         if book.epoch.end_frame is not None or len(book.notes) < LONG_EPOCH_WINDOWS:
             return warnings_of(book)
         if self._warned[0] != (key := (book.epoch, len(book.notes))):

@@ -85,7 +85,10 @@ def shown(new: Result, old: Result, book: EpochEntries, *, ready: bool) -> Resul
 
 
 def windows_shown(windows: list[Window], book: EpochEntries, floor: PublishedHighWater) -> list[Window]:
-    """They change over with their epoch's result. Until then the floor supplies what rests on outcomes."""
+    """The windows as they are published, with their indexing version.
+
+    They change over with their epoch's result. Until then the floor supplies what rests on outcomes.
+    """
     result, version = floor.result(book.epoch.number), book.epoch.indexing.version
     if result is None or result.indexing.version == version:
         return [replace(it, indexing_version=version) for it in windows]

@@ -54,7 +54,7 @@ class HeldResults:
                 del self._shortfalls[number]
 
     def totals(self, book: EpochEntries, old: Result | None) -> dict[str, int]:
-        """Of an unread epoch."""
+        """The totals of an unread epoch."""
         number, totals = book.epoch.number, book.totals
         if old is None:
             return totals
@@ -124,7 +124,10 @@ def warnings_while_unread(book: EpochEntries, old: Result | None) -> tuple[str, 
 
 
 def _hit_rate(totals: dict[str, int], old: Result) -> Interval | None:
-    """It is a mean over the epoch, so it follows the counts. Its limits keep their ratios to it."""
+    """A held result's hit rate, brought up to these totals.
+
+    It is a mean over the epoch, so it follows the counts. Its limits keep their ratios to it.
+    """
     rate, included, hits = old.edge.hit_rate, old.edge.coverage.included, old.edge.hits
     if rate is None or not hits or (included, hits) == (totals["included"], totals["hits"]):
         return rate

@@ -30,7 +30,7 @@ _LINGER_S = 5.0
 
 
 async def open_bulk(peer: str, channel: Channel) -> "BulkConnection":
-    """It takes over the channel's socket. Raises `OSError` if TLS cannot be set up."""
+    """Open a connection that takes over the channel's socket. Raises `OSError` if TLS cannot be set up."""
     connection = BulkConnection(peer, channel)
     try:
         await connection.opened.wait()

@@ -25,7 +25,7 @@ FIND_TIMEOUT_S = 10.0
 
 
 class ArchiveIndex:
-    """It asks only the archive nodes that answered the last `probe`."""
+    """Finds stored hits in the archive. It asks only the archive nodes that answered the last `probe`."""
 
     def __init__(self, host: Host, archives: Sequence[Node]) -> None:
         self._host, self._archives = host, archives
@@ -40,7 +40,7 @@ class ArchiveIndex:
             self._silent = log.silent
 
     async def find(self, epoch: EpochVersion, listed: Table) -> list[StoredHits]:
-        """Those LISTED frames whose batch and whose outcome the archive has yet, `HITS_A_JOB` at most in each."""
+        """The LISTED frames whose batch and whose outcome the archive has yet, `HITS_A_JOB` at most in each."""
         wanted = set(zip(listed["frame"].tolist(), listed["outcome_checksum"].tolist(), strict=True))
         crystals: dict[int, bytes] = {}
 

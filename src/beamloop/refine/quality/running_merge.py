@@ -127,7 +127,7 @@ class RunningMerge:
         return any(kept.running for kept in merges)
 
     def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
-        """Of the frames of these epochs. All others are dropped."""
+        """The merging statistics of the frames of these epochs. All others are dropped."""
         wanted = set(epochs)
         if sum(len(self._windows.pop(key)) for key in [*self._windows] if key[0] not in wanted):
             self._begin_again()

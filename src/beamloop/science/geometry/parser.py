@@ -53,7 +53,10 @@ Source = TypeVar("Source", bound=MapSource)
 def read_geometry(
     path: str | Path, distance_mm: float | None = None, photon_ev: float | None = None
 ) -> Geometry:
-    """Read a `.geom` file. `distance_mm` and `photon_ev` replace its values, or supply those that it lacks."""
+    """Read a `.geom` file. `distance_mm` and `photon_ev` replace its values, or supply those that it lacks.
+
+    Raises `InputError` if the file cannot be read or understood.
+    """
     return _read(path, parse_geometry).supplied(distance_mm, photon_ev)
 
 

@@ -34,7 +34,7 @@ _GROUPS = "group_", "rigid_group_"  # Only programs that refine a geometry use t
 
 
 class LineError(InputError):
-    """It quotes a line. `unquoted` is for those who have not seen the file."""
+    """An error that quotes a line. `unquoted` is for those who have not seen the file."""
 
     def __init__(self, line: int, content: str, problem: str) -> None:
         super().__init__(f"line {line} (`{content}`): {problem}")

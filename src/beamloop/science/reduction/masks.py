@@ -35,7 +35,7 @@ def read_mask(path: str | Path, shape: tuple[int, int]) -> Mask:
 
 
 def panel_pixels(geometry: Geometry) -> Mask:
-    """Those that the geometry means to use."""
+    """True for the pixels of every panel that the geometry does not ignore."""
     wanted = np.zeros(geometry.shape, bool)
     for panel in geometry.panels:
         wanted[panel.area] = not panel.ignored

@@ -13,7 +13,9 @@ from beamloop.science.reduction.photons import Array
 
 
 def files_of(reducer: Reducer) -> dict[str, bytes]:
-    """They come from memory, so a file that was edited after the reducer had read it makes no difference.
+    """The reducer's mask, saturation map and calibration, as the contents of files by name.
+
+    They come from memory, so a file that was edited after the reducer had read it makes no difference.
 
     The mask holds every pixel that is left out, whether the mask file or the geometry names it.
     """

@@ -102,7 +102,7 @@ class Motors:
         return move
 
     def stop(self, horizon_s: float) -> None:
-        """They coast until the horizon."""
+        """Stop the motors, which coast until the horizon."""
         move = self.moves[-1]
         if move.end_s > horizon_s:
             after, earlier = move.at(horizon_s), self.moves[-2]

@@ -71,7 +71,7 @@ class Audience:
         )
 
     def _epoch_of(self, event: Event) -> int:
-        """That of the event's setting; the newest if it names none, or if that one has not begun."""
+        """The epoch of the event's setting; the newest if it names none, or if that one has not begun."""
         newest = max(self._cue.newest_epoch, 0)
         return (
             self._cue.epoch_of.get(self._scenario.place(event.setting), newest) if event.setting else newest

@@ -39,7 +39,10 @@ _TRIES_IN_A_ROW = 5
 
 
 async def whole_log(host: Host, node: Node) -> AsyncIterator[Delivery]:
-    """It takes up again where a full network has broken it off, or the rest would pass for missing copies."""
+    """Every delivery of a node's log.
+
+    It takes up again where a full network has broken it off, or the rest would pass for missing copies.
+    """
     have, failures = BatchSet(), 0
     while True:
         try:

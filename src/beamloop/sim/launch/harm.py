@@ -159,7 +159,7 @@ class Harm:
 
 
 def ways_cut(fault: Fault) -> list[str]:
-    """Of a node or a client: "in", "out" or both."""
+    """The directions in which a node or a client is cut off: "in", "out" or both."""
     return [way for way in ("in", "out") if (fault.one_way or way).startswith(way)]
 
 

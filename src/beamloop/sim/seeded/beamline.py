@@ -124,7 +124,7 @@ class _Arming:
 
 
 class Detector:
-    """It never waits. Blocks may be dropped, doubled or held back on their way to a lane."""
+    """A simulated detector that never waits. Blocks may be dropped, doubled or held back on their way to a lane."""
 
     def __init__(
         self,

@@ -17,7 +17,7 @@ RELIEVED_WITHIN_S = 3.0
 
 
 class Blindness:
-    """It draws from a generator of its own, so that a seed keeps its other faults."""
+    """Cuts a leader's paths. It draws from a generator of its own, so that a seed keeps its other faults."""
 
     def __init__(self, world: World, cluster: Cluster, log: list[Json]) -> None:
         """`cluster` has every node that the run may add. Each fault is appended to `log`."""

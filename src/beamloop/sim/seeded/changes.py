@@ -27,7 +27,10 @@ _RETRY_S = 0.3
 
 
 class Changes:
-    """It has chance of its own, and does nothing in earlier seeds."""
+    """Adds and retires nodes during a run.
+
+    It has chance of its own, and does nothing in earlier seeds.
+    """
 
     def __init__(self, world: World, cluster: Cluster) -> None:
         self._world, self._cluster = world, cluster

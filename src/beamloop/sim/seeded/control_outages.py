@@ -23,7 +23,7 @@ _AWAY: tuple[tuple[Role, ...], ...] = (("store",), ("store",), ("agent",), ("sto
 
 
 class ControlOutages:
-    """It draws from a generator of its own, so that a seed keeps its other faults."""
+    """Stops the store or the agents. It draws from a generator of its own, so that a seed keeps its other faults."""
 
     def __init__(self, world: World, cluster: Cluster, detector: Detector, faults: Faults) -> None:
         self.breaches: list[str] = []

@@ -18,7 +18,10 @@ PATIENCE_S = 0.3
 
 
 class Historian:
-    """It asks one question at a time, so each answer must hold all that the one before did."""
+    """A viewer that reads the history of results.
+
+    It asks one question at a time, so each answer must hold all that the one before did.
+    """
 
     def __init__(self, world: World, feeds: Mapping[str, Feed]) -> None:
         self.lines: list[Json] = []

@@ -34,7 +34,10 @@ def with_shared_machines(cluster: Cluster, seed: int) -> Cluster:
 
 
 class MachineDeaths:
-    """It draws from a generator of its own, and does nothing where no two nodes share a machine."""
+    """Kills whole machines.
+
+    It draws from a generator of its own, and does nothing where no two nodes share a machine.
+    """
 
     def __init__(self, world: World, cluster: Cluster, detector: Detector, faults: Faults) -> None:
         self.breaches: list[str] = []

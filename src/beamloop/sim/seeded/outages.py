@@ -25,7 +25,10 @@ RunNode = Callable[..., Coroutine[Any, Any, None]]
 
 
 class Outages:
-    """It draws from a generator of its own, so that a seed keeps its other faults."""
+    """Causes outages, and checks their alarms.
+
+    It draws from a generator of its own, so that a seed keeps its other faults.
+    """
 
     def __init__(
         self, world: World, cluster: Cluster, detector: Detector, run_node: RunNode, log: list[Json]

@@ -25,7 +25,7 @@ _BLOCK_FRAMES, _BLOCKS_AT_ONCE, _PAUSE_S = 2, 20, 0.1
 
 
 class BadSources:
-    """It has chance of its own, so a seed that draws neither is the same run as without it."""
+    """Sends stray frames, and makes the counter leap. A seed that draws neither runs as it would without them."""
 
     def __init__(self, world: World, cluster: Cluster, detector: Detector) -> None:
         self._world, self._cluster, self._detector = world, cluster, detector

@@ -22,7 +22,7 @@ _LATER = "of_a_later_build"
 
 
 class Upgrades:
-    """It draws from a generator of its own, so that a seed keeps its other faults."""
+    """Restarts machines in turn. It draws from a generator of its own, so that a seed keeps its other faults."""
 
     def __init__(self, world: World, cluster: Cluster, faults: Faults) -> None:
         self.breaches: list[str] = []

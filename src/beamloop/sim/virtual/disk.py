@@ -40,7 +40,7 @@ class VirtualDisk:
         return [self.read(name, *span) for span in spans]
 
     def uncache(self, name: str, offset: int, size: int) -> None:
-        """It has no cache."""
+        """Do nothing, since a virtual disk has no cache."""
 
     def append(self, name: str, *parts: Buffer) -> None:
         self._check()

@@ -73,7 +73,7 @@ class Group:
                 yield from child.search(test, oldest_first=oldest_first, from_place=from_place)
 
     def __iter__(self) -> Iterator[Segment]:
-        """Those that are loaded, oldest first."""
+        """The segments that are loaded, oldest first."""
         return (part for part in self.search(lambda _: True) if isinstance(part, Segment))
 
 
@@ -122,7 +122,7 @@ class Catalog:
                 group.recount(doubtful)
 
     def grow(self, segment: Segment, headers: Sequence[Header]) -> None:
-        """These batches now lie at the end of its file."""
+        """Note that these batches now lie at the end of its file."""
         stored_bytes, size_bytes, pixel_bytes = segment.stored_bytes, segment.size_bytes, segment.pixel_bytes
         for header in headers:
             segment.grow(header)

@@ -46,7 +46,7 @@ def _add_pages(runs: Sequence[_Bytes], groups: _Bytes, first: int, checksums: np
 
 
 class Parity:
-    """Of a file that is being written. It may be used from several threads."""
+    """The parity of a file that is being written. It may be used from several threads."""
 
     def __init__(self, parts: Iterable[Buffer] = ()) -> None:
         self._lock = threading.Lock()
@@ -58,7 +58,7 @@ class Parity:
         self.add(parts)
 
     def add_later(self, parts: Iterable[Buffer]) -> None:
-        """They count as added, and must not change. The next `add` or `pack` does the work."""
+        """Queue parts, which count as added and must not change. The next `add` or `pack` does the work."""
         self._put_off.extend(parts)
 
     def add(self, parts: Iterable[Buffer] = ()) -> None:

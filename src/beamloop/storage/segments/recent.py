@@ -12,7 +12,10 @@ KEPT_S = 1.5  # An archive that keeps up asks well within this.
 
 
 class RecentBatches:
-    """It keeps nothing unless the archive has lately asked. Each batch was checked when it arrived."""
+    """The newest batches, kept in memory for the archive.
+
+    It keeps nothing unless the archive has lately asked. Each batch was checked when it arrived.
+    """
 
     def __init__(self) -> None:
         self._batches: OrderedDict[BatchId, tuple[Batch, float]] = OrderedDict()  # Oldest first.
@@ -27,7 +30,7 @@ class RecentBatches:
         self.expire(now)
 
     def take(self, wanted: Iterable[BatchId], now: float) -> list[Batch]:
-        """Those of `wanted` that it has. It forgets them."""
+        """Return the batches of `wanted` that it has, and forget them."""
         self._asked_at = now
         found = [self._batches.pop(name)[0] for name in wanted if name in self._batches]
         self._size_bytes -= sum(batch.header.size_bytes for batch in found)

@@ -28,7 +28,7 @@ _FIRST_READ_BYTES = 4096
 
 
 class _Totals(msgspec.Struct, array_like=True):
-    """Of a segment or a group. The sets are the bounds of a `BatchSet`."""
+    """The totals of a segment or a group. The sets are the bounds of a `BatchSet`."""
 
     size_bytes: int
     pixel_bytes: int

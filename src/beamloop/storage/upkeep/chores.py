@@ -244,7 +244,7 @@ class Upkeep:
         return [segment for segment in self._closed() if not segment.withheld]
 
     def _closed(self) -> list[Segment]:
-        """Of those that are not settled."""
+        """The closed segments that are not settled."""
         return [segment for segment in self._volumes.unsettled if not self._volumes.is_open(segment)]
 
 

@@ -137,7 +137,7 @@ def _recurring(off: Floats, without_jet: Table) -> Floats:
 
 
 def _empty_share(slices: Table) -> float:
-    """Of the frames that were taken to have no jet. Hits among them show that some had one."""
+    """The truly empty share of the frames that were taken to have no jet. Hits among them show that some had one."""
     flagged, usable, hits = (int(slices[name].sum()) for name in ("no_jet", "usable", "usable_hits"))
     if not (flagged and hits):
         return 1.0

@@ -39,7 +39,7 @@ class Delivery(NamedTuple):
 
 
 def suspect_share(own: Delivery, other: Delivery) -> float:
-    """Of the scattered loss of `own`, in a comparison with `other`."""
+    """The suspect share of the scattered loss of `own`, in a comparison with `other`."""
     excess = own.scattered - other.scattered
     if excess <= 0:
         return 0.0

@@ -57,7 +57,7 @@ class Recovered(NamedTuple):
         return Estimate(math.log(total), below, above, passed.errors, none_seen, reducible)
 
     def crystals(self, outcomes: Outcomes, factors: Floats) -> Crystals:
-        """Those of the sample that it was made `of`, with weights that are shares of all frames."""
+        """The crystals of the sample that it was made `of`, with weights that are shares of all frames."""
         found = outcomes.crystals(factors).times(self.value) if self.value else Crystals(np.zeros(1), 0.0)
         return found._replace(unknown=self.most - self.least)
 

@@ -43,7 +43,7 @@ class Learned(NamedTuple):
     scale: float = 1.0  # Of the metric, over the model's grid.
 
     def errors(self, variances: Floats, shapes: Floats, weights: Floats) -> Errors:
-        """Of an average with these weights, in which each point of the grid leaves one of these variances."""
+        """The errors of an average with these weights, where each point of the grid leaves one of these variances."""
         held = ((shapes * weights).sum(axis=1) / weights.sum())[SHAPE_OF, None] * self.scale
         variances = variances * self.scale**2 + self.upsets.variances * held**2
         return Errors.of(

@@ -99,7 +99,7 @@ def _early_jump(hit_rate: Series, end: int, before: float, belief: Floats) -> fl
 
 
 def _chance_of_return(metric: str, belief: Floats, size: float, held_s: float, *, sudden: bool) -> float:
-    """That the jet or the crystals undo a jump of this size by themselves, within `held_s` or `PROMPT_S`."""
+    """The chance that the jet or the crystals undo a jump of this size by themselves, within `held_s` or `PROMPT_S`."""
     if sudden:
         return held_s / UNDOING_STEP_S if held_s > PROMPT_S else 0.0
     model, scale = (

@@ -125,7 +125,7 @@ class Shift(Protocol):
     def is_same_setting(self, number: int, other: int) -> bool: ...
 
     def basis(self, earlier: int, later: int) -> Hashable:
-        """It changes with anything that their comparison rests on."""
+        """A key that changes with anything that their comparison rests on."""
 
 
 class Ranking:

@@ -113,7 +113,7 @@ def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdic
 
 
 def comparable(first: Indexed, second: Indexed, rates: Iterable[str]) -> list[str]:
-    """Those of these rates that mean the same in both epochs."""
+    """The rates among these that mean the same in both epochs."""
     unlike = {"hit_rate", "index_rate"} if first.screened.differs_from(second.screened) else set()
     if NO_CELL in (first.cell, second.cell) or first.differences(second):
         unlike |= {"index_rate", "yield"}

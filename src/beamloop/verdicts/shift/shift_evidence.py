@@ -282,7 +282,7 @@ class ShiftEvidence:
         return verdict
 
     def best(self, among: Iterable[int]) -> int | None:
-        """Of those that were indexed like the newest."""
+        """The best epoch of those that were indexed like the newest."""
         return finish(self.search_best(among))
 
     def search_best(self, among: Iterable[int]) -> Search:
@@ -340,7 +340,7 @@ class ShiftEvidence:
         return round(starts_s[later] - starts_s[earlier + 1], 6)
 
     def basis(self, earlier: int, later: int) -> Hashable:
-        """It changes with anything that their comparison rests on."""
+        """A key that changes with anything that their comparison rests on."""
         last = self.standing.get(later)
         calls = [last[metric] for metric in STANDARDS] if last and last.against == earlier else []
         changed_at = max(self._changed_at.get(n, 0) for n in (earlier, later))

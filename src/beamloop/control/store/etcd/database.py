@@ -47,7 +47,7 @@ class AskDigest(Message, frozen=True):
 
 
 class Digest(Message, frozen=True):
-    """Of the keys that a member held at this revision, and of when each was written."""
+    """A hash of the keys that a member held at this revision, and of when each was written."""
 
     revision: int
     value: bytes

@@ -26,7 +26,7 @@ class Peers:
         return await self._callers[name].call(request, reply, timeout_s=CALL_TIMEOUT_S)
 
     async def standings(self) -> list[Standing]:
-        """Of those that answer."""
+        """The standings of the peers that answer."""
 
         async def ask(caller: Caller) -> Standing | None:
             try:
@@ -41,7 +41,7 @@ class Peers:
         return await self.call(trusted[0], AskDigest(), Digest) if trusted else None
 
     async def digests(self) -> list[Digest]:
-        """Of those that answer and have a quorum, doubted or not."""
+        """The digests of the peers that answer and have a quorum, doubted or not."""
 
         async def ask(name: str) -> Digest | None:
             try:
