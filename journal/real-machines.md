@@ -62,7 +62,7 @@ viewer was 0.47 to 0.54 s at p99, against 0.10 s on sixteen machines.
 The first attempt never started. Its credentials had been made for other host names, and etcd only repeated that it could not reach its peers. A store
 node now checks that its certificate names its host.
 
-## The brief's centre, and the largest cluster
+## The full-size centre, and the largest cluster
 
 The three failures passed at the first try on 16 edge and 400 worker machines, with a drifting jet. `scenarios/large-cluster.toml` ran three times:
 

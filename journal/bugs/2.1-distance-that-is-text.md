@@ -1,6 +1,6 @@
 # 2.1: a distance that is text ended every ledger
 
-**Found by.** A model that reviewed the design, and showed it on real processes. Two testers, also models, met it by
+**Found by.** A model that reviewed the design, and showed it on real processes. Two other models met it by
 command and by file.
 
 **How it showed.** After one readback of "unknown", a command with `120mm`, or `start = "100 mm"`, every ledger ended at

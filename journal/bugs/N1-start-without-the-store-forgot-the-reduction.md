@@ -1,6 +1,6 @@
 # A start without the store forgot what was steered
 
-**Found by.** The tester t-core, a model, in this round.
+**Found by.** A model.
 
 **How it showed.** With the store 6 s behind the other nodes, 465 of 2,248 acknowledged hits were stored as blanks.
 

@@ -1,6 +1,6 @@
 # N100: a retried commit took the watermark back
 
-**Found by.** The tester u-core, a model, on real processes.
+**Found by.** A model, on real processes.
 
 **How it showed.** The answer to a commit was lost, a knob was touched before the retry, and a standby took over. The detector
 took 2,459 frames and the epochs included 2,768, for good.

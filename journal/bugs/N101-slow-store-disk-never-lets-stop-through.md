@@ -1,6 +1,6 @@
 # N101: a slow store disk never let Stop through
 
-**Found by.** The tester u-core, a model, on real processes.
+**Found by.** A model, on real processes.
 
 **How it showed.** With the store's disk at 0.4 s a sync, an accepted Stop was not written to an EPICS motor in 22 s.
 

@@ -1,6 +1,6 @@
 # N109: a restore with a late edge node used a run again
 
-**Found by.** The tester u-oper, a model, on real processes.
+**Found by.** A model, on real processes.
 
 **How it showed.** A backup is put back with the link up, and edge0 starts last. The store opened on the copy, run 2 was used again, and its
 old hits counted in the new one.

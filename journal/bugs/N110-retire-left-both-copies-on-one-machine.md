@@ -1,6 +1,6 @@
 # `retire` left both copies on one machine or one disk
 
-**Found by.** The tester u-core, a model.
+**Found by.** A model.
 
 **How it showed.** With no `rack` written, the only archive node on a second machine, or on a second disk, was retired
 as "safe to switch off". The loss of the one disk that was left cost the trimmed pixels of 912 of 2,020 hits.

@@ -1,6 +1,6 @@
 # `add` dropped the new rack of a node that came back
 
-**Found by.** The tester u-core, a model.
+**Found by.** A model.
 
 **How it showed.** A node of the cluster file was retired, moved, and added with `--rack A`. A node of rack A kept it as
 its partner, and the loss of that rack cost 584 of 608 frames.

@@ -1,6 +1,6 @@
 # Retiring one of two dead nodes never ended
 
-**Found by.** The tester u-core, a model.
+**Found by.** A model.
 
 **How it showed.** The changelog said to retire one of two dead edge nodes, so that epochs become final. That command
 waited for ever "for edge3 to answer".

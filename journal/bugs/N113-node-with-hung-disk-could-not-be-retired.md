@@ -1,6 +1,6 @@
 # A node whose disk hung could not be retired
 
-**Found by.** The tester u-core, a model.
+**Found by.** A model.
 
 **How it showed.** `retire` waited for ever, and `--dead` was refused since the node answered.
 

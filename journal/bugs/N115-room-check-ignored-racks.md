@@ -1,6 +1,6 @@
 # The check of room before `retire` ignored racks
 
-**Found by.** The tester u-core, a model.
+**Found by.** A model.
 
 **How it showed.** One rack was left with only a small node. The drain filled it and never ended, and later frames had
 both copies in the other rack.

@@ -1,6 +1,6 @@
 # N119: `python -m audit` did not start
 
-**Found by** a model that wanted to run it as a tester.
+**Found by** a model that wanted to run it.
 
 **How it showed.** An `ImportError`. Behind it were a `KeyError: 'remote'` in `the_python_client_turns_stale`, and a false breach on etcd.
 

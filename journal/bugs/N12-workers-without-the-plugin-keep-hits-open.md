@@ -1,6 +1,6 @@
 # Workers that lacked a plug-in kept crashing hits open for ever
 
-**Found by.** A model that tested this round's code, and had not written it.
+**Found by.** A model that tested the new code, and had not written it.
 
 **How it showed.** With two such workers, 5 hits that crash the indexer were retried without end, and half of the others stayed shed.
 

@@ -1,6 +1,6 @@
 # Nothing was trimmed once another program had filled the disk
 
-**Found by.** The tester t-core, a model, in this round.
+**Found by.** A model.
 
 **How it showed.** No frame was saved, though the archive held everything twice.
 
@@ -14,4 +14,4 @@ between, the partner or the archive gives them back.
 **Cost.** None.
 
 **What failed, and what is left.** Removing only the segments' parity passed a test with large hits. It freed too little
-in the tester's case.
+in the original case.

@@ -1,6 +1,6 @@
 # N14: `experiment delete` deleted the running experiment through a link
 
-- **Found by** a model that tested the operator's tools in the first session, and had not written the code.
+- **Found by** a model that tested the operator's tools, and had not written the code.
 - **How it showed:** With node folders linked to their disks, as the manual advises, deleting `default` removed the whole target, and with it all 78
   hits of the running experiment. A link `latest` to the current experiment passed for an earlier one.
 - **Cause:** `rmtree` was given the link's target.

@@ -1,6 +1,6 @@
 # Overdue series without images were dropped, and their images were never saved
 
-**Found by.** A tester, which is a model, by reading. A developer, also a model, showed it in virtual time. It was not run on real processes.
+**Found by.** A model, by reading. A developer, also a model, showed it in virtual time. It was not run on real processes.
 
 **How it showed.** A paused gateway woke with the `start` of 40 old series, and their images came 3 s later. Eight of those were never saved.
 

@@ -1,6 +1,6 @@
 # A restarted edge node reduced a backlog with later settings
 
-**Found by.** A tester, which is a model, by reading the fix of 1.10.
+**Found by.** A model, by reading the fix of 1.10.
 
 **How it showed.** Raw frames from before a rise of `min_peaks` reached a node that had restarted since. Their hits were acknowledged, and stored as
 blanks. So were those from before a new mask, from before an edit of the cluster file, and from before three changes without any restart.

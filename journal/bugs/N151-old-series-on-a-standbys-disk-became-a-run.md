@@ -1,6 +1,6 @@
 # The old series on a standby's disk became a new run
 
-**Found by.** A tester, which is a model, by reading. It was then shown on real processes.
+**Found by.** A model, by reading. It was then shown on real processes.
 
 **How it showed.** A standby was down for 70 series, and started again after the leader had died. An empty run 73 opened and never closed. The other
 1,214 images of the running series went to a transition of run 72, so they got no verdict.

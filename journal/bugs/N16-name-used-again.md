@@ -1,6 +1,6 @@
 # N16: a name that was used again carried on the old experiment
 
-- **Found by** a model that tested the operator's tools in the first session, and had not written the code.
+- **Found by** a model that tested the operator's tools, and had not written the code.
 - **How it showed:** After a delete on one machine, `experiment new` took the name, and the new team exported 160 hits of the last.
 - **Cause:** Only this machine's folders were asked.
 - **Fix:** `new` notes each name that it leaves in the cluster file's `earlier_experiments`, which travels with the file, and refuses those.

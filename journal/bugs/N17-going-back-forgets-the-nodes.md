@@ -1,6 +1,6 @@
 # N17: going back to an experiment forgot its nodes
 
-- **Found by** a model that tested the operator's tools in the first session, and had not written the code.
+- **Found by** a model that tested the operator's tools, and had not written the code.
 - **How it showed:** Its edge nodes had been retired in a later experiment. `up` ran it on the new ones, published all its frames as lost, and
   overwrote the only record of its nodes.
 - **Cause:** `up` wrote the kept cluster file without comparing it.

@@ -1,6 +1,6 @@
 # N171: An archive that was behind let a run be used again
 
-**Found by** the testers v-core and v-oper, both models, on real processes.
+**Found by** two models on real processes.
 
 **How it showed.** A hutch was recovered with the link up. The archive had frames of run 2, but not the entry that began it. Run 2 was given again, and showed 264 hits for 47.
 A backup did the same if the archive had missed the forgotten run, or if there was no archive.

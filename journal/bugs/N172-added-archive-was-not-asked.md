@@ -1,6 +1,6 @@
 # N172: An archive that was added later was not asked after a restore
 
-**Found by** the tester v-oper, a model, on real processes.
+**Found by** a model, on real processes.
 
 **How it showed.** The cluster file listed no archive, and two nodes were added. A backup was put back with the link down, and run 2 was used again: 72 hits taken, 1,198 shown.
 

@@ -1,6 +1,6 @@
 # N173: A backup from before the upgrade leapt to the same run twice
 
-**Found by** the tester v-oper, a model, on real processes.
+**Found by** a model, on real processes.
 
 **How it showed.** The upgraded hutch went on with run 864002. A backup from 0.3.0 was put back, and did so too: 89 hits taken, 571 shown.
 

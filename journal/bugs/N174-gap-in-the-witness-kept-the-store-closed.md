@@ -1,6 +1,6 @@
 # N174: A gap in the archive's witness kept the store closed
 
-**Found by** the tester v-core, a model, on real processes.
+**Found by** a model, on real processes.
 
 **How it showed.** A hutch was recovered from an archive that was behind, and had later entries without four earlier ones. The store never opened, and all 2,183 archived hits were unplaced.
 

@@ -1,6 +1,6 @@
 # N18: a served experiment was described by the next team's file
 
-- **Found by** a model that tested the operator's tools in the first session, and had not written the code.
+- **Found by** a model that tested the operator's tools, and had not written the code.
 - **How it showed:** On a machine without its folders, durations were five times too short, and a transition lost its stream.
 - **Cause:** The rate and the knobs came from today's cluster file.
 - **Fix:** The rate is the stored one, and the neighbouring epochs say whether the distance was a knob.

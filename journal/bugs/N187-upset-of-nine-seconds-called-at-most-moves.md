@@ -13,7 +13,7 @@ seemed to reverse.
 
 **Cost.** After such an upset, verdicts wait 12 s.
 
-**What is left.** The first such upset of a shift is called. The tester saw that this is so even for a hold of under 2 s, which
+**What is left.** The first such upset of a shift is called. This is so even for a hold of under 2 s, which
 the manual did not except. In virtual time, a halving of 20% hits at 10 kHz was called in 2, 10 and 12 of 12 shifts when it held
 for 1.2, 1.5 and 1.8 s. Until it ends it is just like a change, so only a later first verdict would help, and that was not tried.
 The same test file has it as an expected failure.

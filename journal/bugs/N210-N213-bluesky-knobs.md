@@ -9,7 +9,7 @@
 | N212 | A step of +1 from 150 led to 11 after the API had hung | The position came from the client's memory, and the move was issued against a newer epoch | It needs an answer, and the move fails if the knob's setting is no longer the one that was read |
 | N213 | An aborted `rel_scan` ran on to its target before it went back | Bluesky runs the cleanup first, whose move waited its turn | A new target stops that knob's earlier move |
 
-**Test.** `tests/api/test_scan_positions.py`. The tester's four cases ran again on real processes.
+**Test.** `tests/api/test_scan_positions.py`. The four original cases ran again on real processes.
 
 **Cost.** Reading a position waits up to 30 s for an API, and for the lag after a stop. A plan that gives a knob a second target without waiting no longer visits the first.
 

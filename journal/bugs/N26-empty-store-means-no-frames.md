@@ -1,6 +1,6 @@
 # N26: an empty or damaged store made `export` say that no frames were taken
 
-- **Found by** a model that tested the operator's tools in the first session, and had not written the code.
+- **Found by** a model that tested the operator's tools, and had not written the code.
 - **How it showed:** With 189 acknowledged hits and the whole witness on the edge nodes.
 - **Cause:** As 6.2: the stopped store was believed.
 - **Fix:** That of 6.2.

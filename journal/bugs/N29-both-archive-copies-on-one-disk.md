@@ -1,6 +1,6 @@
 # `init` put both archive copies on one disk
 
-**Found by.** The tester t-operator, a model, in this round.
+**Found by.** A model.
 
 **How it showed.** With one `--centre` machine, the edge trimmed, and replacing that one disk lost the pixels of 522 of
 1,557 hits.

@@ -1,6 +1,6 @@
 # N33: hits stayed in `unplaced/` after they had an epoch
 
-- **Found by** a model that reviewed the export's fixes in the first session, and had not written them.
+- **Found by** a model that reviewed the export's fixes, and had not written them.
 - **How it showed:** 336 hits were in the folder twice.
 - **Cause:** The fix of 6.2 asked the map alone, and a run's last transition is lengthened only in its result.
 - **Fix:** It goes by the same ends as the export does.

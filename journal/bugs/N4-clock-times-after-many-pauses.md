@@ -1,6 +1,6 @@
 # Clock times were wrong after 15 pauses in one epoch
 
-**Found by.** A model that tested this round's code, and had not written it.
+**Found by.** A model that tested the new code, and had not written it.
 
 **How it showed.** Clock times were 20.7 s off.
 

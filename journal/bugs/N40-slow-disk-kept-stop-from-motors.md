@@ -1,6 +1,6 @@
 # N40: On a slow disk, Stop never reached an EPICS motor
 
-**Found by.** A model that reviewed this round's changes to the agent and had not written them. Release 0.3.0 does not have it.
+**Found by.** A model that reviewed the new changes to the agent and had not written them. Release 0.3.0 does not have it.
 
 **How it showed.** With one of two edge disks at 1.1 s a sync, an accepted Stop was not written in 22 s, and the motor travelled on. In virtual time
 a move of records was not made either.

@@ -1,6 +1,6 @@
 # N41: A successor wrote a pending Stop again
 
-**Found by.** A model that reviewed this round's changes to the agent and had not written them. Release 0.3.0 does not have it.
+**Found by.** A model that reviewed the new changes to the agent and had not written them. Release 0.3.0 does not have it.
 
 **How it showed.** One of two IOCs was away, so a Stop stayed pending. A person moved the other record, the agent was replaced, and the move ended at 2.4 of 40.
 

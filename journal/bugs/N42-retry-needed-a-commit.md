@@ -1,6 +1,6 @@
 # N42: On a slow disk, a retry never got its reply
 
-**Found by.** A model that reviewed this round's changes to the agent and had not written them. Release 0.3.0 does not have it.
+**Found by.** A model that reviewed the new changes to the agent and had not written them. Release 0.3.0 does not have it.
 
 **How it showed.** With one of two edge disks at 1.1 s a sync, nine of nine retries of an accepted command got `unknown`.
 

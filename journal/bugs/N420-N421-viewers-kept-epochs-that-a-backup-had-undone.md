@@ -6,6 +6,6 @@
 - **Cause:** Both took the numbers of one experiment to rise for ever.
 - **Fix:** A newer current result with a lower epoch, or another run, shows it. The page loads again, and the client forgets its epochs at the caller's next look.
   A client that does not look may miss that. So before a move it checks that the last steady epoch that it showed still has that run, first frame and setting.
-- **Tests:** the last three of `tests/api/test_new_cluster.py`. Both of the tester's cases ran again on real processes.
+- **Tests:** the last three of `tests/api/test_new_cluster.py`. Both of the original cases ran again on real processes.
 - **Cost:** One more request before a move that names no epoch.
 - **Later:** This left N531 and N532. The fix of N531 has replaced the client's rule.

@@ -17,7 +17,7 @@ the result's are kept only if this map's version of that number means the same. 
 A silent edge node also fails the export if hits lie in no epoch.
 
 **What failed.** The first try went by version numbers alone. It refused a folder of the same past beside an old store (N526), and kept a superseded
-version after a finished `reindex` (N527). The same reviewer found both.
+version after a finished `reindex` (N527). The same model found both.
 To fail whenever a node is silent and the watermark is not renewed also refused a sound cluster whose counter was off (N572, found by another model), and was undone.
 So N525 remains if no hit beyond the watermark is on a node that answers. It is then a case of [N523](N523-only-a-silent-node-knows-of-later-frames.md).
 

@@ -5,5 +5,5 @@
   `wait_for_verdict` waited for the epoch after the undone move.
 - **Cause:** The client kept bare numbers from its own commands, and dropped them only if it saw the current epoch fall.
 - **Fix:** That rule is gone. Each number is kept with the result or command that it rests on, and is used only if the cluster still has that (`api/known_epochs.py`). A decided command that the cluster no longer knows is not named in `after`.
-- **Tests:** `test_a_client_forgets_its_own_moves_that_a_backup_has_undone` and the one after it, in `tests/api/test_new_cluster.py`. The reviewer's case ran again on real processes.
+- **Tests:** `test_a_client_forgets_its_own_moves_that_a_backup_has_undone` and the one after it, in `tests/api/test_new_cluster.py`. The original case ran again on real processes.
 - **Cost:** One more request before a command that follows another, before a wait for a verdict, and at the end of a trial. A number that cannot be checked, since no API answers, is taken to hold.

@@ -6,5 +6,5 @@
 - **Cause:** The result was aged before the client asked whether its move had been undone. The client kept only the 16 epochs that it had noted last.
 - **Fix:** The result is aged again after those questions, and every epoch that could be the highest again is kept.
   A first try kept only the highest beside the 16, which after a restore was an undone one (N574).
-- **Test:** The last two of `tests/api/test_new_cluster.py`, and the reviewer's two cases.
+- **Test:** The last two of `tests/api/test_new_cluster.py`, and the two original cases.
 - **Cost:** While the store stalls, such a call can still take 2 s, whatever its `timeout_s`.

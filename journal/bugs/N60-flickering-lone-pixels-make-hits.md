@@ -1,6 +1,6 @@
 # N60: Flickering hot pixels make hits with `lone_pixels`
 
-**Found by** a model, testing this round's fixes against 0.3.0.
+**Found by** a model, testing the new fixes against 0.3.0.
 
 **How it showed.** With `lone_pixels`, 200 hot pixels that each lit in one frame in ten made 788 of 800 blanks hits in `replay`. The reducer of 0.3.0 let 98 through.
 

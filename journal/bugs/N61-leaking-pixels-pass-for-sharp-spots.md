@@ -1,6 +1,6 @@
 # N61: Hot pixels that leak pass for sharp spots
 
-**Found by** a model, testing this round's fixes against 0.3.0.
+**Found by** a model, testing the new fixes against 0.3.0.
 
 **How it showed.** With `lone_pixels`, 20 hot pixels that leaked 0.3% into their four neighbours made all 800 blanks hits in `replay`. The reducer of 0.3.0 learnt them.
 

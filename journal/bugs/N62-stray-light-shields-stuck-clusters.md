@@ -1,6 +1,6 @@
 # N62: Blobs of stray light shield stuck clusters
 
-**Found by** a model, testing this round's fixes against 0.3.0.
+**Found by** a model, testing the new fixes against 0.3.0.
 
 **How it showed.** With five steady blobs of stray light and 15 stuck pairs of pixels, the Python reducer called all 400 blanks hits. That of 0.3.0 called none.
 

@@ -1,6 +1,6 @@
 # N63: `audit` disagrees with a sound folder of 0.3.0
 
-**Found by** a model, testing this round's fixes against 0.3.0.
+**Found by** a model, testing the new fixes against 0.3.0.
 
 **How it showed.** 0.3.0 replayed crystals, salt and frames with knots on two streaks. This release's `audit` of the folder then said that 26 hits
 were published and only 17 stored. With ice in place of the streaks it agreed.

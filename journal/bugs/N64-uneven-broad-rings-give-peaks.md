@@ -1,6 +1,6 @@
 # N64: Broad rings of uneven brightness gave false peaks
 
-**Found by** a model, testing this round's fixes against 0.3.0.
+**Found by** a model, testing the new fixes against 0.3.0.
 
 **How it showed.** Three rings, 14 pixels wide at half height, whose brightness varied by 30 to 50% along them gave 10 to 16 peaks a frame in the
 Python reducer, where 0.3.0 gave 0.1. Blanks with 12 were stored whole. The screens kept them out of the hit count.

@@ -1,6 +1,6 @@
 # N7: with `counter_pv`, a backlog counted under a later setting
 
-- **Found by** a model that tested the clients and connectors in the first session, and had not written the code.
+- **Found by** a model that tested the clients and connectors, and had not written the code.
 - **How it showed:** 241 to 746 frames of one jet position lay in a steady epoch of another.
 - **Cause:** The PV was joined to the newest listed series, though it counted a later one. The raised count hid that the frames were late.
 - **Fix:** The PV is tied to a series only at a moment when the gateway is punctual with it.

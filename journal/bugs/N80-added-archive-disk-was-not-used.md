@@ -1,6 +1,6 @@
 # A second archive disk silenced the alarm, and the edge still filled
 
-**Found by.** The tester r-saving, a model, in the review of the fix for N29.
+**Found by.** A model, in the review of the fix for N29.
 
 **How it showed.** Two archive nodes shared a file system, and a third was on another of the same machine, as the alarm
 `racks` asks. The alarm ended, but nothing was trimmed, and the edge turned away 1,992 of 4,196 frames.

@@ -1,6 +1,6 @@
 # A knob without an upper limit made every steered file look damaged
 
-**Found by.** The tester r-saving, a model, in the review of the fix for 1.14.
+**Found by.** A model, in the review of the fix for 1.14.
 
 **How it showed.** With `limits = [0, inf]`, a sound mask failed with "Check that no file is damaged". 0.3.0 applied it.
 

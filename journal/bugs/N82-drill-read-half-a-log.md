@@ -1,6 +1,6 @@
 # The drill took a read that broke off for missing copies
 
-**Found by.** The fixer saving saw the checks fail, and the tester r-saving found why. Both are models.
+**Found by.** One model saw the checks fail, and another found why.
 
 **How it showed.** On a network of 40 Mbit/s, a drill over several machines said that 1,086 acknowledged frames had one
 copy, and that the final counts differed from a recount. Read from the disks, all 14,317 had two copies at the edge,
