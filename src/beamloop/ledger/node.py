@@ -270,7 +270,7 @@ class Ledger:
             accounts.tally.touch(advice.epoch)
 
         accounts.advice.is_expected = True
-        async with Background() as background:
+        async with Background(only_idle=True) as background:
             backlog, analyse = StoredHits(accounts.tally, self._edge_log), partial(background.run, answer)
             await Advisor(self._host, accounts.tally, backlog, analyse).run(lambda: self._tenure.active, give)
 

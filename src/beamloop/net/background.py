@@ -1,4 +1,4 @@
-"""A child process for analyses that nothing waits for. It gets only the processor time that others leave.
+"""A child process for analyses that no frame or verdict waits for. It runs at a low priority.
 
 Calls and answers are pickled, and pass only through this child's own pipes.
 """
@@ -6,6 +6,7 @@ Calls and answers are pickled, and pass only through this child's own pipes.
 import asyncio
 import os
 import pickle
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, Self, TypeVar
@@ -14,6 +15,9 @@ from beamloop.errors import BeamloopError
 from beamloop.net.children import Child, Request, serve
 
 T = TypeVar("T")
+
+NICENESS = 5  # On a full machine, the child gets a third of the time that each busy process gets.
+_ONLY_IDLE = "--only-idle"
 
 
 class BackgroundFailed(BeamloopError):
@@ -25,9 +29,14 @@ class _Child(Child):
 
 
 class Background:
-    """Runs one call at a time. The child starts with the first, and stays, so that it imports its modules once."""
+    """Runs one call at a time. The child starts with the first, and stays, so that it imports its modules once.
 
-    def __init__(self) -> None:
+    With `only_idle` it takes no time from others, so a call may never end on a full machine. That suits the hutch,
+    which must keep up with the detector. It does not suit the centre, where a backlog of hits fills every core for hours.
+    """
+
+    def __init__(self, *, only_idle: bool = False) -> None:
+        self._arguments = [_ONLY_IDLE] * only_idle
         self._child: _Child | None = None
         self._turn = asyncio.Lock()
 
@@ -51,7 +60,7 @@ class Background:
         async with self._turn:
             try:
                 if self._child is None or not self._child.alive:
-                    self._child = await _Child.start(__name__)
+                    self._child = await _Child.start(__name__, self._arguments)
             except OSError as error:
                 raise BackgroundFailed(f"The background analysis cannot start: {error}") from error
             answer: T = pickle.loads(await self._child.ask(0, request))
@@ -65,7 +74,9 @@ def _answer(requests: Iterator[Request], reply: Callable[[bytes], None]) -> None
 
 
 if __name__ == "__main__":
-    os.nice(19)
-    with suppress(OSError):
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    os.nice(NICENESS)
+    if _ONLY_IDLE in sys.argv:
+        os.nice(19)
+        with suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     serve(_answer, own_session=False)

@@ -1,6 +1,6 @@
 """Completeness is predicted at the compute centre: each broker asks each ledger for a job, and keeps nothing.
 
-A job is fetched a piece at a time, so that it never fills the link. It runs in a child, on idle processor time.
+A job is fetched a piece at a time, so that it never fills the link. It runs in a child, at a low priority.
 """
 
 import asyncio

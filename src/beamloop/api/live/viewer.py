@@ -83,7 +83,7 @@ class LiveViewer:
             self._scenes.put_nowait(await self._scenes.get())  # Until somebody looks.
             try:
                 with closing(LogClient(self._host, cluster.nodes("edge"))) as edges:
-                    async with Background() as child:
+                    async with Background(only_idle=True) as child:
                         await self._draw_while_watched(edges, child)
             except BeamloopError as error:
                 log.warning("the live view has no pictures for now: %s", error)

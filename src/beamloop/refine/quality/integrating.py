@@ -1,4 +1,4 @@
-"""A worker's part: it integrates hits in a child that gets only the processor time that indexing leaves."""
+"""A worker's part: it integrates hits in a child whose priority is below that of indexing."""
 
 import asyncio
 import logging
@@ -32,7 +32,7 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-# A hit that takes this much processor time ends the child. Time on the clock says nothing, since the child may starve.
+# A hit that takes this much processor time ends the child. Time on the clock says nothing, since the machine may be full.
 HIT_LIMIT_S = 10.0
 SLOTS_A_CHILD, MAX_CHILDREN = 4, 4  # Each child has a session with each broker.
 _TRIES_ALONE = 2  # A child may also die of causes that the hit has no part in.
