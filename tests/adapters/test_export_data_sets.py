@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import h5py
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from beamloop.adapters.export.data_set_files import write_data_sets
 from beamloop.adapters.export.epoch_files import write_files
@@ -194,3 +195,16 @@ def test_a_stretch_that_is_left_out_is_in_no_list_or_master_until_it_is_taken_ba
     assert b"nozzle clogged" in less["data_set.json"]
     assert not [name for name in less if "epoch_0002" in name or "geometry_2" in name]
     assert files(Exclusion(1, frames, "nozzle clogged", "ben", taken_back=True)) == whole
+
+
+def test_a_data_set_that_a_new_cell_joins_to_another_keeps_only_the_users_own_files(exported):
+    def write(epochs):
+        return write_data_sets(exported.folder, epochs, exported.cluster.instrument, Sensor())
+
+    other = Cell.from_space_group((70, 70, 40, 90, 90, 90), "P4").text()
+    apart = write([replace(EPOCHS[0], cell=other), *EPOCHS[1:]])[1]
+    (apart / "merged.mtz").touch()
+    assert apart.name == "0001_a" and apart not in write(EPOCHS)
+    assert [it.name for it in apart.rglob("*")] == ["merged.mtz"]
+    (apart / "merged.mtz").unlink()
+    assert write(EPOCHS) == sorted(apart.parent.iterdir())

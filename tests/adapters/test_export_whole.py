@@ -528,3 +528,21 @@ def test_hits_without_pixels_are_listed_until_their_pixels_have_come(folder, exp
         save(folder, whole)
         assert "Left out" not in run(folder, "export")
     assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000, 5001]} and not listing.exists()
+
+
+def test_no_list_of_a_data_set_outlives_the_event_numbers_in_it(folder, expected):
+    stray = hits(1, [min(map(int, expected["hits"]))])  # The first hit is disputed, so all others move up.
+    stray.rows["time_s"] = -1.2345
+    killed_before_the_data_sets = (
+        "import os, beamloop.adapters.export.run as it; from beamloop.cli.main import main; "
+        "it.write_data_sets = lambda *_: os._exit(9); main(['export'])"
+    )
+    with served(folder):
+        run(folder, "export", "--format=nxmx")
+        listing = min(folder.glob("export/data_sets/*/hits.lst"))
+        whole = listing.read_text().splitlines()
+        save(folder, stray)
+        assert subprocess.call([sys.executable, "-c", killed_before_the_data_sets], cwd=folder) == 9
+        assert not listing.exists() and not list(listing.parent.glob("masters/*/*"))
+        run(folder, "export", "--no-pixels")
+    assert len(listing.read_text().splitlines()) == len(whole) - 1

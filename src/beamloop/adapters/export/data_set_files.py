@@ -5,7 +5,8 @@ All of it is derived from the epochs' files, so it covers every epoch that the e
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
+from contextlib import suppress
 from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
@@ -28,8 +29,11 @@ from beamloop.science.geometry import parse_geometry
 
 FOLDER = "data_sets"
 _UP = "../.."  # From a data set's folder to the export's.
+_LOCK = "data_sets.lock"
 _NO_TAG = "all"
-_OURS = "geometry_*.geom", "geometry_*.lst", "split.lst", "masters/*/*.h5", "crystfel.sh", "dials.sh"
+_FACTS = "data_set.json"
+_LISTS = "hits.lst", "split.lst", "geometry_*.lst", "orientations.sol", "masters/*/*.h5"
+_OURS = *_LISTS, "geometry_*.geom", "sample.cell", "crystfel.sh", "dials.sh", _FACTS
 _LINES = (
     b"Event: ",
     b"hit = ",
@@ -58,7 +62,7 @@ def write_data_sets(
     exclusions: Sequence[Exclusion] = (),
 ) -> list[Path]:
     """Write them, and return their folders. With a `sensor`, the files with flagged pixels get masters."""
-    with locked(folder / receipts.FOLDER / "data_sets.lock", wait=True):
+    with locked(folder / receipts.FOLDER / _LOCK, wait=True):
         streams = defaultdict[int, list[Path]](list)
         for path in sorted([*folder.glob("epoch_*.stream"), *folder.glob(f"{TRANSITIONS}/*.stream")]):
             match = re.fullmatch(r"(?:epoch|transition)_(\d+)(_\d+)?", path.stem)
@@ -68,11 +72,38 @@ def write_data_sets(
                 if sensor:
                     events = range(len(frames_in(cxi)))
                     _master(path.with_suffix(".nxs"), cxi, events, epochs[int(match[1])], sensor)
-        return [
+        written = [
             _write_one(folder, members, streams, instrument, sensor, exclusions)
             for members in divided_into_data_sets(epochs, instrument)
             if any(streams[epoch.number] for epoch in members)
         ]
+        # A new cell can join a data set to an earlier one.
+        for joined in filter(Path.exists, {_folder_of(folder, epoch) for epoch in epochs} - {*written}):
+            _remove_our_files(joined)
+        return written
+
+
+def withdraw_data_set(folder: Path, epoch: int) -> None:
+    """Remove the lists and masters of this epoch's data set, before its hits get other files or event numbers."""
+    with locked(folder / receipts.FOLDER / _LOCK, wait=True):
+        for path in list((folder / FOLDER).glob(f"*/{_FACTS}")):
+            if epoch in msgspec.json.decode(path.read_bytes())["epochs"]:
+                _remove_our_files(path.parent)
+
+
+def _remove_our_files(folder: Path, but: Container[Path] = ()) -> None:
+    """Remove what an export writes into a data set's folder, and the folders which that leaves empty."""
+    for path in [path for pattern in _OURS for path in folder.glob(pattern) if path not in but]:
+        path.unlink()
+    for path in *folder.glob("masters/*"), folder / "masters", folder:
+        with suppress(OSError):
+            path.rmdir()
+
+
+def _folder_of(export: Path, first: Epoch) -> Path:
+    """The folder of a data set that begins with this epoch, whether that is exported or not."""
+    name = re.sub(r"[^A-Za-z0-9-]+", "_", str(first.setting.get("sample") or "sample"))[:40]
+    return export / FOLDER / f"{first.number:04d}_{name}"
 
 
 def _write_one(
@@ -83,10 +114,8 @@ def _write_one(
     sensor: Sensor | None,
     exclusions: Sequence[Exclusion],
 ) -> Path:
-    """Write one data set, and return its folder. That is named after its first epoch, whether exported or not."""
-    sample = epochs[0].setting.get("sample")
-    name = re.sub(r"[^A-Za-z0-9-]+", "_", str(sample or "sample"))[:40]
-    folder = export / FOLDER / f"{epochs[0].number:04d}_{name}"
+    """Write one data set, and return its folder."""
+    folder = _folder_of(export, epochs[0])
     exported = [epoch for epoch in epochs if streams[epoch.number]]
     cell_path = export / f"epoch_{exported[-1].number:04d}.cell"
     cell = read_cell(cell_path) if cell_path.exists() else None
@@ -119,7 +148,7 @@ def _write_one(
     texts = {name: "".join(f"{line}\n" for line in its) for name, its in lines.items()}
     texts |= {f"{stem}.geom": geometry for geometry, stem in stems.items()}
     facts = {
-        "sample": sample,
+        "sample": epochs[0].setting.get("sample"),
         "knobs": separating_knobs(epochs[0], instrument),
         "epochs": [epoch.number for epoch in exported],
         "hits": counts,
@@ -129,16 +158,14 @@ def _write_one(
             if not it.taken_back and any(epoch.number in it.frames for epoch in exported)
         ],
     }
-    texts["data_set.json"] = msgspec.json.format(msgspec.json.encode(facts)).decode() + "\n"
+    texts[_FACTS] = msgspec.json.format(msgspec.json.encode(facts)).decode() + "\n"
     if cell and stems:
         texts |= {"sample.cell": cell.text(), "crystfel.sh": crystfel_script(cell, [*stems.values()], tagged)}
         texts |= {"dials.sh": dials_script(cell)} if masters else {}
     folder.mkdir(parents=True, exist_ok=True)
     for name, text in texts.items():
         put(folder / name, text.encode())
-    for path in {path for pattern in _OURS for path in folder.glob(pattern)} - masters:
-        if path.name not in texts:
-            path.unlink()
+    _remove_our_files(folder, but=masters | {folder / name for name in texts})
     return folder
 
 

@@ -11,6 +11,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from beamloop.adapters.export.data_set_files import withdraw_data_set
 from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import UNFINISHED, put
 from beamloop.adapters.export.helpers import Helpers
@@ -265,7 +266,8 @@ class PartExporter:
                 f"{undivided[0]} is of an epoch that is now written in several parts. "
                 "Export with pixels, or into another folder."
             )
-        before = np.union1d(frames_held(paths), (earlier := frames_held(outgrown))[earlier < part.end_frame])
+        held, earlier = frames_held(paths), frames_held(outgrown)
+        before = np.union1d(held, earlier[earlier < part.end_frame])
         before = np.setdiff1d(before, found.disputed["row"]["frame"])
 
         def require_all(frames: Array) -> None:
@@ -297,6 +299,8 @@ class PartExporter:
                 np.union1d(frames, found.frames[[it for places in misfits.values() for it in places]])
             )
             self._receipts.withdraw(part)
+            if outgrown or not np.array_equal(held, frames[: len(held)]):
+                withdraw_data_set(self._folder, part.epoch.number)
             # A master must not outlive the file whose frames it maps.
             for path in *outgrown, *(it.with_suffix(".nxs") for it in (*outgrown, *paths) if self._pixels):
                 path.unlink(missing_ok=True)

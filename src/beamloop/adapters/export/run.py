@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from beamloop.adapters.export import receipts
+from beamloop.adapters.export.data_set_files import FOLDER as DATA_SETS
 from beamloop.adapters.export.data_set_files import write_data_sets
 from beamloop.adapters.export.folder import locked, put, whole_file
 from beamloop.adapters.export.helpers import open_helpers
@@ -113,7 +114,7 @@ async def export(
                     write_data_sets(
                         folder, epochs, source.cluster.instrument, sensor, [*source.map.exclusions.values()]
                     )
-                    if pixels
+                    if pixels or (folder / DATA_SETS).exists()
                     else []
                 )
             except OSError as error:

@@ -22,7 +22,7 @@ cores=${{CORES:-$(nproc)}}
 
 _DIALS = """mkdir -p dials
 cd dials
-rm -f integrated_*
+rm -f integrated_* tag_*.expt tag_*.refl
 dials.import ../masters/*/*.h5
 dials.find_spots imported.expt nproc="$cores"
 dials.ssx_index imported.expt strong.refl unit_cell={cell} space_group="$symmetry" nproc="$cores"
@@ -40,7 +40,6 @@ crystals = ExperimentList.from_file("scaled.expt", check_format=False)
 reflections = flex.reflection_table.from_file("scaled.refl")
 for tag in Path("../masters").iterdir():
     own = ExperimentList([it for it in crystals if Path(it.imageset.paths()[0]).parent.name == tag.name])
-    Path(f"{{tag.name}}.expt").unlink(missing_ok=True)
     if own:
         table = reflections.select_on_experiment_identifiers(list(own.identifiers()))
         table.reset_ids()
