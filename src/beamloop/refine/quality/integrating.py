@@ -32,7 +32,7 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-# A hit that takes this much processor time ends the child. Time on the clock says nothing, since the machine may be full.
+# A hit that takes this much processor time ends the child. Time on the clock says nothing on a full machine.
 HIT_LIMIT_S = 10.0
 SLOTS_A_CHILD, MAX_CHILDREN = 4, 4  # Each child has a session with each broker.
 _TRIES_ALONE = 2  # A child may also die of causes that the hit has no part in.
