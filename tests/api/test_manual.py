@@ -86,6 +86,8 @@ def write_inputs():
     geometry = Sensor(SCENARIO).geometry
     for name in ("detector.geom", "refined.geom"):
         Path(name).write_text(geometry.text())
+    Path("masks").mkdir()
+    np.save("masks/monday.npy", np.eye(*geometry.shape, dtype=bool))
     subprocess.run(["beamloop", "export", "--epoch=0", "--no-pixels", "--out=peaks"], check=True)
     shutil.copy("peaks/epoch_0000.stream", "run.stream")
     peaks = max(beamloop.Reducer(geometry, None).find_peaks(frames), key=len)
