@@ -11,12 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 import beamloop
-from beamloop.adapters.scans import Verdicts
+from beamloop.adapters.scans import Verdicts, tune
 from beamloop.api.client.transport import Transport
 from beamloop.cli.main import main
 from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.results import Advice
+from beamloop.model.trials import Trial, TrialRequest, Tuning
 from tests.api.hutch import KNOBS
 from tests.api.support import wait_until
 
@@ -417,6 +418,39 @@ def test_an_accepted_move_exits_with_0_though_its_verdict_cannot_be_shown(run, m
     monkeypatch.setattr("beamloop.api.client.client.Client.epoch", gone)
     code, text = run("steer", "jet_um=5", "--wait", "2")
     assert (code, "Accepted" in text) == (0, True)
+
+
+@pytest.mark.parametrize("form", [(), ("--json",)])
+def test_a_wait_does_not_show_the_epoch_from_before_its_move(hutch, ana, run, form):
+    wait_until(lambda: ana.current().kind == "steady")
+    hutch.publishing = False
+    code, text = run("steer", "jet_um=5", "--wait", "0.3", *form)
+    assert (code, "jet_um" in text) == (0, False)
+    assert "The results do not show it yet" in text
+
+
+def test_a_wait_that_its_move_outlasts_shows_the_transition(hutch, run):
+    hutch.instrument.move_s = 30
+    code, text = run("steer", "jet_um=5", "--wait", "2", "--json")
+    assert (code, json.loads(text.splitlines()[-1])["kind"]) == (0, "transition")
+
+
+def test_neither_python_nor_a_scan_takes_the_epoch_from_before_a_move(hutch, ana, monkeypatch):
+    monkeypatch.setattr("beamloop.adapters.scans.moves.EPOCH_WITHIN_S", 0.3)
+    wait_until(lambda: ana.current().kind == "steady")
+    hutch.publishing = False
+    assert "no epoch began" in str(Verdicts(ana).knobs["jet_um"].set(5).exception(10))
+    with pytest.raises(Unreachable, match="No steady epoch"):
+        ana.wait_for_verdict(timeout_s=0.3)
+
+
+def test_a_plan_does_not_go_on_with_results_from_before_the_end_of_its_tune(ana, monkeypatch):
+    request, best = TrialRequest("tune-t", 0, tune={"jet_um": (0, 9)}), {"jet_um": 5.0}
+    end = {"state": "ended", "ending": "found", "kept": "new", "epoch": 8, "tuning": Tuning(best=best)}
+    monkeypatch.setattr(ana, "tune", lambda *_, **__: Trial(request, {"jet_um": 0.0}, best, **end))
+    monkeypatch.setattr("beamloop.adapters.scans.tuning.EPOCH_WITHIN_S", 0.3)
+    move = next(it for it in tune(Verdicts(ana), request.tune) if it.command == "set")
+    assert "the results do not show" in str(move.obj.set(*move.args).exception(10))
 
 
 @pytest.mark.parametrize("name", ["007", "2E3", "1.10"])

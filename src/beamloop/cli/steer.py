@@ -280,13 +280,18 @@ def _say_what_hands_do(client: "Client", reply: Reply) -> None:
 
 
 def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
-    """If the move outlasts the wait, this shows the transition: the command stands, and must not be repeated."""
+    """Prints the result after the last command, which is the transition if the move outlasts the wait.
+
+    Raises `Unreachable` if the newest result is still from before that command.
+    """
     from beamloop.cli._render import result_view, show
 
     try:
         result = client.wait_for_verdict(timeout_s=wait_s)
     except Unreachable:
         result = client.current()
+        if client.last_command and result.epoch <= client.last_command.epoch:
+            raise Unreachable("The results do not show it yet. See `beamloop status`.") from None
     against = result.verdict.against
     if as_json:
         print_json(result)

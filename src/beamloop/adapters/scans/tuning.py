@@ -7,7 +7,7 @@ from typing import Any
 
 from beamloop.adapters.scans.devices import Status, Verdicts
 from beamloop.adapters.scans.moves import EPOCH_WITHIN_S
-from beamloop.errors import Refused, require
+from beamloop.errors import Refused, Unreachable, require
 from beamloop.model.trials import Trial
 
 LOOK_EVERY_S = 0.2
@@ -67,7 +67,8 @@ class _Tuner:
         self.best = state.tuning.best
         if state.epoch is not None:  # So that the next reading is not of an earlier stay.
             with closing(client.watch(EPOCH_WITHIN_S)) as results:
-                any(result.epoch >= state.epoch for result in results)
+                if not any(result.epoch >= state.epoch for result in results):
+                    raise Unreachable("The tune has ended, but the results do not show its setting yet.")
 
 
 def _holds(state: Trial) -> bool:
