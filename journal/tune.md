@@ -49,6 +49,31 @@ Of 24 model runs with the ring, at 200 Hz or 1 kHz, these ended under 80% of the
 A tune without `--hold` now takes twice as long: 10/12 s with the ring, and 27/44 s without. A hold loses about 0.3 points over 600 s. A state for "off" in the filter might cost nothing, and was not tried.
 A search without a ring that began on the peak stayed near it, and reported none in 2 of 24 runs. It now goes far from a place that is promising but not sure.
 
+## The limits of a hold
+
+A hold stated the middle 90% of its particles as the limits of the best value. After a jump they were seen to be too narrow, and the first guess was that jumps were the cause. Counting them
+against the truth after every reading showed that they were too narrow at any time. These are 24 design seeds with the ring, for a walk that jumps every 60 s / a jet that is off for 10 s:
+
+| Limits | Right, % | Median half width, µm |
+|---|---|---|
+| The middle 90% | 71 / 60 | 1.1 |
+| The middle 98% | 87 / 70 | 1.6 |
+| Twice as far from the median | 94 / 75 | 2.2 |
+| 0.15 widths further out; 0.3 widths | 89 / 73; 96 / 77 | 1.7; 2.3 |
+| The middle 90%, and none until the fit is checked or after a dim reading | 70 / 69 | |
+| The same, 0.3 widths further out; 0.5 widths | 97 / 97; 99 / 100 | |
+
+No margin helps a fit that a dark jet has misled: until its check, it is right half the time. So it has no limits until then, nor while a hold searches or rests, when the old ones used to stay on show.
+The margin is 0.4 widths, since without a ring 0.3 was right only 89% of the time from 2 to 5 s after a jump. It changes no move. On 24 fresh seeds (`limits --first 5200`), limits that were stated were right this often.
+In brackets are all readings up to 2, 5 and 20 s after a jump, where no limits count as right.
+
+| Case | With the ring | Without | Stated |
+|---|---|---|---|
+| Walks, and jumps every 60 s | 97% (81 / 96 / 98) | 98% (75 / 89 / 98) | 90 to 93% of the time |
+| Only jumps | 99% (83 / 98 / 98) | 98% (77 / 91 / 98) | 92 to 93% |
+| Twice as fast | 96% (84 / 96 / 96) | 93% (77 / 91 / 95) | 92% |
+| Off for 10 s of 90 | 100% | 100% | 41 to 48% |
+
 ## Other cases
 
 These are from before the last change under "Wrong guesses", and those of the section above. Times are median / nine in ten. Without `--hold`, from three widths away, 48 runs:

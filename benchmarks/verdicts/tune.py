@@ -1,6 +1,6 @@
 """How much of the best possible yield a tune keeps, in virtual time.
 
-    python -m benchmarks.verdicts.tune [table|find|others]
+    python -m benchmarks.verdicts.tune [table|find|others|limits]
 
 The yield is jet x (0.03 + 0.97 exp(-u^2/2)), where u is the distance from the optimum in widths. The jet drifts by 38%
 over 18 s, 2 to 60% of frames are hits, and 65% of those index. A move loses 0.35 s, and readings come 0.25 s late.
@@ -11,6 +11,7 @@ import argparse
 import math
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor
+from copy import deepcopy
 from functools import partial
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from scipy.signal import lfilter
 
 from beamloop.model.trials import DEFAULT_MOVES_A_MINUTE
 from beamloop.verdicts.tune.peak import Count, Reading
+from beamloop.verdicts.tune.ranges import Ranges
 from beamloop.verdicts.tune.tracker import Tracker
 
 SLICE_S, LAG_SLICES = 0.05, 5
@@ -61,7 +63,15 @@ class Outcome(NamedTuple):
     last_share: float  # At its last place. NaN if it says that it found no peak.
 
 
-def play(world: World, seed: int) -> Outcome:
+class Look(NamedTuple):
+    """What the first knob's limits were worth after one reading."""
+
+    since_jump_s: float
+    is_confirmed: bool  # Otherwise they span the range.
+    is_right: bool
+
+
+def play(world: World, seed: int, looks: list[Look] | None = None) -> Outcome:
     random, size = np.random.default_rng([seed, 1]), round(world.seconds / SLICE_S)
 
     def drift(sigma, tau_s):
@@ -104,6 +114,12 @@ def play(world: World, seed: int) -> Outcome:
             Reading(tuple(place), (end - now) * SLICE_S, since_s, crystals, seen), (end - read) * SLICE_S
         )
         now = read = end
+        if looks is not None and tracker.home is not None:
+            jumped = np.flatnonzero(jumps[:now, 0]).max(initial=-size)
+            ranges = Ranges({str(it): (-world.reach, world.reach) for it in range(world.knobs)})
+            best = ranges.curves(deepcopy(tracker.peak))["0"].best if tracker.is_confirmed else None
+            is_right = best is None or best.low <= optimum[now - 1, 0] <= best.high
+            looks.append(Look((now - jumped) * SLICE_S, tracker.is_confirmed, is_right))
         may_move = len(recent) < recent.maxlen or now * SLICE_S > recent[0] + 60
         if may_move and (target := tracker.next_place(world.move_s)) is not None:
             place, asked = target, (2 * target - 1) * world.reach
@@ -116,6 +132,11 @@ def play(world: World, seed: int) -> Outcome:
     return Outcome(
         (got * jet).sum() / jet.sum(), (good * SLICE_S).min(initial=math.inf), moves, now * SLICE_S, last
     )
+
+
+def looks_of(world: World, seed: int) -> list[Look]:
+    play(world, seed, looks := [])
+    return looks
 
 
 WALKS, FAR = World(0.25, 120), World(start=12, seconds=40)
@@ -134,6 +155,12 @@ CASES = {
         "two knobs": ONCE._replace(knobs=2, start=8, reach=24),
         "jet off from 3 to 7 s": ONCE._replace(off_s=(3, 7)),
         "no peak": ONCE._replace(floor=1, wander=0.1),
+    },
+    "limits": {
+        "walks, jumps every 60 s": World(0.25, 60, seconds=200),
+        "only jumps": World(0, 60, seconds=200),
+        "twice as fast": World(0.5, 60, seconds=200),
+        "jet off for 10 s": World(0.25, seconds=90, off_s=(30, 40)),
     },
     "others": {
         "width 2": WALKS._replace(width=2, walk=0.125),
@@ -168,6 +195,13 @@ def summary(world: World, outcomes: list[Outcome]) -> str:
     return f"ends in {median:.0f}/{late:.0f} s, {len(kept)} found{at}"
 
 
+def coverage(_: World, runs: list[list[Look]]) -> str:
+    since_s, is_confirmed, is_right = np.array([look for run in runs for look in run]).T
+    spans = [(since_s > low) & (since_s <= high) for low, high in ((0, 2), (2, 5), (5, 20))]
+    after = " / ".join(f"{is_right[it].mean():.0%}" for it in spans if it.any())
+    return f"{is_right[is_confirmed > 0].mean():.0%}{f' ({after})' * bool(after)}, stated {is_confirmed.mean():.0%}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("groups", nargs="*", default=["table"])
@@ -180,9 +214,10 @@ def main() -> None:
     seeds = range(options.first, options.first + options.runs)
     print("| Case | With the ring | Without |\n|---|---|---|")
     with ProcessPoolExecutor(options.processes) as pool:
-        for name, world in (case for group in options.groups for case in CASES[group].items()):
+        for group, name, world in ((it, *case) for it in options.groups for case in CASES[it].items()):
+            run, words = (looks_of, coverage) if group == "limits" else (play, summary)
             both = world, world._replace(ring=False)
-            cells = [summary(it, list(pool.map(partial(play, it), seeds))) for it in both]
+            cells = [words(it, list(pool.map(partial(run, it), seeds))) for it in both]
             print("|", " | ".join([name, *cells]), "|", flush=True)
 
 

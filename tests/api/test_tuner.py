@@ -125,6 +125,30 @@ def test_a_jet_that_stops_for_good_leaves_no_best_value_in_the_report(bench):
     bench.run(story)
 
 
+@pytest.mark.parametrize("event", ["jumps", "jumps without beam", "stops for a while"])
+def test_a_holds_limits_take_in_the_jet_two_seconds_after_it(bench, event):
+    def limits():
+        best = bench.trial.tuning.curves["jet_um"].best
+        return best.low, best.high
+
+    async def story():
+        await bench.holding()
+        await asyncio.sleep(60)
+        assert 8 < limits()[0] < 12 < limits()[1] < 16
+        bench.ledger.at_um, bench.ledger.has_beam = -20, event != "jumps without beam"
+        bench.ledger.has_jet = event != "stops for a while"
+        await asyncio.sleep(2)
+        assert "not confirmed" in bench.trial.report[1]
+        for look in range(200):
+            assert limits()[0] <= -20 <= limits()[1]
+            if look == 16:
+                bench.ledger.has_beam = bench.ledger.has_jet = True
+            await asyncio.sleep(0.5)
+        assert limits() == pytest.approx((-20, -20), abs=4)
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("moving", [False, True])
 @pytest.mark.parametrize("how", ["command", "rejected", "stop", "hand", "other hand", "cancel"])
 def test_whoever_steers_ends_it_and_it_moves_no_more(bench, how, moving):

@@ -10,7 +10,7 @@ from beamloop.model.records import PEAK, ROW, Kind, Records
 from beamloop.model.trials import Stay
 from beamloop.verdicts.tune.readings import crystals_of, index_rate
 from beamloop.verdicts.tune.scan import Visit, best_of
-from benchmarks.verdicts.tune import FAR, ONCE, WALKS, play
+from benchmarks.verdicts.tune import CASES, FAR, ONCE, WALKS, looks_of, play
 
 
 @pytest.mark.parametrize(
@@ -43,6 +43,14 @@ def test_a_jet_that_stops_for_a_moment_is_not_taken_for_a_peak():
 
 def test_a_hold_follows_a_walk():
     assert np.mean([play(WALKS._replace(seconds=200), seed).share for seed in (4, 7, 9)]) > 0.85
+
+
+@pytest.mark.parametrize("name", ["walks, jumps every 60 s", "jet off for 10 s"])
+def test_the_limits_of_a_hold_are_right_nine_times_in_ten(name):
+    looks = [it for seed in (4, 7, 9) for it in looks_of(CASES["limits"][name], seed)]
+    stated = [it.is_right for it in looks if it.is_confirmed]
+    assert len(stated) > len(looks) / 3
+    assert np.mean(stated) >= 0.9
 
 
 def test_hits_that_do_not_index_count_for_little_and_frames_without_jet_count():

@@ -110,8 +110,8 @@ class Tuner:
     async def _reading(self, span_s: float) -> Reading:
         """Waits for so many seconds of fresh frames with beam."""
         while isinstance(found := await self._stay(span_s), str):
-            if found:
-                self._note(resting=found)
+            if found and found != self._tuning.resting:  # The jet may move while no frame shows it.
+                self._note(resting=found, curves=self._ranges.unconfirmed(self._tuning.curves))
             await self._services.feed.news(POLL_S)
         stay, seconds, has_cell = found
         self._index_rate = index_rate(stay, self._index_rate) if has_cell else 1.0
@@ -200,6 +200,8 @@ class Tuner:
         if tracker.has_peak and (is_news or self._host.now() > self._drawn_s + CURVES_EVERY_S):
             self._drawn_s = self._host.now()
             self._note(curves=self._ranges.curves(tracker.peak), uses_ring=tracker.peak.uses_ring)
+        if not tracker.is_confirmed:
+            self._note(curves=self._ranges.unconfirmed(self._tuning.curves))
         best = {} if tracker.home is None else self._ranges.setting(tracker.home)
         resting = "" if self._may_move else "It has made as many moves as it may in a minute."
         self._note(phase=tracker.phase, best=best, resting=resting)

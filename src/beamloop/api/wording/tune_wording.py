@@ -44,6 +44,9 @@ def tune_report(trial: Trial, tuning: Tuning, since_left: bool) -> tuple[str, ..
     for knob, curve in tuning.curves.items():
         best = float(trial.new.get(knob, curve.best.value))
         low, high = min(curve.best.low, best), max(curve.best.high, best)
+        if (low, high) == trial.request.tune[knob]:
+            lines.append(f"The best {knob} may be about {knob_value(best)}, but that is not confirmed.")
+            continue
         lines.append(
             f"The best {knob} is about {knob_value(best)}, likely {knob_value(low)} to {knob_value(high)}. "
             + (

@@ -72,6 +72,13 @@ class Tracker:
         return self.phase in ("refining", "holding")
 
     @property
+    def is_confirmed(self) -> bool:
+        """Whether a second fit has checked `peak` since the last search, and the newest reading agrees with it."""
+        if self.phase == "holding":
+            return self._refit is None and not self._dim_s
+        return self.has_peak and self.has_ended
+
+    @property
     def reading_s(self) -> float:
         """How much beam the next reading should span."""
         return (
