@@ -78,5 +78,32 @@ The rule could also subtract some standard errors of the fade. These are the sam
 | Wrong after 3.2 s: halved, back over 6 s | 6.8% | 5.0% | 1.8% | 2.0% | 0.2% | 0.2% |
 | A real 20% is named, after 1.2 s; 3.2 s | 87%; 75% | 84%; 72% | 80%; 66% | 77%; 65% | 64%; 50% | 48%; 36% |
 
-The only column that holds 5% takes half of the answers from everyone whose declaration is true, so that stays a known issue. But a knob that declares nothing has said nothing false, so the factor is now 10.
+The only column that holds 5% takes half of the answers from everyone whose declaration is true, so it was not taken. But a knob that declares nothing has said nothing false, so the factor is now 10.
 On a fresh seed the three wrong rows are then 7.3%, 13% and 1.7% of 300.
+
+## A short declaration is no longer trusted
+
+Nobody sees the tail of a smooth upset in one move, so an honest declaration is often too short. A trial now treats any length between 0 and 3.2 s as none: it waits 3.2 s until the knob's own onsets
+show it calm, and then not at all. That leaves one rule where there were two. These are 300 quick trials a cell, on seed 880301.
+
+| The knob declares 1.2 s | Trusted | Not trusted (kept) |
+|---|---|---|
+| Wrong: halved, back over 3 s | 9.7% | 0 |
+| Wrong: down 20%, back over 2 s | 16% | 2.3% |
+| The same, but it declares 0.3 s | 49% | 2.3% |
+| No upset, a real 20%, motions of 0.1 s; 0.5 s: named in 120 s | 83%; 86% | 79%; 68% |
+| Its median time | 41 s; 52 s | 74 s; 82 s |
+| The same after 50 moves | 41 s; 52 s | 15 s; 29 s |
+| No upset, twofold on 38% over 18 s | 33 s, 96% named | 69 s, 86% named |
+
+Of 16 shapes of upset, 14 misled at most 3.3%. One that sinks by 20% in 1.3 s misled 6.0%, and 4.5% of 1,500 on another seed. The last is new, and is not cured: down 20%, back over 6 s.
+Half of it is left after the wait, and it fades by little more than the noise of the ten pairs that fit in 120 s. Subtracting standard errors of the fade was tried again:
+
+| Errors subtracted, after a wait of 3.2 s | 0 (kept) | 0.5 | 1 |
+|---|---|---|---|
+| Wrong: down 20%, back over 6 s (51% after 1.2 s) | 20% | 15% | 9.0% |
+| Back over 15 s | 49% | 36% | 23% |
+| A real 20% is named | 79% | 63% | 46% |
+
+The slower an upset fades, the more it looks like a change, so each such rule has a slower upset that beats it. The manual gives this as a limit.
+A declared 0 is still trusted until verdicts see an upset, since a knob such as the detector's distance cannot touch the jet.

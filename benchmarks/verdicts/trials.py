@@ -217,6 +217,7 @@ def rows(traces: list[Path]) -> list[Row]:
         "halved, back over 3 s": replace(usual, upset=-0.69, upset_s=(3, 3)),
         "halved for 3 s": replace(usual, upset=-0.69, upset_s=(3, 3), upset_shape="holds"),
         "down 20%, back over 2 s": replace(usual, upset=-0.22, upset_s=(2, 2)),
+        "down 20%, back over 6 s": replace(usual, upset=-0.22, upset_s=(6, 6)),
         "down 10%, back over 2 s": replace(usual, upset=-0.105, upset_s=(2, 2)),
         "down 5%, back over 2 s": replace(usual, upset=-0.05, upset_s=(2, 2)),
         "down 20% for 3 s": replace(usual, upset=-0.22, upset_s=(3, 3), upset_shape="holds"),
@@ -236,7 +237,9 @@ def rows(traces: list[Path]) -> list[Row]:
     knobs = {
         "undeclared": {"declared_s": None},
         "after 50 moves": {"declared_s": None, "earlier_moves": 50},
+        "declares 0.3 s": {"declared_s": 0.3},
         "declares 1.2 s": {"declared_s": 1.2},
+        "declares 1.2 s and has made 50 moves": {"declared_s": 1.2, "earlier_moves": 50},
     }
     for_each_knob = [
         *(

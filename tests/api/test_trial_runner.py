@@ -18,6 +18,7 @@ from beamloop.model.entries import Grid
 from beamloop.model.results import Coverage, IndexingState
 from beamloop.model.trials import Stay, TrialRequest
 from beamloop.verdicts.shift.knob_memory import Move
+from beamloop.verdicts.trial.alternation import FEWEST_PAIRS
 from tests.api.support import make_result
 from tests.control.bench import Bench
 
@@ -556,19 +557,24 @@ def trial_with_an_upset(declared_s, upset_s, upset_at, early, late, moves=(), **
         (None, 3.0, 5.0, []),
         (None, 3.0, 0.0, []),
         (1.2, 1.2, 5.0, []),
+        (1.2, 1.6, 0.0, []),
         (0.4, 0.4, 0.0, []),
         (None, 6.5, 5.0, [Move(15, jumped=True, held_s=6.5, sudden=True)]),
         (0.0, 6.5, 0.0, [Move(15, jumped=True, held_s=6.5, sudden=True)]),
     ],
 )
 def test_an_upset_in_one_direction_decides_nothing(quick, declared_s, upset_s, upset_at, moves):
-    trial = trial_with_an_upset(declared_s, upset_s, upset_at, 50, 100, moves, quick=quick, max_seconds=180)
-    assert (trial.kept, trial.gave_more, trial.measured_ratio) == ("old", None, 1)
-    assert trial.verdict.yield_ in ("undecided", "same")
+    limit_s = 180 if moves else 90  # With waits of 6.5 s, 90 s would be too short for any answer.
+    trial = trial_with_an_upset(
+        declared_s, upset_s, upset_at, 50, 100, moves, quick=quick, max_seconds=limit_s
+    )
+    assert (trial.ending, trial.kept) == ("limit", "old")
+    assert (trial.gave_more, trial.verdict.yield_, trial.measured_ratio) == (None, "undecided", 1)
+    assert trial.stays >= 2 * FEWEST_PAIRS
 
 
 @pytest.mark.parametrize("quick", [True, False])
-@pytest.mark.parametrize(("declared_s", "upset_s"), [(None, 4.2), (1.2, 1.6)])
+@pytest.mark.parametrize(("declared_s", "upset_s"), [(None, 4.2), (4.0, 5.0)])
 def test_the_end_of_an_upset_that_outlasts_the_wait_decides_nothing(quick, declared_s, upset_s):
     trial = trial_with_an_upset(declared_s, upset_s, 0.0, 50, 100, quick=quick, max_seconds=180)
     assert (trial.ending, trial.kept) == ("limit", "old")

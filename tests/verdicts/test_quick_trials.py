@@ -131,6 +131,12 @@ def test_an_upset_that_hides_from_verdicts_is_seldom_taken_for_a_change(name):
     assert np.mean([run_trial(Alternation, ROWS[name], 7, n, quick=True).untrue for n in range(60)]) <= 0.05
 
 
+@pytest.mark.parametrize("declared_s", [0.3, 1.2])
+def test_an_upset_that_outlasts_its_declaration_is_seldom_taken_for_a_change(declared_s):
+    row = ROWS[f"declares {declared_s} s, to old only, down 20%, back over 2 s"]
+    assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(100)]) <= 0.05
+
+
 @pytest.mark.parametrize(("ratio", "direction"), [(1.08, 0), (1 / 1.08, 0), (1.2, 1)])
 def test_a_change_must_be_larger_than_any_upset_that_the_knobs_moves_have_not_ruled_out(ratio, direction):
     test = RatioTest(0.035, 0.1, doubt=0.1)

@@ -5,6 +5,8 @@ made. A knob without a declaration is presumed to make upsets until enough of it
 
 A trial adds up many moves, so it is misled by upsets that are too small or too brief for a verdict to notice, if they
 differ between the two directions. It takes a knob for calm only if the onsets of its moves bound that difference too.
+A short declared length does not bound it, since a smooth upset has a tail that nobody sees in one move. Only 0, which
+says that the knob cannot upset the jet at all, is taken on trust.
 
 journal/upsets-by-knob.md and journal/upsets-in-trials.md give the reasons for the constants.
 """
@@ -103,11 +105,11 @@ class KnobMemory:
         return max(declared_s or 0.0, shown_s, 0.0 if is_calm else PRESUMED_UPSET_S)
 
     def caution(self, knobs: Sequence[str]) -> Caution:
-        """For a trial that moves these knobs to and fro, by all the moves so far."""
+        """How a trial that moves these knobs to and fro must allow for upsets, by all the moves so far."""
         wait_s = self.upset_s(knobs, sys.maxsize)
         newest = self.newest()
-        doubts = [_doubts([*newest.get(it, {}).values()]) for it in knobs if self._declared_s(it) is None]
-        caution = Caution(wait_s, *map(sum, zip(*doubts, strict=True)))
+        doubts = [_doubts([*newest.get(it, {}).values()]) for it in knobs if self._declared_s(it) != 0]
+        caution = Caution(0.0, *map(sum, zip(*doubts, strict=True)))
         if wait_s >= PRESUMED_UPSET_S or caution.yield_doubt > MOST_DOUBT:
             return Caution(max(wait_s, PRESUMED_UPSET_S))
         return caution
