@@ -140,7 +140,10 @@ The lane sends raw frames, which the edge node reduces, in these cases. That tak
 | It cannot build an equal reducer | The edge node raises an alarm with the reason |
 | Its reducer fails on a block, or has not finished it after 10 s | Only that block, if its window has not passed. The node says what is wrong with it. A thread that hangs is replaced, and raises an alarm. It may keep a core busy until the program is restarted |
 
-To a node on the lane's own machine, a block of over 640 KiB goes raw only if its frames are smaller than that and about one in ten is a hit.
+To a node on the lane's own machine, a block of over 640 KiB goes raw only if its frames are smaller than that and about one in ten is a hit,
+or after 40% of the window if the lane's event loop runs on time and frames do not keep being lost anyway.
+That second rule was deleted when rows went ahead, to make the lane simpler, and is back. In virtual time, lanes whose threads managed 60% of the frames
+lost 33% of them in 8 s beside idle nodes without it, and none with it, as in 0.4.0.
 
 Records are small, so a lane outlasts an outage of every edge node: at 2,000 frames/s and 2% hits, 30 s take 1.4 GB. Afterwards it sends them as fast as
 the nodes take them, but not while a lane on a node's machine is behind with reducing: new frames have seconds, and records a minute.

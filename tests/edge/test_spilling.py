@@ -131,10 +131,28 @@ def behind_on_the_same_machine(record_bytes):
     return box, channel
 
 
+def test_large_blocks_of_small_frames_go_to_the_same_machine_only_when_at_risk():
+    box, channel = behind_on_the_same_machine(record_bytes=600)
+    assert not box.assign([channel], 1.9)
+    assert box.assign([channel], 2.1)
+
+
+def test_a_lane_with_too_few_threads_loses_no_large_block_beside_an_idle_node(monkeypatch):
+    class WithLargeBlocks(Overload):
+        def _at_first_frame(self):
+            outbox.SMALL_BLOCK_BYTES = 1000  # Between a frame and a block. `Overload` puts it back.
+
+    monkeypatch.setattr(outbox, "MANY_HITS_SHARE", 10)  # Rows alone would fill 2% of these tiny frames.
+    run = WithLargeBlocks("lanes", lambda t: 0.6, 5, window_s=2.0)
+    assert not run.lost.any()
+    assert run.stored().all()
+
+
 @pytest.mark.parametrize(
     ("record_bytes", "goes"), [(600, False), (8000, True)], ids=["few hits", "many hits"]
 )
 def test_a_lane_that_is_short_of_cpu_hands_such_blocks_over_only_if_they_have_many_hits(record_bytes, goes):
     for now in (0.2, 2.1):
         box, channel = behind_on_the_same_machine(record_bytes)
+        box.ticked(0.05)
         assert bool(box.assign([channel], now)) == goes

@@ -8,7 +8,7 @@ Raw blocks wait for the lane's reducer. They go to a node if the lane has none, 
 """
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from itertools import chain, islice
 from operator import attrgetter
@@ -29,6 +29,8 @@ SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice m
 RAW_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
 MANY_HITS_SHARE = 0.02  # A frame's record, over its pixels. That is about one hit in ten.
+AT_RISK_SHARE = 0.4  # Of the resend window.
+LATE_TICK_S, RECENT_TICKS = 0.01, 20  # One recent tick that was later shows that the lane is short of CPU.
 RAW_LATELY_S = 10.0
 PAUSE_AFTER_REFUSAL_S = 0.2
 ANSWER_AWAITED_S = 2.0  # For a block that aged out while a node had it.
@@ -46,6 +48,7 @@ class Outbox:
         self.frame_bytes = 0  # What one of the latest frames takes to send raw.
         self._frame_record_bytes = 0.0  # And as a record, smoothed.
         self._latency_s = self._lateness_s = 0.0
+        self._ticks_late_s = deque([0.0], RECENT_TICKS)
         self._offers = RateMeter()
         self._suspects = Suspects(self.channels, window_s)
         # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
@@ -85,6 +88,7 @@ class Outbox:
     def ticked(self, late_s: float) -> None:
         """The lane's event loop woke this late, and hears every answer as late."""
         self._lateness_s += 0.2 * (min(late_s, MOST_PATIENCE_S) - self._lateness_s)
+        self._ticks_late_s.append(late_s)
 
     def hear(self, node: int, sync_s: float, now: float, *, saturated: bool, crossing: bool) -> None:
         route = self.routes[node]
@@ -325,13 +329,20 @@ class Outbox:
         return window.has_room(max(offered, window.fewest_blocks if node == HOME else FEWEST_BLOCKS - away))
 
     def _worth_sending_raw(self, channel: Channel, now: float) -> bool:
-        """On the lane's own machine a large block costs more raw, unless its frames are small and many are hits."""
+        """On the lane's own machine a large block costs more raw, unless its frames are small and many are hits.
+
+        One of small frames goes all the same if it might be lost, while the lane lacks only threads and not CPU.
+        """
         if channel.troubled or not self.reducer_behind(now):
             return False
         if not channel.same_machine:
             return True
         many_hits = self._frame_record_bytes > MANY_HITS_SHARE * self.frame_bytes
-        return self.frame_bytes * (1 if many_hits else len(self.held.raw.oldest.info)) <= SMALL_BLOCK_BYTES
+        raw = self.held.raw
+        at_risk = now - raw.oldest.offered_at > AT_RISK_SHARE * self.held.window_s
+        has_cpu = max(self._ticks_late_s) <= LATE_TICK_S and not raw.overloaded(now)
+        frames = 1 if many_hits or (at_risk and has_cpu) else len(raw.oldest.info)
+        return self.frame_bytes * frames <= SMALL_BLOCK_BYTES
 
     def _answered(self, channel: Channel, ticket: int, now: float, allowed_s: float = 0.0) -> None:
         route, held = self.routes[channel.node], self.held
