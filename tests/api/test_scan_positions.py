@@ -192,6 +192,17 @@ def test_a_new_target_does_not_stop_another_motor_whether_or_not_results_show_it
     assert hutch.instrument.orders == [{"jet_um": 100}, *[None] * separate_stops, {"jet_um": 5}]
 
 
+def test_a_knob_that_rests_beside_its_target_does_not_keep_an_earlier_target_from_stopping(hutch, verdicts):
+    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 3
+    jet.set(100)
+    wait_until(lambda: hutch.instrument.targets)
+    resting = hutch.instrument.values["dilution"] + 0.0015  # The tolerance is 0.001.
+    hutch.instrument.values["dilution"], hutch.instrument.move_s = resting, 0.02
+    wait_until(lambda: verdicts.client.current().readback.get("dilution") == resting)
+    assert jet.set(5).exception(60) is None
+    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"jet_um": 5}]
+
+
 def test_a_new_target_waits_for_as_long_as_another_motor_runs_on(hutch, verdicts, monkeypatch):
     monkeypatch.setattr("beamloop.adapters.scans.moves.EPOCH_WITHIN_S", 2)
     jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 5

@@ -23,6 +23,15 @@ async def move_beside_a_turn_by_hand(bench, **targets):
     return before
 
 
+async def send_stop(bench, name, only):
+    """Send a stop at once. If its epoch is outdated, send another against the newest, as clients do."""
+    reply = await bench.send(id=name, stop=True, only=only)
+    if reply.code == "wrong_epoch":
+        reply = await bench.send(stop=True, only=only, epoch=reply.epoch)
+    assert reply.code != "wrong_epoch"
+    return reply
+
+
 @pytest.mark.parametrize("failover", [False, True])
 def test_the_stop_of_a_gateways_knob_leaves_its_other_knobs_and_the_records(bench, failover):
     async def story():
@@ -73,8 +82,7 @@ def test_a_stop_of_one_move_never_narrows_a_stop_of_everything(bench, onlys):
         before = await move_beside_a_turn_by_hand(bench, jet_um=100.0)
         bench.world.partition(["agent0", "agent1"], ["instrument"])
         for name, only in zip(("first", "second"), onlys, strict=True):
-            assert (await bench.send(id=name, stop=True, only=only)).code != "wrong_epoch"
-            await bench.until(lambda: bench.map.current.cause != "move")  # The first stop opens an epoch.
+            await send_stop(bench, name, only)
         bench.world.heal()
         setting = (await bench.settled(before)).setting
         assert setting["jet_um"] < 90 and setting["dilution"] < 29
@@ -94,8 +102,7 @@ def test_a_stop_that_names_a_stop_of_one_move_does_not_widen_it(bench):
         before = await move_beside_a_turn_by_hand(bench, jet_um=100.0)
         bench.world.partition(["agent0", "agent1"], ["instrument"])
         await bench.send(id="first", stop=True, only="move")
-        await bench.until(lambda: bench.map.current.cause == "first")
-        assert (await bench.send(stop=True, only="first")).code == "nothing_moves"
+        assert (await send_stop(bench, "second", "first")).code == "nothing_moves"
         bench.world.heal()
         assert (await bench.settled(before)).setting["dilution"] == 30
 

@@ -122,10 +122,47 @@ async def writes_after(bench, target):
     return bench.written
 
 
-def test_a_person_who_makes_a_lost_move_by_hand_is_not_stopped(bench):
+@pytest.mark.parametrize(("after_s", "target"), [(5, 1.0), (16, 1.0), (3, 1.5)])
+def test_a_person_who_makes_a_lost_move_by_hand_is_not_stopped(bench, after_s, target):
+    async def story():
+        await write_a_target_that_does_not_show(bench)
+        await asyncio.sleep(after_s)
+        assert await writes_after(bench, target) == []
+
+    bench.run(story)
+
+
+def test_a_jog_from_a_target_that_had_to_be_sent_again_is_not_stopped(bench):
     async def story():
         await write_a_target_that_does_not_show(bench)
         await asyncio.sleep(5)
+        await bench.change(set={"x_mm": 1.0})
+        await asyncio.sleep(1)
+        bench.fields |= {"m.RBV": 1.5, "m.DMOV": 0}
+        await asyncio.sleep(2)
+        assert bench.written == [("m.VAL", 1.0)]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("move", ["made", "stopped at once", "refused"])
+def test_a_target_that_is_not_on_its_way_may_be_given_by_hand(bench, move, failover):
+    async def story():
+        if move == "refused":
+            bench.forbidden.add("m.VAL")
+        await bench.send(set={"x_mm": 1.0})
+        if move == "stopped at once":
+            while not bench.written:
+                await asyncio.sleep(0.001)
+            await asyncio.sleep(0.003)
+        else:
+            await asyncio.sleep(2)
+        bench.fields |= {"m.VAL": 0.0, "m.RBV": 0.0}
+        await asyncio.sleep(2)
+        if failover:
+            bench.world.kill(await bench.active_agent())
+            await asyncio.sleep(5)
         assert await writes_after(bench, 1.0) == []
 
     bench.run(story)

@@ -1,5 +1,6 @@
 """Overload costs frames, never freshness, and a fault that the resend window covers costs neither."""
 
+import asyncio
 import pickle
 
 import numpy as np
@@ -91,8 +92,15 @@ def test_disks_that_are_only_slow_to_sync_do_not_limit_the_rate(sync_s):
     assert max(site.saved_at[frame] - site.offered_at[frame] for frame in range(1600, 2400)) < 4 * sync_s
 
 
-def test_results_stay_fresh_while_records_are_dropped_unsent():
-    run = Overload("disks", lambda t: 1 / 3 if t < 10 else 3, 10, block_frames=8, max_bytes=600_000)
+def test_while_records_are_dropped_unsent_results_stay_fresh_and_few_frames_are_reduced_in_vain():
+    class RunningOn(Overload):
+        async def _story(self):
+            await super()._story()
+            await asyncio.sleep(5)  # The rows of dropped records are saved once there is room.
+
+    run = RunningOn("disks", lambda t: 1 / 3 if t < 10 else 3, 10, block_frames=8, max_bytes=600_000)
     late = slice(5 * RATE_HZ, 9 * RATE_HZ)
     assert run.lost[late].mean() > 0.5
+    reduced_in_vain = run.reduced & run.lost & np.isinf(run.counted_s)
+    assert reduced_in_vain[late].sum() < 0.35 * run.lost[late].sum()
     assert (run.ages_s() < 1).mean() >= 0.95

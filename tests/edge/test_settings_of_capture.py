@@ -2,14 +2,18 @@
 
 import asyncio
 import math
+from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
+from beamloop.control.reduction import KEY, Reduction
+from beamloop.control.store import open_store
 from beamloop.edge.lane import Lane
-from beamloop.edge.settings import file_check
+from beamloop.edge.settings import file_check, in_force
 from beamloop.model.records import RowFlag
 from beamloop.science import reducer
 from tests.control.test_reduction import LATER, Hutch, slow_down_loading
@@ -531,6 +535,30 @@ def test_the_first_frame_of_an_edits_epoch_gets_its_threshold(it):
         assert (await it.reduced())[1] == 16
 
     it.hutch.run(story)
+
+
+@pytest.mark.parametrize("changes", [{}, {"order": 9}])
+def test_what_a_node_has_heard_from_others_gives_way_to_the_agent(it, monkeypatch, changes):
+    """The store's answer is late, or with `changes` it is from another past."""
+    hutch = it.hutch
+
+    async def story():
+        await it.start(threads=0)
+        await asyncio.sleep(1)
+        stored = await open_store(hutch.world.host("reader"), hutch.cluster).get(KEY)
+        stale = msgspec.json.encode(replace(msgspec.json.decode(stored, type=Reduction), **changes))
+
+        async def late(_):
+            await asyncio.sleep(0.9 * in_force.ASK_WITHIN_S)
+            return stale
+
+        monkeypatch.setattr(in_force, "open_store", lambda *_: Mock(get=late))
+        hutch.edits = {"min_peaks": 20}
+        await asyncio.gather(*map(hutch.restart, EDGES))
+        await asyncio.sleep(10)
+        assert await it.reduced() == (True, 0)
+
+    hutch.run(story)
 
 
 @pytest.mark.parametrize("threads", [0, 1])

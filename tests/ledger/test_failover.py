@@ -2,14 +2,12 @@
 
 import asyncio
 import operator
-from contextlib import suppress
 from unittest.mock import ANY
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.errors import Unreachable
 from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind
 from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.recovery.checkpoint_files import MANIFEST
@@ -322,10 +320,7 @@ def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives_that_is_as_goo
         hutch.world.wipe("edge1")
         for name in EDGES[1:]:
             hutch.world.start(name)
-        while True:  # The nodes may not be listening yet.
-            with suppress(Unreachable):
-                await hutch.log.save(frame_records(range(100, 150), hit=hit))
-                break
+        await hutch.log.save(frame_records(range(100, 150), hit=hit))
         await asyncio.sleep(0.5)
         hutch.world.wipe("edge0")
         hutch.world.start("edge0")
@@ -373,9 +368,6 @@ async def lose_a_final_epoch(hutch):
     await asyncio.sleep(0.5)
     hutch.beam_on = False
     await hutch.until(lambda: hutch.seen.results[0].state == "final")
-    # An outcome that is still on its way would be saved after the wipe.
-    hits, results = is_hit(np.arange(hutch.captured)).sum(), hutch.seen.results
-    await hutch.until(lambda: sum(result.remote.hits_refined for result in results.values()) == hits)
     for name in EDGES:
         hutch.world.wipe(name)
         hutch.world.start(name)

@@ -8,7 +8,6 @@ from beamloop.edge.sending.send_order import SendOrder
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.log import Log
-from beamloop.storage.upkeep.repair import FEW_BATCHES
 from tests.storage.site import Site
 
 
@@ -40,7 +39,7 @@ def test_a_repair_goes_before_new_frames_only_while_frames_are_being_lost_anyway
     site.world.run(story())
     # The alarm's count is exact. The gauge lags by one question to the partner.
     left = [(one, alarm.split()[1]) for one in answers for alarm in one.alarms if "until repair" in alarm]
-    repairing = [one.ready for one, count in left if int(count) > FEW_BATCHES]
+    repairing = [one.ready for one, count in left if int(count) > 16]
     assert len(repairing) > 3 and set(repairing) == {not overloaded}
     assert answers[-1].ready
     assert site.saved_at.keys() == site.offered_at.keys()
