@@ -195,8 +195,7 @@ def press_try(page, demo, ana, jet_um):
 
 def test_the_page_runs_a_trial_and_lists_only_where_it_ended(demo, ana, page):
     press_try(page, demo, ana, "12")
-    # How long the trial takes depends on the jet and its coins. Its own limit is 120 s.
-    expect(page.locator("#trial")).to_contain_text("The knobs are at the new setting", timeout=130_000)
+    expect(page.locator("#trial")).to_contain_text("The knobs are at the new setting")
     expect(page.locator("#trial")).to_contain_text("Yield: better")
     trial = newest(ana)
     first_cells = page.locator("#epochs tbody td:first-child")
