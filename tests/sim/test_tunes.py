@@ -58,7 +58,8 @@ def test_a_range_beyond_the_limits_is_refused():
         parse_scenario(TUNE.replace("20", "2000"))
 
 
-def failures(moves, ended=None, commands=(), more="", tune="tune-0-0"):
+def failures(moves, ended=None, commands=(), more="", tune="tune-0-0", plant=lambda _: None):
+    """What the checks say of a tune that made these moves. `plant` may first change its record."""
     lines = [(1, "asked"), (1.1, "running"), *[(ended, "ended")] * bool(ended)]
     actuations = [
         {"t": t, "command": f"try-{tune}-{n}", "set": {"jet_um": to}} for n, (t, to) in enumerate(moves)
@@ -67,9 +68,17 @@ def failures(moves, ended=None, commands=(), more="", tune="tune-0-0"):
         {"t": t, "tune": 0, "id": "tune-0-0", "state": state, "ending": "failed", "words": ""}
         for t, state in lines
     ]
-    record = Record(
-        np.zeros(0, TRUTH), np.zeros(0, SAVED), [], list(commands), actuations, [], [], tunes=tunes
-    )
+    decisions = [
+        {
+            "number": n + 1,
+            "command": {"id": move["command"], "epoch": 2 * n, "set": dict(move["set"])},
+            "reply": {"status": "accepted", "order": n + 1},
+        }
+        for n, move in enumerate(actuations)
+    ]
+    tables = np.zeros(0, TRUTH), np.zeros(0, SAVED)
+    record = Record(*tables, [], list(commands), actuations, [], [], tunes=tunes, tune_commands=decisions)
+    plant(record)
     checks = [*check_tunes(parse_scenario(TUNE + more), record), *check_steering(record)]
     return " ".join(check.detail for check in checks if check.status == "failed")
 
@@ -86,3 +95,33 @@ def test_the_checks_see_each_kind_of_breach():
     assert "after the end" in failures([(2, 6), (6, 7)], more=hand)
     command = {"sent_t": 4, "reply_t": 4.1, "request": {"id": "c"}, "reply": {"status": "rejected"}}
     assert "after the end" in failures([(4.2, 6), (6, 7)], commands=[command])
+
+
+def applied_against_issue_order(record):
+    """The cluster's own order agrees with that of the moves."""
+    record.actuations[1]["t"], record.tune_commands[1]["reply"]["order"] = 5, 4
+
+
+PLANTED = {
+    "1 moved jet_um, but was not accepted": lambda it: it.tune_commands.pop(1),
+    "2 moved jet_um, but was not accepted": lambda it: it.tune_commands[2].update(
+        reply={"status": "rejected"}
+    ),
+    "0 moved jet_um, but was not accepted": lambda it: it.tunes[1].update(state="refused"),
+    "1 moved jet_um 2 times": lambda it: it.actuations.append(it.actuations[1]),
+    "1 was accepted, and nothing moved": lambda it: it.actuations.pop(1),
+    "the instrument was told {'jet_um': 9}": lambda it: it.actuations[1].update(set={"jet_um": 9}),
+    "1 moved after try-tune-0-0-2": lambda it: it.actuations[1].update(t=5),
+    "2 was placed before the command that it follows": applied_against_issue_order,
+    "2 commands have order 1": lambda it: it.tune_commands[1]["reply"].update(order=1),
+    "2 commands were accepted against epoch 0": lambda it: it.tune_commands[1]["command"].update(epoch=0),
+    "epoch 2, though epoch 3 had been shown": lambda it: it.results.append(
+        {"t": 1.5, "result": {"epoch": 3}}
+    ),
+    "1 was accepted during transition 2": lambda it: it.final.append({"epoch": 2, "kind": "transition"}),
+}
+
+
+@pytest.mark.parametrize("words", PLANTED)
+def test_a_tunes_moves_are_checked_like_any_command(words):
+    assert words in failures([(2, 6), (3, 7), (4, 8)], plant=PLANTED[words])

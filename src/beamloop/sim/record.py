@@ -11,6 +11,7 @@ from typing import IO, Any, Literal, NamedTuple, Self, TypeVar
 import msgspec
 import numpy as np
 
+from beamloop.model.commands import Decision
 from beamloop.model.results import Result
 from beamloop.net.health import Health
 from beamloop.sim.physics.sensor import Image
@@ -122,9 +123,20 @@ class Reported(msgspec.Struct, frozen=True):
     health: Health | None
 
 
-Line = Seen | Tried | Actuation | Moved | Tuned | Faulted | Crash | Reported
+Line = Seen | Tried | Actuation | Moved | Tuned | Decision | Faulted | Crash | Reported
 L = TypeVar("L", bound=Line)
-LINE_FILES = ("results", "history", "commands", "actuations", "moves", "tunes", "faults", "crashes", "health")
+LINE_FILES = (
+    "results",
+    "history",
+    "commands",
+    "actuations",
+    "moves",
+    "tunes",
+    "tune_commands",
+    "faults",
+    "crashes",
+    "health",
+)
 
 
 class Journal:

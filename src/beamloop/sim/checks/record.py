@@ -41,6 +41,7 @@ class Record:
     cell_withheld: bool = False  # The cluster was started without a cell.
     tunes: list[Json] = field(default_factory=list)
     moves: list[Json] = field(default_factory=list)  # Also those by hand.
+    tune_commands: list[Json] = field(default_factory=list)  # The cluster's `Decision` on each.
 
     def __post_init__(self) -> None:
         keys = identity(self.truth["run"], self.truth["frame"])
@@ -66,6 +67,7 @@ class Record:
             msgspec.json.decode((folder / "final.json").read_bytes()),
             lines("history") if (folder / "history.jsonl").exists() else [],
             tunes=lines("tunes") if (folder / "tunes.jsonl").exists() else [],
+            tune_commands=lines("tune_commands") if (folder / "tune_commands.jsonl").exists() else [],
             moves=lines("moves") if (folder / "moves.jsonl").exists() else [],
         )
 

@@ -19,6 +19,7 @@ from beamloop.sim.drill.clients import Clients
 from beamloop.sim.drill.cue import Cue
 from beamloop.sim.drill.faults import Faults
 from beamloop.sim.drill.tables import Tables
+from beamloop.sim.drill.tunes import record_tune_commands
 from beamloop.sim.drill.watch import Watch
 from beamloop.sim.physics.camera import POOL_BYTES
 from beamloop.sim.record import Crash, Journal
@@ -110,6 +111,7 @@ async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: boo
             running = [tasks.create_task(part.run()) for part in parts if part]
             await _wait_for_end(cue, audience, watch, faults, progress)
             await _dismiss_lanes(cue)
+            await record_tune_commands(cue, audience.apis)
             for task in running:
                 task.cancel()
         for crash in rig.crashes:
