@@ -73,6 +73,27 @@ def test_the_terminal_finds_the_jet_and_the_tune_is_one_line(client, demo_url, t
 
 
 @pytest.mark.system
+def test_the_stays_of_a_tune_export_as_one_data_set(client, demo_url, tmp_path):
+    files = tmp_path.parent.glob("demo[0-9]*/*/cluster.toml")
+    (cluster,) = (it for it in files if demo_url.removeprefix("http://") in it.read_text())
+    began = client.tune(jet_um=(0, 20), wait=False)
+    wait_until(lambda: client.tune_state(began).moves >= 4)
+    numbers = range(began.request.epoch + 1, client.end_tune(began).epoch)
+    wait_until(lambda: all(client.epoch(it).state == "final" for it in numbers))
+    stays = {it.epoch: it.edge.hits for it in map(client.epoch, numbers) if it.kind == "steady"}
+    options = [f"--epoch={it}" for it in numbers]
+    subprocess.run(
+        [sys.executable, "-m", "beamloop", "export", cluster, "-o", tmp_path, *options], check=True
+    )
+    (folder,) = (tmp_path / "data_sets").iterdir()
+    hits = [
+        f"../../epoch_{epoch:04}.cxi //{event}" for epoch, count in stays.items() for event in range(count)
+    ]
+    assert (folder / "hits.lst").read_text().splitlines() == hits
+    assert sum(count > 0 for count in stays.values()) >= 2
+
+
+@pytest.mark.system
 def test_ctrl_c_ends_a_hold_and_a_killed_terminal_does_not(client, demo_url):
     process = command(demo_url, "tune", "jet_um=-40..40", "--hold", "--json")
     wait_until(lambda: running(client))
