@@ -114,7 +114,8 @@ class Turns:
         if ending := self._alternation.ending:
             raise Ended(ending, "The answer is sure." if ending == "sure" else "A quick trial ends there.")
         if runner.client_silent_s > CLIENT_SILENCE_S:
-            raise Ended("client_lost", f"Its client was not heard from for {CLIENT_SILENCE_S:g} s.")
+            why = "It has gone, or the control store that passes on its signs of life was silent."
+            raise Ended("client_lost", f"Its client was not heard from for {CLIENT_SILENCE_S:g} s. {why}")
         if runner.elapsed_s + self._move_s + SLACK_S > self._request.max_seconds:
             raise self._at_its_limit()
 
