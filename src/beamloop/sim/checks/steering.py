@@ -110,7 +110,7 @@ def _wrong_moves(record: Record, accepted: dict[str, Json]) -> Iterator[str]:
         if line["request"].get("set", {}).keys() & REDUCTION_KNOBS or "reindex" in line["request"]:
             continue  # The instrument never hears of it.
         # A command that a fault catches between being started and being sent is failed, never repeated.
-        sent_t = line.get("likely_sent_t", line["sent_t"])
+        sent_t = line.get("likely_sent_t") or line["sent_t"]
         if name not in moved and not stopped and not record.faulty(sent_t - 3, line["reply_t"] + 3):
             yield f"{name} was accepted, and nothing moved"
 
