@@ -6,6 +6,7 @@ from collections import defaultdict, deque
 import numpy as np
 import pytest
 
+from beamloop.control.log.control_log import ControlLog
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import Beamline, frames
 from tests.adapters.test_dectris_series import Dealt
@@ -170,5 +171,52 @@ def test_an_agent_reuses_no_run_that_a_lost_gateway_gave_without_a_permit():
         await beamline.send(range(3, 90), "gateway", 0.1)
         await asyncio.sleep(2)
         beamline.check(89)
+
+    beamline.run(story)
+
+
+@pytest.mark.parametrize("restarted", [[], ["edge0"], ["edge0", "edge1"]], ids=str)
+def test_an_agent_reuses_no_claimed_run_however_long_the_control_log_takes_to_read(restarted, monkeypatch):
+    beamline, read_all = Marked(), ControlLog._read_all
+    world = beamline.world
+
+    async def slowly(*arguments):
+        await asyncio.sleep(3)
+        await read_all(*arguments)
+
+    async def story():
+        await beamline.send([1], "gateway")
+        cuts = world.partition(["agent"], ["gateway"])
+        beamline.replace("gateway")
+        await beamline.send([2], "gateway")
+        world.wipe("gateway")
+        for name in restarted:
+            world.kill(name)
+            world.start(name)
+        monkeypatch.setattr(ControlLog, "_read_all", slowly)
+        world.heal(cuts)
+        world.start("gateway")
+        await asyncio.sleep(6)
+        await beamline.send(range(3, 90), "gateway", 0.1)
+        await asyncio.sleep(2)
+        beamline.check(89)
+
+    beamline.run(story)
+
+
+def test_a_gateway_that_wakes_with_an_old_permit_reuses_no_run_of_its_successor():
+    beamline = Marked(standby=True)
+    world = beamline.world
+
+    async def story():
+        await beamline.send([1], "gateway")
+        world.pause("gateway")
+        await beamline.send([2, 3, 4], "standby")
+        world.kill("agent")
+        world.kill("standby")
+        world.resume("gateway")
+        await beamline.send(range(5, 120), "gateway", 0.15)
+        await asyncio.sleep(4)
+        beamline.check(119)
 
     beamline.run(story)

@@ -27,7 +27,7 @@ BEHIND_KEPT_S = 0.15
 RUNS_A_SECOND = 10  # More than any detector is armed, on average. No counter assigns runs faster by itself.
 AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run.
 MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
-UNCLAIMED_RUNS = 100  # How far a shared counter may go beyond the runs in the control log.
+RUNS_A_BLOCK = 100  # A permit or a claim gives a shared counter so many.
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 _START = "/start:"
 
@@ -180,11 +180,8 @@ class SharedCounter(Protocol):
 
     def assign_alone(self, series: str, run: int) -> None: ...
 
-    async def first_free_run(self, lacking: Sequence[Series]) -> int:
-        """Where to begin without a permit. Raises `BeamloopError` if that cannot be found out."""
-
-    async def claim_run(self, run: int) -> None:
-        """Make every later `first_free_run` at least `UNCLAIMED_RUNS` higher, or raise `BeamloopError`."""
+    async def claim_block(self, counter: str, least_run: int, lacking: Sequence[Series]) -> int:
+        """The first of `RUNS_A_BLOCK` runs that no other counter will ever get. Raises `BeamloopError` otherwise."""
 
 
 class _Runs:
@@ -193,15 +190,24 @@ class _Runs:
     - Once it has a permit, every run comes from here. So agent and counter give a series the same, whoever is first.
     - No number is reserved twice. A counter that restarts has another name, and needs a new permit.
     - A series that the counter gave a run by itself stays listed until an agent has committed that run.
+    - A shared counter, which has a `tenure`, reserves only runs of its own blocks.
     """
 
-    def __init__(self, tenure: int) -> None:
+    def __init__(self, tenure: int | None) -> None:
         self.tenure = tenure
         self.name, self.next_run = secrets.token_hex(8), 0
-        self.claimed_run = 0  # The control log has this run, or a higher one.
+        self._block_end = 0
         self._reserved: dict[str, tuple[int, float]] = {}  # By series without a run: its run, and since when.
         self._uncounted: dict[str, int] = {}  # The runs that it has assigned by itself.
         self._seen: dict[str, Series] = {}
+
+    @property
+    def has_free_run(self) -> bool:
+        return self.next_run > 0 and (self.tenure is None or self.next_run < self._block_end)
+
+    @property
+    def needs_block(self) -> bool:
+        return not (self.has_free_run or self._reserved)
 
     def take(self, permit: RunPermit, listed: Sequence[Series]) -> None:
         """The first permit waits while a series lacks a run, since an agent may have chosen one for it."""
@@ -210,7 +216,7 @@ class _Runs:
         ):
             return
         self._uncounted = {name: run for name, run in self._uncounted.items() if run > permit.counted_run}
-        self.claimed_run = max(self.claimed_run, permit.next_run - 1)
+        self._block_end = max(self._block_end, permit.next_run + RUNS_A_BLOCK)
         used = [] if self.next_run else [it.run for it in listed if it.run and it.run < RUN_LIMIT]
         if (next_run := max(permit.next_run, max(used, default=0) + 1)) > self.next_run:
             self.next_run, self._reserved = next_run, {}
@@ -221,8 +227,9 @@ class _Runs:
             return listed
         before, self._reserved = self._reserved, {}
         for series in _lacking_runs(listed):
-            self._reserved[series.id] = before.get(series.id) or (self.next_run, now)
-            self.next_run += series.id not in before
+            if series.id in before or self.has_free_run:
+                self._reserved[series.id] = before.get(series.id) or (self.next_run, now)
+                self.next_run += series.id not in before
         ids = {it.id for it in listed}
         dropped = [it for it in self._seen.values() if it.id not in ids and it.run and self._uncounted]
         whole = [*(replace(it, may_grow=not it.ended, unsaved_from=None) for it in dropped), *listed]
@@ -299,7 +306,7 @@ def serve_counter(
 
     Once an agent has read this counter, that also happens while the agents or the control store are away.
     """
-    window, runs, read_at = _Window(), _Runs(0), -math.inf
+    window, runs, read_at = _Window(), _Runs(None), -math.inf
 
     def own_runs() -> _Runs:
         nonlocal runs
@@ -322,8 +329,7 @@ def serve_counter(
             if own.next_run and (now > read_at + 1 / RUNS_A_SECOND or own.is_overdue(now)):
                 with suppress(BeamloopError):
                     own.with_reserved(shared.read_alone() if shared else read(), now)
-                    is_claimed = not shared or own.next_run <= own.claimed_run + UNCLAIMED_RUNS
-                    if own.is_overdue(now) and is_claimed:
+                    if own.is_overdue(now):
                         (shared.assign_alone if shared else assign)(*own.assign_oldest())
 
     async def keep_doing_without_permit() -> None:
@@ -332,13 +338,10 @@ def serve_counter(
             await asyncio.sleep(AGENT_WAIT_S)
             own, waited, waiting = own_runs(), waiting, []
             with suppress(BeamloopError):
-                if (run := own.next_run) > own.claimed_run + UNCLAIMED_RUNS // 2:
-                    await shared.claim_run(run)
-                    own.claimed_run = max(own.claimed_run, run)
-                waiting = [] if own.next_run else _lacking_runs(shared.read_alone())
+                waiting = _lacking_runs(shared.read_alone()) if own.needs_block else []
                 if waited and waiting:
-                    next_run = await shared.first_free_run(waiting)
-                    if not own.next_run:
+                    next_run = await shared.claim_block(own.name, own.next_run, waiting)
+                    if own.needs_block:
                         own.take(RunPermit(own.name, next_run, 0, none_chosen=True), shared.read_alone())
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:

@@ -29,7 +29,7 @@ from beamloop.adapters.dectris.protocol import (
 )
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.config.cluster import Cluster
-from beamloop.control.agent.counter.own_permit import claim_run, first_free_run
+from beamloop.control.agent.counter.own_permit import claim_block
 from beamloop.control.instrument import AGENT_WAIT_S, Series, serve_counter
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
@@ -134,15 +134,17 @@ class Counter:
     def assign_alone(self, series: str, run: int) -> None:
         self._sole_book().assign(series, run)
 
-    async def first_free_run(self, lacking: Sequence[Series]) -> int:
-        return await first_free_run(self._host, self._cluster, lacking)
+    async def claim_block(self, counter: str, least_run: int, lacking: Sequence[Series]) -> int:
+        return await claim_block(self._host, self._cluster, counter, least_run, lacking, self._require_alone)
 
-    async def claim_run(self, run: int) -> None:
-        await claim_run(self._host, self._cluster, run)
+    async def _require_alone(self) -> None:
+        asked_at = self._host.now()
+        await asyncio.gather(*map(self._ask, self._others))
+        self._sole_book(asked_at)
 
-    def _sole_book(self) -> SeriesBook:
+    def _sole_book(self, since: float | None = None) -> SeriesBook:
         """Raises `Refused` unless each other gateway has just been found to stand by, or to have no process."""
-        since = self._host.now() - AGENT_WAIT_S
+        since = self._host.now() - AGENT_WAIT_S if since is None else since
         if self._lead.book is None or any(
             self._not_leading_at.get(n, -math.inf) < since for n in self._others
         ):

@@ -60,11 +60,6 @@ class ControlLog:
         """As far as it has been read."""
         return self._testimony.members
 
-    @property
-    def claimed_run(self) -> int:
-        """As far as it has been read."""
-        return self._testimony.claimed_run
-
     async def save(self, entry: Entry) -> None:
         """Returns once it is on two disks. Raises `Unreachable` otherwise."""
         if self._edges:

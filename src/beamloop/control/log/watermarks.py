@@ -22,6 +22,7 @@ import msgspec
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList
+from beamloop.control.log.run_claims import serve_claims
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller, Router
@@ -147,6 +148,7 @@ class WatermarkReplica:
         router.call(KeepWatermark, self._answer)
         router.call(AskKept, self._answer)
         router.call(FenceAgents, self._answer)
+        serve_claims(host, router)
 
     async def _answer(self, request: KeepWatermark | AskKept | FenceAgents, _: memoryview) -> Kept:
         keeps = isinstance(request, KeepWatermark) and (request.watermark or request.term is not None)

@@ -11,10 +11,11 @@ from contextlib import closing, suppress
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.agent.counter.own_permit import highest_claim
 from beamloop.control.agent.counter.run_permits import LEAST_LEFT_OUT, RunPermits
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.instrument import UNCLAIMED_RUNS, Numbering, Series, is_among
+from beamloop.control.instrument import RUNS_A_BLOCK, Numbering, Series, is_among
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.other_pasts import caught_up_with_archive
 from beamloop.control.log.watermarks import COPIES
@@ -70,15 +71,18 @@ class ForgottenSeries:
         run_floor, counter = self._permits.run_floor(numbering, now), numbering.counter if numbering else ""
         goes_on = listed and is_among(listed[-1], runs)
         # A gateway may number without a permit. So may the one before it have done.
-        if numbering and numbering.knows_rivals and counter != self._sequencer.head.counter.name:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(WAIT_S):
-                    await self._control_log.gather(0.0)
-            if claimed := self._control_log.claimed_run:
-                self._permits.leave_out(run_floor := max(run_floor, claimed + UNCLAIMED_RUNS - 1))
-        if numbering and numbering.knows_rivals and timeline.epoch and not goes_on:
-            lacking = [it for it in listed if it.run is None]
-            if lacking and not numbering.next_run and not any(is_among(it, runs) for it in lacking):
+        if counter != self._sequencer.head.counter.name and (
+            claimed := await highest_claim(self._host, self._cluster, self._control_log)
+        ):
+            self._permits.leave_out(run_floor := max(run_floor, claimed + RUNS_A_BLOCK - 1))
+        if numbering and numbering.knows_rivals and not goes_on:
+            lacking = [it for it in listed if it.run is None and not it.reserved_run]
+            if lacking and numbering.next_run:  # Its block is used up, and the next permit must lie beyond.
+                self._permits.leave_out(numbering.next_run)
+                return None
+            # The agent itself chooses only from a block that is committed.
+            chooses = timeline.epoch is None or any(is_among(it, runs) for it in lacking)
+            if lacking and not (chooses and self._permits.sent_to == counter):
                 return None
         if goes_on or first_run > run_floor:
             self.close()

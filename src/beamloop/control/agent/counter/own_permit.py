@@ -1,25 +1,65 @@
-"""How a gateway numbers its series while no agent can give it a permit. It needs only the edge nodes.
+"""How a gateway gets runs while no agent can give it a permit. It needs only the edge nodes.
 
-By itself, a gateway assigns no run that is `UNCLAIMED_RUNS` or more beyond one in the control log. If no agent commits
-any, it claims one there. So a successor knows which runs are free, also with an empty disk or a wrong clock.
+A gateway takes runs only from a block of `RUNS_A_BLOCK` that is its own. A permit is one, and is in the control log
+before it is sent. A claim is another. It is noted first, then every rival is found to stand by, and then the log is
+read again. So it is checked against all earlier counters' blocks, and whoever gives a later one a block knows of it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
+
+import msgspec
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.agent.state import HEAD_KEY, decode_head
-from beamloop.control.instrument import UNCLAIMED_RUNS, Series, is_among
+from beamloop.control.instrument import RUNS_A_BLOCK, Series, is_among
 from beamloop.control.log.contents import CLAIMED_RUN_KEY, Entry
 from beamloop.control.log.control_log import ControlLog
+from beamloop.control.log.run_claims import KnownClaim, TellClaim, tell_claim
+from beamloop.control.log.watermarks import COPIES
 from beamloop.errors import Refused
 from beamloop.net.host import Host
 
 
-async def first_free_run(host: Host, cluster: Cluster, lacking: Sequence[Series]) -> int:
-    """Claims the run for the first of these series. Raises `Refused` or `Unreachable` if the edge nodes cannot tell."""
+async def claim_block(
+    host: Host,
+    cluster: Cluster,
+    counter: str,
+    least_run: int,
+    lacking: Sequence[Series],
+    require_alone: Callable[[], Awaitable[None]],
+) -> int:
+    """The first run of a block for these series. Raises `Refused` or `Unreachable` unless it is this counter's."""
     with closing(ControlLog(host, cluster.nodes("edge"))) as control_log:
-        contents, _ = await control_log.gather()
+        run = max(least_run, await _first_free_run(control_log, counter, lacking))
+        await control_log.save(Entry(0, 0, 0, {CLAIMED_RUN_KEY: msgspec.json.encode((counter, run))}))
+        edges = host.membership.members.known.read(cluster.nodes("edge"))
+        await tell_claim(host, edges, TellClaim(run), max(len(edges) - 1, 1))
+        await require_alone()
+        if await _first_free_run(control_log, counter, lacking) > run:
+            raise Refused("Another counter has been given these runs.")
+        return run
+
+
+async def highest_claim(host: Host, cluster: Cluster, control_log: ControlLog) -> int:
+    """The first run of the highest block that a gateway has claimed, or 0. Raises `Unreachable` if that is unknown."""
+    edges = host.membership.members.known.read(cluster.nodes("edge"))
+    needed = min(COPIES, len(edges))
+
+    def is_vouched_for(answers: list[KnownClaim]) -> bool:
+        return sum(it.vouches for it in answers) >= needed
+
+    answers = await tell_claim(host, edges, TellClaim(), needed, is_vouched_for)
+    run = max((it.run for it in answers), default=0)
+    if not is_vouched_for(answers):
+        contents, _ = await control_log.gather(whole=False)
+        run = max([run, *contents.claimed_runs.values()])
+        await tell_claim(host, edges, TellClaim(run, tuple(it.process for it in answers)), 0)
+    return run
+
+
+async def _first_free_run(control_log: ControlLog, counter: str, lacking: Sequence[Series]) -> int:
+    contents, _ = await control_log.gather()
     # Nodes that have all restarted may have been put back from a backup, which lacks later runs.
     last = contents.last if any(control_log.served_an_agent.values()) else None
     if last is None or HEAD_KEY not in last.writes or contents.has_forgotten:
@@ -27,12 +67,6 @@ async def first_free_run(host: Host, cluster: Cluster, lacking: Sequence[Series]
     head = decode_head(last.writes[HEAD_KEY])
     if any(is_among(it, head.runs) for it in lacking):
         raise Refused("An agent has chosen a run for this series.")
-    committed = max(0, head.counter.next_run, *head.runs.values(), *contents.run_floors)
-    await claim_run(host, cluster, run := max(committed, contents.claimed_run) + UNCLAIMED_RUNS)
-    return run
-
-
-async def claim_run(host: Host, cluster: Cluster, run: int) -> None:
-    """Returns once two edge nodes have noted that this run may be in use. Raises `Unreachable` otherwise."""
-    with closing(ControlLog(host, cluster.nodes("edge"))) as control_log:
-        await control_log.save(Entry(0, 0, 0, {CLAIMED_RUN_KEY: b"%d" % run}))
+    claimed = (run for name, run in contents.claimed_runs.items() if name != counter)
+    used = (run + 1 for run in (*head.runs.values(), *contents.run_floors))
+    return max([head.counter.next_run, *used, *claimed]) + RUNS_A_BLOCK

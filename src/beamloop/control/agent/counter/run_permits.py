@@ -3,6 +3,7 @@
 One counter has the permit at a time. It assigns at most `RUNS_A_SECOND` by itself. So when another answers in its
 place, the runs that the time would have allowed are left out, and two series never share one. A successor
 knows that time only by wall clocks, so it also leaves out the runs that `forgotten_series` finds beyond those.
+A gateway with rivals may wake at any time, so its whole block is left out: see `own_permit`.
 """
 
 import math
@@ -14,7 +15,15 @@ from msgspec.structs import replace
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import PermittedCounter
-from beamloop.control.instrument import AGENT_WAIT_S, RUNS_A_SECOND, Numbering, RunPermit, Series, is_among
+from beamloop.control.instrument import (
+    AGENT_WAIT_S,
+    RUNS_A_BLOCK,
+    RUNS_A_SECOND,
+    Numbering,
+    RunPermit,
+    Series,
+    is_among,
+)
 from beamloop.control.log.other_pasts import highest_possible_run
 
 CLOCKS_AGREE_WITHIN_S = 10.0  # Those of two agents.
@@ -28,6 +37,7 @@ class RunPermits:
         self._one_counter = one_counter
         self._none_chosen = False  # As in `RunPermit`.
         self._ended_by = math.inf  # Since its latest reading.
+        self.sent_to = ""  # The counter of the latest permit.
         self._sequencer, self._head, self._timeline = sequencer, sequencer.head, sequencer.timeline
         self._timeline.run_floor = max(self._timeline.run_floor, self._head.counter.run_floor)
         self._idle_until: float | None = (
@@ -43,6 +53,7 @@ class RunPermits:
             or timeline.next_run > permitted.next_run
         ):
             return None
+        self.sent_to = permitted.name
         return RunPermit(
             permitted.name, timeline.next_run, timeline.run if timeline.epoch else 0, self._none_chosen
         )
@@ -81,9 +92,8 @@ class RunPermits:
         if is_another := name != head.counter.name:
             run_floor = self.run_floor(numbering, span.received)
             head.counter = PermittedCounter(name, run_floor + 1, sent_unix_s, run_floor)
-            timeline.run_floor = max(timeline.run_floor, run_floor)
-        # One that has rivals may go on for that long after another has taken over.
-        self._idle_until = span.sent + AGENT_WAIT_S * self._one_counter
+            timeline.run_floor, self.sent_to = max(timeline.run_floor, run_floor), ""
+        self._idle_until = span.sent + AGENT_WAIT_S
         self._ended_by, self._none_chosen = math.inf, False
         yield
         known = max(head.counter.next_run, next_run)
@@ -98,9 +108,12 @@ class RunPermits:
         counter, unix_s = self._head.counter, self._timeline.unix_time()
         if not counter.name:
             return 0
+        block_end = max(counter.next_run, self._timeline.run + 1) + RUNS_A_BLOCK
         if self._idle_until is None:
             by_clocks = highest_possible_run(counter.next_run, counter.unix_s, unix_s + CLOCKS_AGREE_WITHIN_S)
-            return max(by_clocks, counter.next_run + LEAST_LEFT_OUT)
+            return max(by_clocks, counter.next_run + LEAST_LEFT_OUT, block_end - 1)
+        if not self._one_counter:
+            return block_end - 1
         return (
             counter.next_run
             - 1
