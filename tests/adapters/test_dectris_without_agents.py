@@ -5,8 +5,18 @@ from collections import defaultdict, deque
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.adapters.unplaced import find_unplaced
+from beamloop.control import epoch_map
+from beamloop.control.instrument import Series
 from beamloop.control.log.control_log import ControlLog
+from beamloop.control.store import open_store
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.frame_range import RangeReader
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import Beamline, frames
 from tests.adapters.test_dectris_series import Dealt
@@ -121,6 +131,9 @@ class Marked(Beamline):
         self.world.wipe(name)
         self.world.start(name)
 
+    async def until_included(self, count):
+        await self.until(lambda: sum(it.edge.coverage.included for it in self.results) == count)
+
     def check(self, last):
         assert sorted(map(sorted, self.series_by_run.values())) == [[it] for it in range(1, last + 1)]
 
@@ -218,5 +231,80 @@ def test_a_gateway_that_wakes_with_an_old_permit_reuses_no_run_of_its_successor(
         await beamline.send(range(5, 120), "gateway", 0.15)
         await asyncio.sleep(4)
         beamline.check(119)
+
+    beamline.run(story)
+
+
+def test_a_series_is_counted_under_its_gateways_run_though_an_agent_without_a_store_had_chosen_another():
+    beamline = Marked()
+    world = beamline.world
+
+    async def story():
+        beamline.start_gateway("third", 6)
+        await beamline.send([1], "gateway")
+        world.kill("store")
+        await beamline.send([2], "third", 0.3)
+        beamline.replace("gateway")
+        await beamline.send([3], "third")
+        world.start("store")
+        await beamline.send([4, 5], "third")
+        await beamline.until_included(5)
+
+    beamline.run(story)
+
+
+def test_an_empty_series_that_was_passed_over_holds_up_no_later_one(monkeypatch):
+    beamline, read = Marked(), SeriesBook.read
+
+    async def story():
+        await beamline.send([1], "gateway")
+        monkeypatch.setattr(SeriesBook, "read", lambda *it: [Series("empty", 0, 0, ended=True), *read(*it)])
+        await beamline.send([2], "gateway")
+        await beamline.until_included(2)
+
+    beamline.run(story)
+
+
+async def forget_held_series(beamline, saved):
+    """Series 2 is forgotten, and series 3 counted, while the third gateway holds the former's first image."""
+    world = beamline.world
+    beamline.start_gateway("third", 6)
+    await beamline.send([1], "gateway")
+    world.kill("agent")
+    world.partition(["third"], ["edge0", "edge1"])
+    beamline.sockets["third"] += [start(2), *frames(0, series=2)]
+    beamline.sockets["gateway"] += frames(*saved, series=2)
+    await asyncio.sleep(2)
+    beamline.replace("gateway")
+    world.start("agent")
+    await beamline.send([3], "gateway")
+    await beamline.until(lambda: beamline.seen.current.run > 2)
+    world.heal()
+
+
+def test_a_forgotten_series_of_a_gateway_is_counted_from_its_first_image():
+    beamline = Marked()
+
+    async def story():
+        await forget_held_series(beamline, saved=[1, 2])
+        await beamline.until_included(5)
+
+    beamline.run(story)
+
+
+def test_a_forgotten_series_that_is_saved_too_late_for_an_epoch_is_reported_and_found_for_export():
+    beamline = Marked()
+
+    async def story():
+        await forget_held_series(beamline, saved=[])
+        await asyncio.sleep(6)
+        host = beamline.world.host("operator")
+        health = await Caller(host, "ledger:1").call(HealthRequest(), Health, timeout_s=1)
+        assert any(it.startswith("identity: lane 6") and "lie in no epoch" in it for it in health.alarms)
+        known = epoch_map.EpochMap(beamline.cluster.detector.rate_hz)
+        known.apply(await open_store(host, beamline.cluster).read(prefixes=[epoch_map.PREFIX]), None)
+        epochs = [replace(it, end_frame=known.final_end(it)) for it in known.epochs]
+        ranges = RangeReader(host, beamline.cluster.nodes("edge"))
+        assert [it[:3] for it in await find_unplaced(ranges, epochs, 100, BatchSet())] == [(2, 0, 1)]
 
     beamline.run(story)

@@ -6,7 +6,7 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 import asyncio
 import math
 import secrets
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import Protocol, TypeAlias
 
@@ -87,6 +87,11 @@ def twin_of(series: Series, known: Collection[str]) -> str | None:
 def is_among(series: Series, known: Collection[str]) -> bool:
     """Whether one of the `known` ids is of the same arming."""
     return series.id in known or twin_of(series, known) is not None
+
+
+def chosen_run(series: Series, runs: Mapping[str, int]) -> int:
+    """The run that this arming has in `runs`, under any id. 0 if it has none."""
+    return runs.get(series.id) or runs.get(twin_of(series, runs) or "", 0)
 
 
 class RunPermit(msgspec.Struct, frozen=True):

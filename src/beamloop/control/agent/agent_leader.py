@@ -33,6 +33,7 @@ from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.agent.timeline import Timeline, beat_before
+from beamloop.control.instrument import chosen_run
 from beamloop.control.log.contents import MEMBERS_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.reasons import with_failure
@@ -219,7 +220,7 @@ class AgentLeader:
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
                 for series in listed:
-                    if series.run is None and (run := sequencer.head.runs.get(series.id)):
+                    if series.run is None and (run := chosen_run(series, sequencer.head.runs)):
                         await self._devices.assign(series.id, run)
         except BeamloopError as error:
             if isinstance(error, NotListening):

@@ -1,7 +1,7 @@
 """Finds, on the edge nodes, the series that a counter numbered by itself and forgot before any agent had read it.
 
 They lie among the runs that are left out when another counter answers. Only their saved frames tell of them, so each
-begins at the lowest of those, and its end is never known.
+begins at the lowest of those, or at 0 for a gateway, and its end is never known.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from beamloop.control.agent.counter.own_permit import highest_claim
 from beamloop.control.agent.counter.run_permits import LEAST_LEFT_OUT, RunPermits
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.instrument import RUNS_A_BLOCK, Numbering, Series, is_among
+from beamloop.control.instrument import RUNS_A_BLOCK, Numbering, Series, chosen_run, is_among
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.other_pasts import caught_up_with_archive
 from beamloop.control.log.watermarks import COPIES
@@ -75,15 +75,8 @@ class ForgottenSeries:
             claimed := await highest_claim(self._host, self._cluster, self._control_log)
         ):
             self._permits.leave_out(run_floor := max(run_floor, claimed + RUNS_A_BLOCK - 1))
-        if numbering and numbering.knows_rivals and not goes_on:
-            lacking = [it for it in listed if it.run is None and not it.reserved_run]
-            if lacking and numbering.next_run:  # Its block is used up, and the next permit must lie beyond.
-                self._permits.leave_out(numbering.next_run)
-                return None
-            # The agent itself chooses only from a block that is committed.
-            chooses = timeline.epoch is None or any(is_among(it, runs) for it in lacking)
-            if lacking and not (chooses and self._permits.sent_to == counter):
-                return None
+        if self._awaits_counter(listed, numbering):
+            return None
         if goes_on or first_run > run_floor:
             self.close()
             return listed
@@ -105,7 +98,8 @@ class ForgottenSeries:
         # A reading has room for only some of the series that its counter has numbered.
         own_from = min((it.reserved_run for it in listed if it.reserved_run), default=RUN_LIMIT)
         whole = list(listed)
-        for run, series in sorted(self._found.items()):
+        for run, found in sorted(self._found.items()):
+            series = replace(found, first_frame=0) if numbering and numbering.knows_rivals else found
             known = [runs.get(it.id) or it.run or 0 for it in whole]
             if not first_run <= run < own_from:
                 continue
@@ -114,6 +108,21 @@ class ForgottenSeries:
             elif (noted := whole[known.index(run)]).captured == noted.first_frame:
                 whole[known.index(run)] = replace(series, id=noted.id)  # Only its count was forgotten.
         return tuple(whole)
+
+    def _awaits_counter(self, listed: tuple[Series, ...], numbering: Numbering | None) -> bool:
+        """Whether it is still open which run a series will get."""
+        runs, lacking = self._sequencer.head.runs, [it for it in listed if it.run is None]
+        if any(0 < chosen_run(it, runs) < (it.reserved_run or 0) for it in lacking):
+            return True  # Either may be assigned first, so the map must pass neither.
+        if not (lacking and numbering and numbering.knows_rivals) or is_among(listed[-1], runs):
+            return False
+        if numbering.next_run:
+            if is_used_up := listed[-1].run is None and not listed[-1].reserved_run:
+                self._permits.leave_out(numbering.next_run)  # So the next permit gives it a new block.
+            return is_used_up
+        # The agent itself chooses only where it must, and from a block that is committed.
+        must_choose = self._sequencer.timeline.epoch is None or any(is_among(it, runs) for it in lacking)
+        return not (must_choose and self._permits.sent_to == numbering.counter)
 
     async def _first_run_of_own_past(self, first_run: int) -> int:
         """The runs left out at a restart of the whole hutch count only if the archive shows no other past."""
