@@ -308,3 +308,19 @@ def test_a_forgotten_series_that_is_saved_too_late_for_an_epoch_is_reported_and_
         assert [it[:3] for it in await find_unplaced(ranges, epochs, 100, BatchSet())] == [(2, 0, 1)]
 
     beamline.run(story)
+
+
+@pytest.mark.parametrize("unread_s", [0.15, 0.4])
+def test_late_images_of_an_ended_series_are_counted_though_one_reading_shows_the_next_series_too(unread_s):
+    beamline = Marked()
+
+    async def story():
+        beamline.sockets["gateway"] += [start(number_of_images=3), *frames(0), end()]
+        await asyncio.sleep(3)
+        beamline.world.pause("agent")
+        beamline.sockets["gateway"] += frames(1, 2)
+        await beamline.send([2], "gateway", unread_s)
+        beamline.world.resume("agent")
+        await beamline.until_included(4)
+
+    beamline.run(story)

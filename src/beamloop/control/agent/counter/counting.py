@@ -108,6 +108,7 @@ class Counting:
                 sent = span.sent if series is listed[-1] else self._counted_at
                 if not self._count_unless_doubted(series, listed, Span(sent, span.received)):
                     return
+                self._reopen_if_grown(span.received)
                 still_listed, self.series_ended, may_grow = True, series.ended, series.may_grow
         self._uncounted_s += span.sent - self._counted_at
         if still_listed:  # A count that stands still may be as far behind as it says.
@@ -120,12 +121,17 @@ class Counting:
             self.times.renew(span.sent)
         else:
             timeline.counts.add(span, timeline.counts.captured)
-        if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
-            self._epochs.interrupt("restart")
-            self._epochs.write(span.received)
+        self._reopen_if_grown(span.received)
         if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self._head.counter_rests:
             self._head.counter_rests = rests
             self._epochs.write(span.received)
+
+    def _reopen_if_grown(self, now: float) -> None:
+        """Frames that turn up after their run's last epoch has closed get a transition."""
+        timeline = self._timeline
+        if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
+            self._epochs.interrupt("restart")
+            self._epochs.write(now)
 
     def _count_unless_doubted(self, series: Series, listed: tuple[Series, ...], span: Span) -> bool:
         timeline = self._timeline
