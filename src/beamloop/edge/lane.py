@@ -26,6 +26,7 @@ from beamloop.config.cluster import Node
 from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
+    MAX_BLOCK_BYTES,
     MAX_FRAMES_A_BLOCK,
     ROWS_AHEAD_AFTER_S,
     BlockAnswers,
@@ -33,7 +34,7 @@ from beamloop.edge.protocol import (
     LaneState,
     RecordBlock,
 )
-from beamloop.edge.reduce_block import HUNG_AFTER_S, fingerprint, reduce_block
+from beamloop.edge.reduce_block import HUNG_AFTER_S, fingerprint
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.channel import Channel
 from beamloop.edge.sending.dialling import Dialling
@@ -41,6 +42,7 @@ from beamloop.edge.sending.lane_reducer import Build, LaneReducer
 from beamloop.edge.sending.losses import Losses
 from beamloop.edge.sending.outbox import Outbox
 from beamloop.edge.sending.ranking import ranked
+from beamloop.edge.sending.reducing import Overwritten, Reduced, reduce_blocks
 from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
@@ -65,10 +67,6 @@ _CLOSED = "The lane was closed first."
 _OVERWRITTEN = (
     "Their pixels were changed while the lane was using them. Leave them alone until they are settled."
 )
-
-
-class _Overwritten(Exception):
-    pass
 
 
 def _log_loss(run: int, info: Table, reason: str) -> None:
@@ -117,6 +115,7 @@ class Lane:
         self._rows = RowsAhead(host, self._outbox, self._nodes, self._number, rows_after_s)
         self._losses = Losses(self._number, self._outbox, self._nodes)
         self._threads = min(home.threads if threads is None else threads, host.cores)
+        self._blocks_a_call = self._threads  # At most. The more threads, the longer each waits for the GIL.
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._offered = asyncio.Event()
         self._connections: dict[Channel, Connection] = {}
@@ -261,35 +260,55 @@ class Lane:
 
     async def _reduce_forever(self) -> NoReturn:
         while True:
-            while not (block := self._outbox.take_to_reduce(self._host.now())):
+            while not (blocks := self._take_to_reduce()):
                 self._offered.clear()
                 await self._offered.wait()
-            if (reducer := self._reducer.reducer_for(block)) is None:
-                self._outbox.reduced(block, None, self._host.now())
+            for reducer, alike in self._reducer.reducers_for(blocks):
+                outcomes: Sequence[Reduced | Exception | None] = [None] * len(alike)
+                try:
+                    if reducer:
+                        async with asyncio.timeout(HUNG_AFTER_S):
+                            outcomes = await self._host.compute(reduce_blocks, reducer, alike)
+                except TimeoutError:
+                    self._reducer.note_hang(alike[0])
+                except Exception as error:  # No thread could be started, for example.
+                    outcomes = [error] * len(alike)
+                for block, outcome in zip(alike, outcomes, strict=True):
+                    self._note_reduced(block, outcome)
                 self._hand_out()
-                continue
-            try:
-                async with asyncio.timeout(HUNG_AFTER_S) as patience:
-                    records, raw_bytes, block.fingerprint = await self._host.compute(_reduced, reducer, block)
-                self._outbox.frame_bytes = raw_bytes // len(block.info)
-            except _Overwritten:
-                self._give_up(block, _OVERWRITTEN)
-                continue
-            except Exception as error:
-                if patience.expired():
-                    self._reducer.note_hang(block)
-                log.debug("sending a block raw, after %r", error)
-                records = None
-            self._age_out()  # Pixels are to be trusted only within the window.
-            pixels, first_time = block.content, not block.record_bytes
-            self._outbox.reduced(block, records, self._host.now())
-            if records and block.content is records and first_time:
-                self._rows.add(block, records)
-                if self._on_reduced:
-                    self._on_reduced(block.run, block.reported_info)
-                elif callable(pixels) and not self._held.roomy:  # A function may own its pixels.
-                    self._held.readers[block.ticket] = pixels
-            self._hand_out()
+
+    def _take_to_reduce(self) -> list[Block]:
+        """One thread's share of the blocks that wait, up to about the size of the largest block."""
+        now, waiting = self._host.now(), self._held.raw
+        if not (first := self._outbox.take_to_reduce(now)):
+            return []
+        blocks, most = [first], min(self._blocks_a_call, 1 + len(waiting) // self._threads)
+        room_frames = MAX_BLOCK_BYTES // (self._outbox.frame_bytes or MAX_BLOCK_BYTES)
+        while len(blocks) < most and (room_frames := room_frames - len(blocks[-1].info)) >= len(first.info):
+            blocks.append(waiting.take(now))
+        return sorted(blocks, key=lambda it: it.ticket)
+
+    def _note_reduced(self, block: Block, outcome: Reduced | Exception | None) -> None:
+        if isinstance(outcome, Overwritten):
+            self._give_up(block, _OVERWRITTEN)
+            return
+        self._age_out()  # Pixels are to be trusted only within the window.
+        if not isinstance(outcome, Reduced):
+            log.debug("sending a block raw, after %r", outcome)
+            self._outbox.reduced(block, None, self._host.now())
+            return
+        record, raw_bytes, block.fingerprint, buffer_reused = outcome
+        if buffer_reused:
+            self._blocks_a_call = 1
+        self._outbox.frame_bytes = raw_bytes // len(block.info)
+        pixels, first_time = block.content, not block.record_bytes
+        self._outbox.reduced(block, record, self._host.now())
+        if block.content is record and first_time:
+            self._rows.add(block, record)
+            if self._on_reduced:
+                self._on_reduced(block.run, block.reported_info)
+            elif callable(pixels) and not self._held.roomy:  # A function may own its pixels.
+                self._held.readers[block.ticket] = pixels
 
     def _follow(self) -> None:
         """Act on the edge nodes' news, and tell them so once nothing is left to load."""
@@ -494,16 +513,3 @@ class Lane:
     def _lose(self, block: Block, reason: str) -> None:
         self._on_lost(block.run, block.reported_info, reason)
         self._settled.set()
-
-
-def _reduced(reducer: Any, block: Block) -> tuple[Packed, int, bytes]:
-    """The records, and the size and fingerprint of the raw block. Runs on another thread."""
-    pixels: Any = block.content() if callable(block.content) else block.content
-    before, raw_bytes = block.fingerprint, block.size_bytes
-    if callable(block.content):
-        raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
-        before = before or fingerprint(pixels)
-    pieces = reduce_block(reducer, block.run, block.info, pixels)
-    if fingerprint(pixels) != before:
-        raise _Overwritten
-    return pack_records(block.ticket, reducer.digest, pieces), raw_bytes, before

@@ -62,6 +62,12 @@ class Compressor:
     def compress(
         self, frames: Raw, conversion: Conversion, rows: Table, drifts: Array, numbers: Array
     ) -> bytes:
+        """What `compress_each` gives, joined."""
+        return b"".join(self.compress_each(frames, conversion, rows, drifts, numbers))
+
+    def compress_each(
+        self, frames: Raw, conversion: Conversion, rows: Table, drifts: Array, numbers: Array
+    ) -> list[bytes]:
         """The blobs of the frames at these places, whose rows get their `pixel_bytes`.
 
         Each row's `offset`, and its panels' `drifts` if it is flagged so, are taken from its pixels before they are
@@ -74,7 +80,7 @@ class Compressor:
                 blobs[place] = min(blobs[place], other, key=len)
         if blobs:
             rows["pixel_bytes"][numbers] = list(map(len, blobs))
-        return b"".join(blobs)
+        return blobs
 
     def _blobs(
         self, source: tuple[Raw, Conversion, Table, Array], numbers: Array, in_tiles: bool

@@ -7,6 +7,7 @@ looks at each frame alone; `reduce` also learns from earlier frames (see `reduct
 import threading
 from copy import copy
 from dataclasses import replace
+from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
@@ -128,6 +129,21 @@ class Reducer:
 
         A list of separate frames is not copied, and `Planes` are not expanded.
         """
+        rows, details, blobs = self._reduce(run, frames, info, keep_pixels)
+        return Records(Kind.FRAMES, run, rows, details, b"".join(blobs))
+
+    def reduce_each(self, run: int, frames: npt.ArrayLike, info: Table) -> list[Records]:
+        """What `reduce` gives, as one piece for each frame. No two share the memory of their pixels."""
+        rows, details, blobs = self._reduce(run, frames, info, False)
+        spans, kept = pairwise(accumulate(rows["n_peaks"].tolist(), initial=0)), iter(blobs)
+        return [
+            Records(Kind.FRAMES, run, rows[at : at + 1], details[first:end], next(kept) if size else b"")
+            for at, ((first, end), size) in enumerate(zip(spans, rows["pixel_bytes"].tolist(), strict=True))
+        ]
+
+    def _reduce(
+        self, run: int, frames: npt.ArrayLike, info: Table, keep_pixels: bool
+    ) -> tuple[Table, Table, list[bytes]]:
         separate = isinstance(frames, list) and self._alike(frames)
         in_planes = isinstance(frames, Planes) and frames.shape[1:] == self.geometry.shape
         images: Any = frames if in_planes else copy(frames) if separate else self._checked(frames)
@@ -135,7 +151,7 @@ class Reducer:
             raise InputError(f"{len(images)} frames came with {len(info)} frame numbers.")
         rows = np.zeros(len(images), ROW)
         if not len(rows):
-            return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
+            return rows, np.empty(0, PEAK), []
         rows.view(_ROW_HEAD)["info"] = info
         rows["photon_ev"] = stored_ev = possible_energies(rows["photon_ev"])
         if self._knob_energies:
@@ -148,10 +164,10 @@ class Reducer:
         found, drifts = self._finder.find(raw, dtype, rows)
         details, kept = self._judge(run, found, raw, conversion, rows)
         kept = np.arange(len(rows)) if keep_pixels else kept
-        pixels = self._compressor().compress(raw, self._converter.conversion(dtype), rows, drifts, kept)
+        blobs = self._compressor().compress_each(raw, self._converter.conversion(dtype), rows, drifts, kept)
         rows["photon_ev"] = stored_ev
         _seal(rows, details)
-        return Records(Kind.FRAMES, run, rows, details, pixels)
+        return rows, details, blobs
 
     def reduce_keeping_pixels(self, run: int, frames: npt.ArrayLike, info: Table) -> Records:
         """For frames that may have been captured under other settings. Every blank keeps its pixels too."""

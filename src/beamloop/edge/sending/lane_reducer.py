@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Sequence
+from itertools import groupby
 from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
@@ -51,12 +52,18 @@ class LaneReducer:
         """None while frames must be sent raw."""
         return self._reducers.get(self._using)
 
-    def reducer_for(self, block: Block) -> Any:
-        """None if it lacks the one for these frames, or if they need two."""
+    def reducers_for(self, blocks: Sequence[Block]) -> list[tuple[Any, list[Block]]]:
+        """The blocks in groups of one run, each with its reducer. That is None if it is lacking, or a block needs two."""
+        groups = []
+        for (_, digest), alike in groupby(blocks, lambda it: (it.run, self._digest_for(it))):
+            reducer = self._reducers.get(digest) if digest else None
+            groups.append((reducer and following(reducer, self._energies), list(alike)))
+        return groups
+
+    def _digest_for(self, block: Block) -> int | None:
         frames = block.info["frame"].tolist()
         first, last = (self._succession.at((block.run, end(frames))) for end in (min, max))
-        reducer = self._reducers.get(first) if first and first == last else None
-        return reducer and following(reducer, self._energies)
+        return first if first == last else None
 
     @property
     def loading(self) -> bool:

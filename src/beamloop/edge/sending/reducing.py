@@ -1,0 +1,98 @@
+"""What a lane's thread does with the blocks that it is given: it reads their pixels, and makes their records.
+
+Each call of the reducer waits for the GIL several times, however few its frames. With many threads, those waits limit a
+lane long before its processors do. So the large frames of several blocks share one call. Each block still succeeds or
+fails alone, and its record shares no memory with the others.
+"""
+
+from collections.abc import Callable, Sequence
+from itertools import islice
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+
+from beamloop.edge.packing import Packed, pack, pack_records
+from beamloop.edge.reduce_block import fingerprint, reduce_block
+from beamloop.edge.sending.block import Block
+from beamloop.model.records import Records
+
+T = TypeVar("T")
+
+_LARGE_FRAME_BYTES = 1 << 19  # Finding each of smaller frames would cost more than sharing a call saves.
+
+
+class Overwritten(Exception):
+    """The sender changed a block's pixels while the lane needed them."""
+
+
+class Reduced(NamedTuple):
+    record: Packed
+    raw_bytes: int
+    fingerprint: bytes  # Of the raw pixels.
+    buffer_reused: bool = False  # The sender's functions read one block into the buffer of another.
+
+
+class _Read(NamedTuple):
+    block: Block
+    pixels: Any
+    raw_bytes: int
+    fingerprint: bytes
+
+
+def reduce_blocks(reducer: Any, blocks: Sequence[Block]) -> list[Reduced | Exception]:
+    """The record of each of these blocks of one run, or what reading or reducing it raised."""
+    readings = [_attempt(_read, block) for block in blocks]
+    large = [it for it in readings if isinstance(it, _Read) and _has_large_frames(it.pixels)]
+    pieces: dict[Block, list[Records]] = {}
+    # If the shared call fails, each block is tried alone.
+    if large and not isinstance(shared := _attempt(_reduce_together, reducer, large), Exception):
+        pieces = shared
+    outcomes = [
+        _attempt(_finish, reducer, it, pieces.get(it.block)) if isinstance(it, _Read) else it
+        for it in readings
+    ]
+    for place, it in enumerate(readings):
+        if len(blocks) > 1 and isinstance(it, _Read) and isinstance(outcomes[place], Overwritten):
+            outcomes[place] = _attempt(_read_again, reducer, it)
+    return outcomes
+
+
+def _attempt(function: Callable[..., T], *arguments: Any) -> T | Exception:
+    try:
+        return function(*arguments)
+    except Exception as error:  # The sender's function may raise anything, or return anything.
+        return error.with_traceback(None)  # A traceback would hold the pixels.
+
+
+def _read(block: Block) -> _Read:
+    if not callable(content := block.content):
+        return _Read(block, content, block.size_bytes, block.fingerprint)
+    pixels = content()
+    raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
+    return _Read(block, pixels, raw_bytes, block.fingerprint or fingerprint(pixels))
+
+
+def _has_large_frames(pixels: Any) -> bool:
+    first = None if pixels is None else pixels[0]
+    return isinstance(first, np.ndarray) and first.nbytes >= _LARGE_FRAME_BYTES and first.dtype.isnative
+
+
+def _reduce_together(reducer: Any, readings: list[_Read]) -> dict[Block, list[Records]]:
+    frames = [frame for it in readings for frame in it.pixels]
+    if len({(frame.shape, frame.dtype) for frame in frames}) > 1:
+        return {}
+    info = np.frombuffer(b"".join([it.block.info.tobytes() for it in readings]), readings[0].block.info.dtype)
+    each = iter(reducer.reduce_each(readings[0].block.run, frames, info))
+    return {it.block: list(islice(each, len(it.block.info))) for it in readings}
+
+
+def _read_again(reducer: Any, read: _Read) -> Reduced:
+    """The pixels must match the first reading."""
+    return _finish(reducer, read._replace(pixels=_read(read.block).pixels), None)._replace(buffer_reused=True)
+
+
+def _finish(reducer: Any, read: _Read, pieces: list[Records] | None) -> Reduced:
+    pieces = pieces or reduce_block(reducer, read.block.run, read.block.info, read.pixels)
+    if fingerprint(read.pixels) != read.fingerprint:
+        raise Overwritten
+    return Reduced(pack_records(read.block.ticket, reducer.digest, pieces), read.raw_bytes, read.fingerprint)
