@@ -74,12 +74,12 @@ def postpone_forced_exit(seconds: float) -> None:
         signal.setitimer(signal.ITIMER_REAL, left_s + seconds)
 
 
-def keep_freed_memory() -> None:
+def keep_freed_memory(most_bytes: int = 512 << 20) -> None:
     """For a process that allocates every frame anew. glibc would return each to the kernel, and fault it in again."""
     if mallopt := getattr(_LIBC, "mallopt", None):
         mallopt(_M_ARENA_MAX, 1)
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-        mallopt(_M_TRIM_THRESHOLD, 512 << 20)
+        mallopt(_M_TRIM_THRESHOLD, most_bytes)
 
 
 def tune_for(role: str) -> None:

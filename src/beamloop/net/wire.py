@@ -100,7 +100,7 @@ def checksum_of(parts: Iterable[Buffer]) -> int:
     checksum = xxhash.xxh3_64()
     for part in parts:
         # xxhash gives up the GIL above 64 KiB. For a small frame, winning it back takes far longer than the hash.
-        step = len(part) if len(part) > 1 << 20 else 64 << 10
+        step = len(part) if len(part) > 2 << 20 else 64 << 10
         for start in range(0, len(part), step):
             checksum.update(part[start : start + step])
     return checksum.intdigest()

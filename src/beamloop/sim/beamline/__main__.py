@@ -17,7 +17,7 @@ def _main(cluster_file: str, number: str) -> None:
     secrets = read_secrets(Path(cluster.folder))
     camera = Camera(Truth(secrets.scenario), secrets.pool_bytes)
     camera.warm_up()
-    keep_freed_memory()
+    keep_freed_memory(2000 << 20)  # Each thread may hold 128 MiB of drawn frames.
     run_process(
         name,
         SimulatedLane(host_in(cluster, name), cluster, int(number), camera.truth, camera.render_to_send).run,

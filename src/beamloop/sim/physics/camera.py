@@ -26,6 +26,7 @@ MIN_POOL_FRAMES = 24
 POOL_GROWTH_PIXELS_S = 5e6
 _POOLS_KEPT = 4
 _LARGE_PIXELS = 1 << 19
+_STACK_BYTES = 31 << 20  # Drawn at once. For more, the C library takes fresh memory each time.
 _Form = tuple[int, bool, tuple[int, ...]]  # Phase, whether it is the second cell, and the missing modules.
 _NO_PATTERN = Pattern(np.empty((0, 3)), np.empty((0, 3, 3)))
 
@@ -65,11 +66,15 @@ class Camera:
             words.flags.writeable = False
             return words
         words = np.empty((len(frames), *self.sensor.shape), self.sensor.dtype)
+        groups, under = self._hits(frames, marks), None
         for span, pool, entries in backgrounds:
-            pool.words(entries).take(entries, axis=0, out=words[span], mode="clip")
-        for (phase, second_cell, missing), hits in self._hits(frames, marks).items():
+            if len(backgrounds) == len(groups) == 1 and all(frames["crystals"].tolist()):
+                under = pool.words(entries), entries  # Copying them here would be another wait for the GIL.
+            else:
+                pool.words(entries).take(entries, axis=0, out=words[span], mode="clip")
+        for (phase, second_cell, missing), hits in groups.items():
             self._crystals(phase, second_cell).expose(
-                words, np.array(hits), self.sensor, self._unfit(missing)
+                words, np.array(hits), self.sensor, self._unfit(missing), under
             )
         for place, artefacts in marks.items():
             self._spoil(words[place], frames[place : place + 1], artefacts)
@@ -82,8 +87,11 @@ class Camera:
         images: list[Image] = []
         for _, pool, entries in self._backgrounds(frames):
             images += map(pool.words(entries).__getitem__, entries.tolist())
-        for place in {*self._marks(frames), *np.flatnonzero(frames["crystals"]).tolist()}:
-            images[place] = self.render(frames[place : place + 1])[0]
+        changed = sorted({*self._marks(frames), *np.flatnonzero(frames["crystals"]).tolist()})
+        step = max(_STACK_BYTES // images[0].nbytes, 1) if images else 1
+        for places in (changed[first : first + step] for first in range(0, len(changed), step)):
+            for place, image in zip(places, self.render(frames.take(places)), strict=True):
+                images[place] = image
         return images
 
     def photons(self, frames: Table) -> Image:

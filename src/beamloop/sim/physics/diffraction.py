@@ -90,15 +90,27 @@ class Crystals:
             [intensity(h, k, last, self._structure, tag) for h, k, last in hkl[:, self._order].tolist()]
         )
 
-    def expose(self, words: Image, hits: Image, sensor: Sensor, unfit: Image) -> None:
+    def expose(
+        self, words: Image, hits: Image, sensor: Sensor, unfit: Image, under: tuple[Image, Image] | None
+    ) -> None:
         """Add spots to a stack of frames, in one call that leaves the GIL alone.
 
         A row of `hits` is a place in the stack, the seeds of its pattern and of its photons, its number of lattices,
-        whether its spots lie on them, and its tag.
+        whether its spots lie on them, and its tag. `under` is a pool and each frame's entry in it, which is copied first.
         """
+        pool, entries = under or (words, np.empty(0, np.int64))
         flat = words.reshape(len(words), -1)
         _expose(
-            flat, hits, self._basis, self._absent, self._structure, self._exposure, unfit, *sensor.response()
+            flat,
+            pool.reshape(len(pool), -1),
+            entries,
+            hits,
+            self._basis,
+            self._absent,
+            self._structure,
+            self._exposure,
+            unfit,
+            *sensor.response(),
         )
 
     def pattern(self, seed: int, lattices: int, on_lattice: bool, tag: int, unfit: Image) -> Pattern:
@@ -302,6 +314,8 @@ def _pattern(
 @kernel()
 def _expose(
     words: Image,
+    pool: Image,
+    entries: Image,
     hits: Image,
     basis: Image,
     absent: Image,
@@ -314,6 +328,10 @@ def _expose(
 ) -> None:
     spots = np.empty((3 * _MAX_CANDIDATES, 3))
     for hit in hits:
+        if len(entries):
+            frame, background = words[hit[0]], pool[entries[hit[0]]]
+            for pixel in range(len(frame)):
+                frame[pixel] = background[pixel]
         bases = np.empty((hit[3], 3, 3))
         count = _pattern(hit[1], basis, absent, structure, exposure, hit[4] > 0, hit[5], unfit, spots, bases)
         pixels, photons = scatter_photons(hit[2], spots[:count], unfit.shape[0], unfit.shape[1])
