@@ -42,19 +42,17 @@ class _Read(NamedTuple):
 def reduce_blocks(reducer: Any, blocks: Sequence[Block]) -> list[Reduced | Exception]:
     """The record of each of these blocks of one run, or what reading or reducing it raised."""
     readings = [_attempt(_read, block) for block in blocks]
+    if any(isinstance(it, _Read) and _attempt(_is_replaced, it) for it in readings[:-1]):
+        return [_attempt(_read_again, reducer, it) if isinstance(it, _Read) else it for it in readings]
     large = [it for it in readings if isinstance(it, _Read) and _has_large_frames(it.pixels)]
     pieces: dict[Block, list[Records]] = {}
     # If the shared call fails, each block is tried alone.
     if large and not isinstance(shared := _attempt(_reduce_together, reducer, large), Exception):
         pieces = shared
-    outcomes = [
+    return [
         _attempt(_finish, reducer, it, pieces.get(it.block)) if isinstance(it, _Read) else it
         for it in readings
     ]
-    for place, it in enumerate(readings):
-        if len(blocks) > 1 and isinstance(it, _Read) and isinstance(outcomes[place], Overwritten):
-            outcomes[place] = _attempt(_read_again, reducer, it)
-    return outcomes
 
 
 def _attempt(function: Callable[..., T], *arguments: Any) -> T | Exception:
@@ -70,6 +68,10 @@ def _read(block: Block) -> _Read:
     pixels = content()
     raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
     return _Read(block, pixels, raw_bytes, block.fingerprint or fingerprint(pixels))
+
+
+def _is_replaced(read: _Read) -> bool:
+    return callable(read.block.content) and fingerprint(read.pixels) != read.fingerprint
 
 
 def _has_large_frames(pixels: Any) -> bool:
