@@ -113,3 +113,29 @@ def test_a_lane_goes_on_reducing_after_all_its_threads_have_hung(tmp_path, monke
 def test_a_thread_that_hangs_does_not_keep_its_program_from_ending():
     program = "import threading; from beamloop.net.computing import compute; compute(threading.Event().wait)"
     subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
+
+
+@pytest.mark.parametrize("edges", [2, 3, 6])
+def test_repeated_losses_of_the_whole_site_cost_no_good_raw_frame(edges):
+    site = Site(0, edges=edges)
+
+    async def story():
+        await site.start(lanes=1, window_s=float("inf"))
+        for node in site.edges:
+            site.world.disks[node.name].sync_s = 0.05
+        beam = asyncio.create_task(site.beam(0.1))
+        for _ in range(5):
+            while not any(channel.unanswered for channel in site.lanes[0]._outbox.channels):
+                await asyncio.sleep(0.005)
+            for node in site.edges:
+                site.world.kill(node.name)
+                await asyncio.sleep(0.01)
+            await asyncio.sleep(2)
+            for node in site.edges:
+                site.world.start(node.name)
+            assert not site.lost
+        await beam
+        await site.flush()
+
+    site.world.run(story())
+    assert not site.lost

@@ -237,6 +237,8 @@ class Lane:
                     self._outbox.ticked(self._host.now() - due)
                     self._read_alarms()
                     self._tell_if_behind()
+                    for block in self._outbox.remove_deadly(self._host.now()):
+                        self._lose(block, _DEADLY)
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
                     self._hand_out()
@@ -395,8 +397,7 @@ class Lane:
             raise
         finally:
             self._idle.pop(channel, None)
-            for block in self._outbox.closed(channel, self._host.now(), by_lane=by_lane):
-                self._lose(block, _DEADLY)
+            self._outbox.closed(channel, self._host.now(), by_lane=by_lane)
             del self._connections[channel]
             if all(other.node != place for other in self._connections):
                 self._reducer.hear(place, None)

@@ -26,6 +26,7 @@ class Block:
     deaths: int = 0  # How many nodes ended their connection just after it was sent to them raw.
     last_death: tuple[int, float] = -1, 0.0  # The node's place, and the time.
     on_last_try: bool = False  # It was held back after those deaths, and then let go.
+    last_try_at: float = 0.0
     irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.
     offered_info: Table | None = None  # The sender's own array, of which `info` is a copy.
 

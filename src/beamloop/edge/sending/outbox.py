@@ -209,26 +209,22 @@ class Outbox:
         for tickets in channel.unanswered, channel.overdue, channel.kept:
             tickets.pop(ticket, None)
 
-    def closed(self, channel: Channel, now: float, *, by_lane: bool) -> list[Block]:
-        """Returns the raw blocks that are given up, because they may be what crashes the nodes."""
+    def closed(self, channel: Channel, now: float, *, by_lane: bool) -> None:
         self.channels.remove(channel)
         if not by_lane:
-            self._suspects.note_lost_connection(now)
-        deadly = []
+            self._suspects.note_lost_connection(channel.node, now)
         for ticket in [*channel.unanswered, *channel.overdue, *channel.kept]:
             blamed = not by_lane and (ticket in channel.unanswered or channel.silenced_by(ticket))
-            if (
-                blamed
-                and (block := self.held.unreduced.get(ticket))
-                and self._suspects.blame(block, channel, now)
-            ):
-                deadly.append(block)
-                self.held.remove(ticket)
+            if blamed and (block := self.held.unreduced.get(ticket)):
+                self._suspects.blame(block, channel, now)
             self._withdraw(channel, ticket, now)
         if not by_lane and all(it.node != channel.node for it in self.channels):
             # A node that starts again does not know that its network is full, and would flood it with a large window.
             self.routes.pop(channel.node, None)
-        return deadly
+
+    def remove_deadly(self, now: float) -> list[Block]:
+        """The raw blocks that are given up, because they may be what crashes the nodes."""
+        return list(filter(None, map(self.held.remove, self._suspects.judge(now))))
 
     def find_overdue(self, now: float) -> None:
         """A node that is still answering is only busy, and a second copy of its work would not help."""
