@@ -23,7 +23,7 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags, sealed
+from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
     MAX_BLOCK_BYTES,

@@ -53,7 +53,7 @@ class LaneReducer:
         return self._reducers.get(self._using)
 
     def reducers_for(self, blocks: Sequence[Block]) -> list[tuple[Any, list[Block]]]:
-        """The blocks in groups of one run, each with its reducer. That is None if it is lacking, or a block needs two."""
+        """The blocks in groups of one run, each with its reducer: None if that is lacking, or a block needs two."""
         groups = []
         for (_, digest), alike in groupby(blocks, lambda it: (it.run, self._digest_for(it))):
             reducer = self._reducers.get(digest) if digest else None

@@ -96,7 +96,8 @@ class Crystals:
         """Add spots to a stack of frames, in one call that leaves the GIL alone.
 
         A row of `hits` is a place in the stack, the seeds of its pattern and of its photons, its number of lattices,
-        whether its spots lie on them, and its tag. `under` is a pool and each frame's entry in it, which is copied first.
+        whether its spots lie on them, and its tag.
+        `under` is a pool and each frame's entry in it, which is copied first.
         """
         pool, entries = under or (words, np.empty(0, np.int64))
         flat = words.reshape(len(words), -1)
