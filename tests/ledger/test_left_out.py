@@ -3,14 +3,20 @@
 import asyncio
 from contextlib import closing
 
+import numpy as np
+
 from beamloop.control.agent.trial_permit import Permit
-from beamloop.control.epoch_map import PREFIX, EpochMap
+from beamloop.control.epoch_map import PREFIX, EpochMap, exclusion_writes
 from beamloop.control.steering import Steering
+from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery
 from beamloop.ledger.queries.messages import SummaryAnswer, SummaryQuery
 from beamloop.model.commands import Command
-from beamloop.model.exclusions import LeaveOut
+from beamloop.model.completeness import Aim
+from beamloop.model.exclusions import Exclusion, LeaveOut
 from tests.ledger.corrections import Shift, open_store
+from tests.ledger.hutch import Hutch, is_hit, is_indexable
 from tests.ledger.test_completeness import ask, at_rest, jobs, until  # noqa: F401
+from tests.ledger.test_rows_ahead import AHEAD, close_an_epoch_with_rows_ahead
 
 
 async def send(shift, name, **fields):
@@ -67,3 +73,18 @@ def test_it_outlasts_a_failover_and_a_lost_store_and_can_be_taken_back():
 def test_it_does_not_end_a_trial():
     permit = Permit("t", valid=True)
     assert permit.after(Command("a", 0, take_back=1), 5) == permit
+
+
+def test_its_frames_without_pixels_leave_the_counts_of_a_merge():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await close_an_epoch_with_rows_ahead(hutch)
+        await hutch.store.commit({}, exclusion_writes(Exclusion(1, {0: (0, 400)}, "nozzle clogged", "ben")))
+        await asyncio.sleep(1)
+        report = (await hutch.ask(QualityQuery(0, Aim()), QualityAnswer)).report
+        rest = np.arange(400, hutch.captured)  # The next epoch is of the same data set.
+        indexed = rest[is_hit(rest) & is_indexable(rest)]
+        assert (report.indexed, report.without_pixels) == (len(indexed), np.isin(indexed, AHEAD).sum())
+
+    hutch.run(story)

@@ -92,6 +92,14 @@ def mergeable(book: EpochEntries) -> int:
     )
 
 
+def indexed_without_pixels(book: EpochEntries) -> int:
+    """The indexed frames of a steady epoch that have no pixels and are not left out."""
+    if not book.left_out:
+        return book.totals["indexed_without_pixels"]
+    counts = book.slices["indexed_without_pixels"]
+    return int(counts[_kept_slices(book, 0, len(counts))].sum())
+
+
 def kept_share(book: EpochEntries) -> float:
     """The share of a steady epoch's hits that are not left out."""
     if not book.left_out:

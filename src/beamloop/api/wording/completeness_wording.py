@@ -13,7 +13,7 @@ _STATES: dict[State, str] = {
     "working": "The compute centre is working it out.",
     "centre_silent": "The compute centre does not answer.",
     "indexing_again": "Epochs of this data set are being indexed again.",
-    "no_crystals": "No such crystal has been indexed at the compute centre.",
+    "no_crystals": "No such crystal has been indexed at the compute centre, or all are left out.",
     "failed": "",
 }
 

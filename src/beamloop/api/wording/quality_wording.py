@@ -12,7 +12,7 @@ _STATES: dict[MergeState, str] = {
     "working": "The compute centre is integrating crystals as the archive gets their pixels.",
     "centre_silent": "The compute centre does not answer.",
     "indexing_again": "Epochs of this data set are being indexed again.",
-    "no_crystals": "No crystal with saved pixels has been indexed at the compute centre.",
+    "no_crystals": "No crystal with saved pixels has been indexed at the compute centre, or all are left out.",
     "failed": "",
 }
 OLD_AFTER_S = 15

@@ -13,7 +13,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError, Refused
 from beamloop.ledger.completeness.crystals import progress
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.data_sets import DataSet, data_set_of
+from beamloop.ledger.data_sets import DataSet, data_set_of, indexed_without_pixels
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.quality.listing import Listing
 from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
@@ -107,6 +107,7 @@ class QualityService:
         has_archive = self._host.membership.members.known.read(self._archives)
         reason = figures.reason if has_archive else NO_ARCHIVE
         state = "failed" if reason else self._state(books, answer)
+        without_pixels = sum(map(indexed_without_pixels, books))
         report = MergeReport(
             (books or [book])[-1].epoch.number,
             book.epoch.setting.get("sample"),
@@ -116,10 +117,10 @@ class QualityService:
             state,
             reason,
             round(0.0 if state == "current" else max(now - answer.at_s, 0.0), 1) if answer else None,
-            sum(progress(it)[1] + it.totals["indexed_without_pixels"] for it in books),
+            sum(progress(it)[1] for it in books) + without_pixels,
             figures.integrated,
             figures.broken,
-            sum(it.totals["indexed_without_pixels"] for it in books),
+            without_pixels,
             figures.quality,
         )
         return QualityAnswer(report, figures.mtz)
