@@ -11,9 +11,9 @@ a merge does not depend on order or faults, and states its coverage; and the led
 ## The design
 
 ```
- API --QualityQuery--> ledger <--plans, counts, lists; figures-- one broker for a data set --places--> any worker's idle child <--pixels-- archive
+ API --QualityQuery--> ledger <--plans, counts, lists; figures-- one broker for a data set --places--> any worker's child <--pixels-- archive
                                                                    |  ^ outcomes, and who holds each batch: archive
-                                                                   +-> its own idle child: file of intensities, Merge
+                                                                   +-> its own child: file of intensities, Merge
 ```
 
 | Part | Where | Job |
@@ -24,7 +24,7 @@ a merge does not depend on order or faults, and states its coverage; and the led
 | Broker | `refine/quality/merger.py` | The backlog is the windows whose count or stamp differs from what was merged. A stamp changes with each write, so a replaced outcome is noticed. Oldest first, 8 at once, retried with a growing pause |
 | | `archive_reader.py`, `worker_pool.py` | Reads the outcome with the listed checksum, and finds the batch's holders. Jobs of up to 16 hits, 512 at once, one for each worker's session, offered to another after 2 s |
 | Broker's child | `running_merge.py`, `merge_child.py` | Appends intensities to a file without a name, chooses the seed, makes the reference, merges, and answers questions |
-| Worker | `refine/quality/integrating.py` | Integrates in a `SCHED_IDLE` child. That is all of the shedding: a busy worker answers slowly, and so takes few jobs |
+| Worker | `refine/quality/integrating.py` | Integrates in a child of niceness 5. That is all of the shedding: a busy worker answers slowly, and so takes few jobs |
 | Users | `api/quality.py`, `api/client/quality_client.py`, `cli/quality.py`, `api/wording/quality_wording.py`, `dashboard/static/quality.js` | `/completeness` carries the merge as `merged`, which the page and `enough` use |
 
 **Why faults change nothing.** The ledger's list says which frames count, each with its row's checksum, its outcome's checksum and its tag.
@@ -83,7 +83,25 @@ A run that shared its cores with a whole cluster fell behind. **So it is not sho
 ### The demo on two cores
 
 It fills both cores even at 200 frames/s. With two archive nodes at 1,000 frames/s, the median age of results rose from 0.35 s to 0.5 to 0.75 s, and nothing was merged within 25 s at any rate,
-since idle children got under a tenth of the time. So the demo still has no archive.
+since idle children got under a tenth of the time. So the demo has no archive on under four cores.
+
+### Full cores, and the demo on four
+
+The children first ran as `SCHED_IDLE`. Beside one busy process, such a child got 1 clock tick of 418, so it never even finished its imports.
+A centre with a backlog of hits is always that full. The centre's children, the prediction's too, now have a niceness of 5, whose weight is a third of a slot's.
+Niceness 10 or 19 was not tried: by their weights, a child's start would take 10 or 70 times as long beside one busy process. The hutch's children stay idle.
+The cost to indexing at a full centre was not measured. By the weights it is 8% with four slots, and 25% with one.
+
+The demo on four cores of an AMD EPYC, at its best setting (2,000 frames/s, about 320 indexed), one run of 12 s each:
+
+| | Idle | Age of results, median and worst | Written |
+|---|---|---|---|
+| No archive | 1% | 0.20 and 0.29 s | 11 MB/s |
+| Two archive nodes | 1% | 0.20 and 0.44 s | 23 MB/s |
+| And merging | 3% | 0.48 and 1.17 s | 23 MB/s |
+
+So the archive costs only disk until somebody asks. The merge then does about 140 frames/s, and falls behind: `quality` took 56 s to cover the first 5,000.
+With `all_reflections` the overall CC1/2 was 0.97, against 0.60. The demo does without it, since it changes the peaks that the tour's verdicts rest on.
 
 ## What is tested
 

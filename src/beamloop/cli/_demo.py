@@ -15,9 +15,9 @@ from beamloop.api.client.client import Client, connect
 from beamloop.cli._live import LiveView
 from beamloop.cli._options import cluster_folder
 from beamloop.errors import InputError, Unreachable
-from beamloop.sim.demo import TOUR, demo_scenario, simulated_beamline
+from beamloop.sim.demo import CORES_FOR_AN_ARCHIVE, TOUR, demo_scenario, simulated_beamline
 
-MAX_DATA_BYTES = 20 << 30
+MAX_DATA_BYTES = 20 << 30  # At the edge, and as much again in an archive.
 FIRST_LOOK_S = 4.0
 VERDICT_PATIENCE_S = 12.0
 READING_TIME_S = 4.0
@@ -45,8 +45,13 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
             client = running.enter_context(connect(url))
             await asyncio.to_thread(_wait_for_frames, client)
         command = shutil.which("beamloop", path=Path(sys.executable).parent) or "beamloop"
+        quality = (
+            f"{command} quality --url {url}"
+            if scenario.nodes.archive
+            else f"not in this demo. It needs an archive, and that needs {CORES_FOR_AN_ARCHIVE} cores."
+        )
         console.print(
-            f"Dashboard: {url}\nSteer: {command} steer jet_um=12 --url {url}\n"
+            f"Dashboard: {url}\nSteer: {command} steer jet_um=12 --url {url}\nMerge: {quality}\n"
             f"Export: {command} export {folder / 'cluster.toml'}\nCtrl-C stops everything."
         )
         view = LiveView(client, console)
@@ -54,13 +59,12 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
             threading.Thread(target=_tour, args=(url, view), daemon=True).start()
         showing = asyncio.create_task(asyncio.to_thread(view.show, seconds))
         try:
-            budget_bytes = min(MAX_DATA_BYTES, shutil.disk_usage(folder).free // 2)
+            most_bytes = MAX_DATA_BYTES * (2 if scenario.nodes.archive else 1)
+            budget_bytes = min(most_bytes, shutil.disk_usage(folder).free // 2)
             while not showing.done() and await asyncio.to_thread(_size_bytes, folder) < budget_bytes:
                 await asyncio.wait([showing], timeout=2.0)
             if not showing.done():
-                view.note = (
-                    f"The demo ends here: it has saved {budget_bytes / 2**30:.1f} GiB, and has no archive."
-                )
+                view.note = f"The demo ends here: it has saved {budget_bytes / 2**30:.1f} GiB."
         finally:
             view.done.set()
             await showing

@@ -26,7 +26,8 @@ BEAM_UM, JET_WIDTH_UM = 12.0, 7.0
 SPEEDS = {"distance_mm": 40.0, "dilution": 30.0, "jet_um": 100.0}  # A second.
 DURATION_S = 7 * 24 * 3600.0
 POOL_BYTES = 32 << 20
-MAX_RATE_HZ = 4000  # The demo keeps every hit twice and has no archive, so the disk sets this limit.
+MAX_RATE_HZ = 4000  # The demo keeps every copy of every hit on one disk, which sets this limit.
+CORES_FOR_AN_ARCHIVE = 4  # On fewer, an archive and merging would make verdicts late.
 
 TOUR: list[tuple[Knobs, str]] = [
     ({"jet_um": BEAM_UM}, "move the jet into the beam."),
@@ -63,7 +64,7 @@ def respond(command: str, targets: Knobs, knobs: Knobs, sample: Sample) -> Plan:
 
 
 def demo_scenario(cores: int | None = None) -> Scenario:
-    """Sized to leave about half of the cores idle."""
+    """The demo for so many cores, by default those that this process may use."""
     cores = cores or len(os.sched_getaffinity(0))
     instrument = Instrument(limits=Limits((80.0, 300.0), (0.5, 64.0), (-50.0, 50.0)), upset_s=0.0)
     return Scenario(
@@ -77,7 +78,11 @@ def demo_scenario(cores: int | None = None) -> Scenario:
             gain_spread=0.03,
             masked_frac=0.003,
         ),
-        nodes=Nodes(edge=2 if cores < 12 else 4, remote=min(max(cores // 3, 1), 8), archive=0),
+        nodes=Nodes(
+            edge=2 if cores < 12 else 4,
+            remote=min(max(cores // 3, 1), 8),
+            archive=2 if cores >= CORES_FOR_AN_ARCHIVE else 0,
+        ),
         instrument=instrument,
         sample=sample_at(dict(instrument.knobs())),
     )

@@ -5,7 +5,8 @@ from beamloop.model.quality import MergeReport
 from beamloop.net.wire import Message
 
 NO_ARCHIVE = (
-    'Crystals are integrated from the archive, and this cluster has none. Add nodes with role = "archive".'
+    'Crystals are integrated from the archive, and this cluster has none. Add nodes with role = "archive". '
+    "The demo has them only on four cores or more."
 )
 
 
