@@ -68,10 +68,39 @@ A DECTRIS gateway that started or took over in an outage saved nothing. Its own 
 |---|---|
 | Begin 100 above the control log and the highest saved run | Built, and replaced. Two series shared a run when a gateway lost its disk while another still held the frames of its one series. And an agent that found a gateway with an old disk never looked, so 74 series later it reused a run with acknowledged frames |
 | Begin where the wall clock allows | Not built. A wrong clock leaps by millions, or not at all |
-| Claim runs in the control log, and go at most 100 beyond a run that it has | Chosen. It needs no disk, clock or saved frame, and a stray run no longer moves the numbers. On real processes, a new gateway with an empty disk saved its first series after 2.1 to 2.2 s, and 45 of 45 frames were counted |
+| Claim runs in the control log, and go at most 100 beyond a run that it has | Built, and replaced by blocks, below. It needs no disk, clock or saved frame, and a stray run no longer moves the numbers. On real processes, a new gateway with an empty disk saved its first series after 2.1 to 2.2 s, and 45 of 45 frames were counted |
 
 An agent chooses no run for a gateway that has reserved none, since without a store it could not tell the gateway.
 A gateway whose rival is silent still waits: the map may be passing its runs, and that needs the first option above.
+
+## Blocks that only one gateway can have
+
+Two series could still share a run. Both ways were reproduced in virtual time. An agent gave the control log 0.5 s to show a lost gateway's claim, and with a
+slower log series 2 and 76 shared a run. And a paused gateway woke with its old permit after its successor had died, and used the successor's runs.
+
+Now a permit or a claim is a block of 100, and a gateway reserves nothing outside its blocks. It notes a claim, then finds every rival standing by, and then reads the log
+again. An agent learns the highest claim whenever another counter answers, and does not go on without. A timeout can only make somebody wait.
+
+| How the agent learns the highest claim | Outcome |
+|---|---|
+| Read the log, with no limit | Not built. The time grows with the shift, at each failover, and two silent edge nodes would stop it |
+| A file on each edge node | Not built. Nothing repairs it, and an old disk would answer with an old claim |
+| Claims go to the memory of all edge nodes but one, and any two that an agent has brought up to date will do | Chosen. Only if there are no such two is the log read, for as long as that takes |
+
+On real processes (one gateway, three edge nodes, four cores of an AMD EPYC, one run), the gateway lost its note of the series eight times in four outages. All 120 frames of 15 series
+were counted, each series under a run of its own. A backup of the whole hutch, and counters other than the gateway, still go by clocks and saved frames.
+
+Random schedules of kills, pauses, cuts and empty disks (131, in virtual time) gave no shared run. They showed these:
+
+| What happened | Cause | Cure |
+|---|---|---|
+| Counting stopped for good, in 5 of the first 48 | The first version of blocks took an empty series that had been passed over for a sign of a used-up block | Only the last series says so |
+| One run was in no epoch | An agent without a store had chosen run 2, a new gateway reserved 102 for the same series, and the map went on to 103 | The map waits until the series has one of the two |
+| A series' last images were in no epoch | Its epoch had closed, and one reading showed both them and the next series | The transition opens as soon as they are counted. Doubting the successor's `ended` was a wrong guess. Opening it with the next series failed if a readback came between |
+| A series had two runs, in about one schedule in 15 | Images came after the only gateway that knew their run had forgotten it | None. A successor would need each series' id from the edge nodes, written before its first frame |
+
+A gateway with a silent rival could now use its block without sharing a run. That was not built. If the rival is only cut off and the agent returns to it, every
+such series gets two runs and a wrong count of captured frames, where waiting counts them all rightly.
 
 ## Limits of a counter that numbers series
 

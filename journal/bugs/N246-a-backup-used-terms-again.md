@@ -11,3 +11,4 @@
   `test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again` is an expected failure. A copy of 0.2.2 has no clock times, so its age counts from its first start under a later release.
 - **Rejected, on paper:** Giving later terms fewer versions each. Watermarks' beats follow from terms too, and would have to shrink as well to fit 64 bits. After some hours of one tenure,
   the next agent would then use the beats of its predecessor's uncommitted watermarks. A slower clock fails too, since each restart of the store would then run an hour ahead of it.
+- **Tried, and reverted:** 10 terms a second after three months, which would last three years. The test still failed, by 9,601 terms, since one restart of the store skips 10,000.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.adapters.unplaced import find_unplaced
 from beamloop.control import epoch_map
+from beamloop.control.agent.devices import Devices
 from beamloop.control.instrument import Series
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.store import open_store
@@ -322,5 +323,38 @@ def test_late_images_of_an_ended_series_are_counted_though_one_reading_shows_the
         await beamline.send([2], "gateway", unread_s)
         beamline.world.resume("agent")
         await beamline.until_included(4)
+
+    beamline.run(story)
+
+
+def test_an_experiment_begins_with_run_1_though_its_agent_is_slow_to_start(monkeypatch):
+    beamline, read_counter = Marked(), Devices.read_counter
+
+    async def late(*arguments):
+        await asyncio.sleep(6 - beamline.world.now())
+        return await read_counter(*arguments)
+
+    monkeypatch.setattr(Devices, "read_counter", late)
+
+    async def story():
+        await beamline.send([1], "gateway")
+        await beamline.until_included(1)
+        assert beamline.runs == [1]
+
+    beamline.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Only the lost disk said which run the series had.")
+def test_a_series_keeps_its_run_though_its_gateway_forgets_it_in_an_outage():
+    beamline = Marked()
+
+    async def story():
+        beamline.world.kill("agent")
+        beamline.sockets["gateway"] += [start(), *frames(0)]
+        await asyncio.sleep(2)
+        beamline.replace("gateway")
+        beamline.sockets["gateway"] += frames(1)
+        await asyncio.sleep(4)
+        assert sorted(beamline.pixels) == [(1, 0), (1, 1)]
 
     beamline.run(story)

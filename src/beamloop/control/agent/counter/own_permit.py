@@ -20,6 +20,8 @@ from beamloop.control.log.watermarks import COPIES
 from beamloop.errors import Refused
 from beamloop.net.host import Host
 
+STARTING_S = 30.0  # For so long the first series waits for a new experiment's agent, so as to become run 1.
+
 
 async def claim_block(
     host: Host,
@@ -31,12 +33,12 @@ async def claim_block(
 ) -> int:
     """The first run of a block for these series. Raises `Refused` or `Unreachable` unless it is this counter's."""
     with closing(ControlLog(host, cluster.nodes("edge"))) as control_log:
-        run = max(least_run, await _first_free_run(control_log, counter, lacking))
+        run = max(least_run, await _first_free_run(host, control_log, counter, lacking))
         await control_log.save(Entry(0, 0, 0, {CLAIMED_RUN_KEY: msgspec.json.encode((counter, run))}))
         edges = host.membership.members.known.read(cluster.nodes("edge"))
         await tell_claim(host, edges, TellClaim(run), max(len(edges) - 1, 1))
         await require_alone()
-        if await _first_free_run(control_log, counter, lacking) > run:
+        if await _first_free_run(host, control_log, counter, lacking) > run:
             raise Refused("Another counter has been given these runs.")
         return run
 
@@ -58,13 +60,17 @@ async def highest_claim(host: Host, cluster: Cluster, control_log: ControlLog) -
     return run
 
 
-async def _first_free_run(control_log: ControlLog, counter: str, lacking: Sequence[Series]) -> int:
+async def _first_free_run(
+    host: Host, control_log: ControlLog, counter: str, lacking: Sequence[Series]
+) -> int:
     contents, _ = await control_log.gather()
     # Nodes that have all restarted may have been put back from a backup, which lacks later runs.
     last = contents.last if any(control_log.served_an_agent.values()) else None
     if last is None or HEAD_KEY not in last.writes or contents.has_forgotten:
         raise Refused("The edge nodes may not know every run that has been used.")
     head = decode_head(last.writes[HEAD_KEY])
+    if not head.counter.name and abs(host.unix_time() - last.unix_s) < STARTING_S:
+        raise Refused("The agent is only just starting.")
     if any(is_among(it, head.runs) for it in lacking):
         raise Refused("An agent has chosen a run for this series.")
     claimed = (run for name, run in contents.claimed_runs.items() if name != counter)
