@@ -56,3 +56,13 @@ def test_the_page_has_the_last_epochs_and_leads_to_all(late, page):
     expect(page.locator("#epochs tbody tr")).to_have_count(750)
     page.click("#all-epochs a")
     expect(page.locator("#epochs tbody tr")).to_have_count(801)
+
+
+@pytest.mark.system
+def test_the_page_names_a_best_epoch_that_is_too_old_for_its_table(late, page):
+    summary = {"best_epoch": 40, "indexed_so_far": 5, "multi_lattice_share": None}
+    page.route("**/summary?*", lambda route: route.fulfill(json=summary))
+    page.goto(late.urls[0])
+    expect(page.locator("#epochs tbody tr")).to_have_count(750)
+    expect(page.locator("#best")).to_contain_text("in epoch 40 (jet_um")
+    expect(page.locator("#use-best")).to_be_visible()
