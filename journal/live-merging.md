@@ -92,6 +92,10 @@ A centre with a backlog of hits is always that full. The centre's children, the 
 Niceness 10 or 19 was not tried: by their weights, a child's start would take 10 or 70 times as long beside one busy process. The hutch's children stay idle.
 The cost to indexing at a full centre was not measured. By the weights it is 8% with four slots, and 25% with one.
 
+On two overloaded cores, nothing was merged for 200 s even so, and the brokers' children were ended as they started. The ledgers had reached term 20, and each
+remembered the broker that it had named in its own last term, which takes the merge from the other. A ledger now forgets that as a standby, and names a broker that holds nothing
+only once all have been heard, or after 10 s.
+
 The demo on four cores of an AMD EPYC, at its best setting (2,000 frames/s, about 320 indexed), one run of 12 s each:
 
 | | Idle | Age of results, median and worst | Written |

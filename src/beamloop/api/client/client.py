@@ -19,7 +19,7 @@ import msgspec
 
 from beamloop.api.client.command_sender import RETRY_PAUSE_S, CommandSender, checked
 from beamloop.api.client.current_result import CurrentResult
-from beamloop.api.client.quality_client import merged, mtz_file
+from beamloop.api.client.quality_client import merged, mtz_file, through_takeover
 from beamloop.api.client.transport import Transport, decoded
 from beamloop.api.client.trial_client import attend, end_trial, later_state
 from beamloop.api.held import aged
@@ -150,7 +150,7 @@ class Client:
         path = f"epochs/{self._current.newest().epoch if epoch is None else epoch}/completeness?{query}"
         began_s, indexed = time.monotonic(), None
         while True:
-            answer: Worded = self.get(path, Worded)
+            answer: Worded = through_takeover(lambda: self.get(path, Worded), began_s + wait_s)
             waited_s = time.monotonic() - began_s
             fresh = answer.age_s is not None and answer.age_s <= waited_s + 0.2
             merge = answer.merged

@@ -1,13 +1,30 @@
 """The client's waiting for a merge."""
 
 import time
+from collections.abc import Callable
+from typing import TypeVar
 from urllib.parse import urlencode
 
 from beamloop.api.client.transport import Transport, decoded, refusal
 from beamloop.api.wording.quality_wording import WordedMerge
 from beamloop.errors import InputError, Unreachable
 
+T = TypeVar("T")
+
 _POLL_S = 0.3
+_TAKEOVER_S = 10.0
+
+
+def through_takeover(ask: Callable[[], T], deadline_s: float) -> T:
+    """The answer to `ask`, which is tried again while no ledger leads. The deadline is by `time.monotonic`."""
+    deadline_s = min(deadline_s, time.monotonic() + _TAKEOVER_S)
+    while True:
+        try:
+            return ask()
+        except Unreachable:
+            if time.monotonic() >= deadline_s:
+                raise
+        time.sleep(_POLL_S)
 
 
 def merged(transport: Transport, epoch: int, wait_s: float, **query: float | str | None) -> WordedMerge:
@@ -15,7 +32,9 @@ def merged(transport: Transport, epoch: int, wait_s: float, **query: float | str
     path = f"epochs/{epoch}/quality?{urlencode({k: v for k, v in query.items() if v is not None})}"
     began_s, indexed = time.monotonic(), None
     while True:
-        answer = decoded(transport.request(f"/api/v1/{path}"), WordedMerge)
+        answer = through_takeover(
+            lambda: decoded(transport.request(f"/api/v1/{path}"), WordedMerge), began_s + wait_s
+        )
         indexed, waited_s = answer.indexed if indexed is None else indexed, time.monotonic() - began_s
         if answer.state != "working" or answer.dealt_with >= indexed or waited_s >= wait_s:
             return answer

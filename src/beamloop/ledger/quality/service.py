@@ -45,17 +45,21 @@ class _Wanted:
 
 
 class QualityService:
-    """One broker merges a data set. It keeps it until it is silent while another one is heard."""
+    """One broker merges a data set. It keeps it until it is silent while another one is heard.
+
+    A move costs all integration so far. So after any time in which another ledger may have named a broker, this one
+    goes by what the brokers say that they hold.
+    """
 
     def __init__(
         self, host: Host, cluster: Cluster, accounts: LedgerState, active: Callable[[], bool]
     ) -> None:
         self._host, self._accounts, self._active = host, accounts, active
-        self._archives = cluster.nodes("archive")
+        self._archives, self._brokers = cluster.nodes("archive"), {it.name for it in cluster.nodes("broker")}
         self._wanted: dict[str, _Wanted] = {}  # By key. The one that was asked about longest ago comes first.
-        self._heard_at: dict[str, float] = {}  # By broker.
+        self._heard_at: dict[str, float] = {}  # By broker, since `_centre_back_at`.
         self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
-        self._began_at = host.now()  # When a merge was first wanted. Brokers ask for no plans before.
+        self._began_at = host.now()  # Before it, no merge was wanted or this was a standby.
         self._origin = int(host.unix_time() * 1e9)  # So that no other ledger has given the same stamps.
 
     def register(self, router: Router) -> None:
@@ -138,10 +142,14 @@ class QualityService:
         return self._host.now() > max([self._began_at, *self._heard_at.values()]) + CENTRE_SILENT_AFTER_S
 
     async def _plans(self, ask: protocol.AskMergePlans, _: memoryview) -> protocol.MergePlans:
-        self._require_active()
         now = self._host.now()
+        if not self._active():
+            self._heard_at, self._began_at = {}, now
+        self._require_active()
         if self._centre_is_silent() or not self._heard_at:
-            self._centre_back_at = now
+            self._heard_at, self._centre_back_at = {}, now
+            for wanted in self._wanted.values():
+                wanted.broker = ""
         self._heard_at[ask.broker] = now
         for key, epoch in ask.held.items():
             if len(self._wanted) < MAX_DATA_SETS:
@@ -166,11 +174,10 @@ class QualityService:
         return protocol.MergePlans(plans, self._host.membership.members.known)
 
     def _is_for(self, broker: str, wanted: _Wanted, holds_it: bool) -> bool:
-        now = self._host.now()
-        if not wanted.broker:  # One that holds it gets time to say so.
-            return holds_it or now > self._centre_back_at + CENTRE_SILENT_AFTER_S
-        silent_since = max(self._heard_at[wanted.broker], self._centre_back_at)
-        return broker == wanted.broker or now > silent_since + BROKER_GONE_AFTER_S
+        if not wanted.broker and (holds_it or self._brokers <= self._heard_at.keys()):
+            return True
+        silent_since = self._heard_at.get(wanted.broker, self._centre_back_at)
+        return broker == wanted.broker or self._host.now() > silent_since + BROKER_GONE_AFTER_S
 
     async def _take(self, answer: MergedFigures, _: memoryview) -> Done:
         wanted = self._wanted.get(answer.key)
