@@ -29,6 +29,10 @@ def calibrate(
     ] = None,
     out: Annotated[Path, typer.Option("--out", "-o")] = Path("calibration.npz"),
     ignore_field: Annotated[list[str] | None, typer.Option(help="As for `replay`.")] = None,
+    storage_cell: Annotated[
+        int | None,
+        typer.Option(min=0, max=15, help="JUNGFRAU's cell, for pedestals that do not record theirs."),
+    ] = None,
 ) -> None:
     """Make a calibration file from dark frames or pedestal files, and the detector's gain."""
     from functools import partial
@@ -84,7 +88,8 @@ def calibrate(
         per_kev = (adu_per_photon or 0) * 1000 / max(photon_ev, 1)
         calibration = Calibration(pedestals, np.full_like(pedestals, per_kev), photon_ev)
     else:
-        calibration = Jungfrau(pedestals, gains, photon_ev)
+        recorded = (cell for file in files for cell in file.storage_cells)
+        calibration = Jungfrau(pedestals, gains, photon_ev, next(recorded, storage_cell))
     masked = np.isnan(calibration.photons_per_adu()[0])
     require_enough(masked, "This calibration", "Check the darks and the gain.")
     try:

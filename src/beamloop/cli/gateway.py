@@ -8,7 +8,12 @@ import typer
 
 
 def gateway(
-    detector: Annotated[str, typer.Argument(metavar="HOST[:PORT]", help="The detector's Stream V2 socket.")],
+    detector: Annotated[
+        str,
+        typer.Argument(
+            metavar="HOST[:PORT]", help="The detector's Stream V2 socket, or slsReceiver's first."
+        ),
+    ],
     cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
     simplon: Annotated[
         str | None,
@@ -37,8 +42,14 @@ def gateway(
     cores: Annotated[
         int | None, typer.Option(min=1, help="How many it keeps busy at most. By default, all.")
     ] = None,
+    jungfrau: Annotated[
+        int | None,
+        typer.Option(
+            min=1, max=64, metavar="PORTS", help="Read a JUNGFRAU, from so many ZeroMQ ports of slsReceiver."
+        ),
+    ] = None,
 ) -> None:
-    """Feed the cluster from a DECTRIS detector, and serve as its frame counter."""
+    """Feed the cluster from a DECTRIS detector or a JUNGFRAU, and serve as its frame counter."""
     from beamloop.config.file import read_cluster
     from beamloop.deploy.machine import is_here
     from beamloop.errors import InputError, require
@@ -51,11 +62,23 @@ def gateway(
 
     cluster = read_cluster(cluster_file)
     counters, receivers = cluster.instrument.counters, receivers or default_receivers(cluster)
+    cores = cores or len(os.sched_getaffinity(0))
+    if jungfrau:
+        from beamloop.adapters.sls import launch
+
+        if simplon or first_lane or standby or channel:
+            raise InputError(
+                "--simplon, --channel, --standby and --first-lane are for DECTRIS detectors. Leave them out."
+            )
+        launch.run_gateway(
+            cluster, launch.addresses_of(detector, jungfrau), receivers, int(buffer_gib * 2**30), cores
+        )
+        return
     if standby and standby >= len(counters):
         raise InputError(f"{cluster_file} lists {len(counters) - 1} standby_counters under [instrument].")
     here = (place for place, address in enumerate(counters) if is_here(split_address(address)[0]))
     place = standby or (None if first_lane else next(here, 0))
-    first_lane, cores = first_lane or (place or 0) * receivers, cores or len(os.sched_getaffinity(0))
+    first_lane = first_lane or (place or 0) * receivers
     shares = Shares(int(buffer_gib * 2**30) // receivers, channel, -(-cores // receivers))
     simplon = simplon or detector.removeprefix("tcp://").rsplit(":", 1)[0]
     simplon = simplon.removeprefix("http://").rstrip("/")

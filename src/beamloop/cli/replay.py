@@ -19,7 +19,10 @@ _MOST_NOTES = 10
 
 
 def replay(
-    files: Annotated[list[Path], typer.Argument(metavar="FILE...", help="CBF, CXI or NXmx master files.")],
+    files: Annotated[
+        list[Path],
+        typer.Argument(metavar="FILE...", help="CBF or CXI files, or masters of NXmx or slsReceiver."),
+    ],
     cell: Annotated[Path | None, typer.Option(help="A CrystFEL cell or PDB file. Default: find it.")] = None,
     geom: Annotated[Path | None, typer.Option(help="A CrystFEL geometry. Default: the files' own.")] = None,
     distance_mm: Annotated[float | None, typer.Option(help="In place of the geometry's.")] = None,

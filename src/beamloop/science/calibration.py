@@ -2,6 +2,7 @@
 
 import io
 import zipfile
+from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO
 
@@ -19,6 +20,8 @@ class Calibration:
     A pixel whose constants are not finite, or whose gain is zero, is masked in that stage. With `per_photon`, a photon
     gives the same ADU whatever a frame's own energy, as in scaled counts.
     """
+
+    storage_cell: int | None = None  # JUNGFRAU only: the one whose pedestals these are, if that is known.
 
     def __init__(
         self, pedestal: npt.ArrayLike, gain: npt.ArrayLike, photon_energy_ev: float, per_photon: bool = False
@@ -39,6 +42,12 @@ class Calibration:
     def stages(self) -> int:
         return len(self.pedestal)
 
+    @cached_property
+    def usual_gain(self) -> float:
+        """About the median of the first stage, in ADU/keV."""
+        gains = abs(self.gain[0].ravel()[::97])
+        return float(np.median(gains[gains > 0]))
+
     def photons_per_adu(self, photon_ev: float | None = None) -> npt.NDArray[np.float32]:
         """For photons of this energy, or else of its own. NaN where a pixel cannot be calibrated."""
         with np.errstate(divide="ignore", over="ignore"):
@@ -58,14 +67,22 @@ class Calibration:
             gain=self.gain,
             photon_energy_ev=self.photon_energy_ev,
             per_photon=self.per_photon,
+            storage_cell=-1 if self.storage_cell is None else self.storage_cell,
         )
 
 
 class Jungfrau(Calibration):
     """JUNGFRAU's three stages, G0 to G2. Pedestals are of the 14-bit value, without the gain bits."""
 
-    def __init__(self, pedestal: npt.ArrayLike, gain: npt.ArrayLike, photon_energy_ev: float) -> None:
+    def __init__(
+        self,
+        pedestal: npt.ArrayLike,
+        gain: npt.ArrayLike,
+        photon_energy_ev: float,
+        storage_cell: int | None = None,
+    ) -> None:
         super().__init__(pedestal, gain, photon_energy_ev)
+        self.storage_cell = storage_cell
         if self.stages != 3:
             raise InputError("JUNGFRAU has three gain stages. Give pedestal and gain as (3, rows, columns).")
         # Some programs average whole words. No 14-bit value reaches 0x4000, so the two kinds cannot be confused.
@@ -85,7 +102,8 @@ def read_calibration(path: str | Path, content: bytes | None = None) -> Calibrat
             if version == VERSION:
                 pedestal, gain, photon_ev = file["pedestal"], file["gain"], file["photon_energy_ev"].item()
                 if pedestal.ndim == 3 and len(pedestal) == 3:
-                    return Jungfrau(pedestal, gain, photon_ev)
+                    cell = int(file["storage_cell"].item()) if "storage_cell" in file else -1
+                    return Jungfrau(pedestal, gain, photon_ev, cell if cell >= 0 else None)
                 return Calibration(pedestal, gain, photon_ev, bool(file.get("per_photon", False)))
     except (OSError, ValueError, KeyError, zipfile.BadZipFile) as error:
         raise InputError(

@@ -33,7 +33,7 @@ async def run(
     host: Host,
     cluster: Cluster,
     sources: Sequence[Fetch],
-    read_clock: ReadClock,
+    read_clock: ReadClock | None,
     *,
     place: int | None = 0,
     first_lane: int = 0,
@@ -45,7 +45,7 @@ async def run(
 ) -> None:
     """One receiver for each source. `place` says which of the counter's addresses is this gateway's, if any.
 
-    `read_clock` asks the detector for its time. `on_stop` is told the longest that stopping can take.
+    `read_clock` asks the detector for its time, if it has one. `on_stop` is told the longest that stopping can take.
     """
     groups: list[Group] = []
     lanes = range(first_lane, first_lane + len(sources))
@@ -94,14 +94,13 @@ async def _run_and_drain(
     host: Host,
     groups: Sequence[Group],
     counter: Counter,
-    read_clock: ReadClock,
+    read_clock: ReadClock | None,
     on_stop: Callable[[float], None],
 ) -> None:
     running = {asyncio.create_task(group.run()): group for group in groups}
-    tasks = [
-        *map(asyncio.create_task, (counter.keep_looking(), counter.keep_reading_clock(read_clock))),
-        *running,
-    ]
+    tasks = [asyncio.create_task(counter.keep_looking()), *running]
+    if read_clock:
+        tasks.append(asyncio.create_task(counter.keep_reading_clock(read_clock)))
     try:
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
             task.result()

@@ -1,4 +1,4 @@
-"""Frames in other people's files: CBF, CXI and NXmx."""
+"""Frames in other people's files: CBF, CXI, NXmx and slsReceiver's raw files."""
 
 from collections.abc import Collection
 from pathlib import Path
@@ -6,6 +6,7 @@ from pathlib import Path
 from beamloop.adapters.files.cbf import open_cbf
 from beamloop.adapters.files.frame_file import Corrections, FrameFile
 from beamloop.adapters.files.hdf5 import open_hdf5
+from beamloop.adapters.files.sls_raw import open_sls_raw
 from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
 
@@ -31,4 +32,9 @@ def open_frames(
         return open_cbf(path, geometry, ignored)
     if suffixes & {".h5", ".hdf5", ".hdf", ".cxi", ".nxs", ".nx", ".nx5", ".nxmx"}:
         return open_hdf5(path, geometry, skip_absent, corrections, ignored)
-    raise InputError(f"{path} is not a kind of file that holds frames. Give .cbf, .cxi, .h5 or .nxs files.")
+    if path.suffix == ".json":
+        return open_sls_raw(path, skip_absent)
+    raise InputError(
+        f"{path} is not a kind of file that holds frames. Give .cbf, .cxi, .h5 or .nxs files, "
+        "or slsReceiver's NAME_master_0.json."
+    )

@@ -36,6 +36,7 @@ class FrameFile:
     stores_integers: bool = True  # Its frames may be given as floats all the same.
     counts_photons: bool = False  # Its header says so.
     storage_cells: frozenset[int] = frozenset()  # JUNGFRAU only: those that its frames come from.
+    settings: frozenset[int] = frozenset()  # slsReceiver's files only: those that its modules record.
 
     def __len__(self) -> int:
         return len(self.events)

@@ -11,7 +11,7 @@ import numpy as np
 
 from beamloop.adapters.files import FrameFile, open_frames
 from beamloop.adapters.files.frame_file import Corrections
-from beamloop.adapters.files.jungfrau import modes_in, require_mode
+from beamloop.adapters.files.jungfrau import misfit, modes_in, require_mode
 from beamloop.adapters.replay.headers import (
     cropped,
     own_geometry,
@@ -115,6 +115,11 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
 
 
 def _require_stages(files: list[FrameFile], calibration: Path | None) -> None:
+    recorded = {settings: file for file in files for settings in file.settings}
+    constants = read_calibration(calibration) if recorded and calibration else None
+    for settings, file in recorded.items():
+        if cause := misfit(settings, constants):
+            raise InputError(f"Cannot use the frames of {file.path}. {cause}")
     raw = next((file for file in files if file.sign_of_stages), None)
     if raw and not (calibration and read_calibration(calibration).stages == 3):
         raise InputError(

@@ -1,0 +1,137 @@
+"""Turns joined frames into the gateway's series, one for each acquisition, and masks what they lack. No I/O.
+
+The stream has no start. A frame begins an acquisition if the numbers have fallen, or if all its ports began theirs
+after the frame before it. Images are numbered from the first frame that any port caught.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from functools import lru_cache, partial
+from random import Random
+from typing import Any
+
+import msgspec
+
+from beamloop.adapters.dectris.messages import End, Image, Parsed, Start
+from beamloop.adapters.files.jungfrau import SETTING_BITS, misfit
+from beamloop.adapters.files.sls_raw import LEAST_SHARE, MISSING, ROWS_A_PACKET, misnumbered
+from beamloop.adapters.sls.joiner import Frame, Position
+from beamloop.errors import InputError
+from beamloop.science.calibration import Calibration
+
+_SAME_START_S = 1.0
+_TICK_DRIFT = 2e-4  # The most that timestamps are taken to differ in pace from the gateway's clock.
+
+_MASKED = "detector: some frames lack {}. Those pixels are masked, so weak hits may count as blanks. {}"
+_LOST_PACKETS = _MASKED.format("packets", "Check the network, and slsReceiver's socket buffers.")
+_NO_PORT = _MASKED.format("port {}", "It is late or silent, or loses packets while rx_padding is 0.")
+_MISNUMBERED = _MASKED.format("port {}", "It numbers its frames differently: set nextframenumber.")
+_SKIPPED = (
+    "detector: some frames never reach the gateway. Either it is too slow for the stream, or slsReceiver leaves "
+    "them out: set rx_zmqfreq 1 and rx_discardpolicy nodiscard."
+)
+_TOO_LITTLE = "Less than half of a frame arrived. Check each module's link and slsReceiver."
+
+
+class Acquisition(msgspec.Struct, frozen=True):
+    """What a restarted gateway needs in order to know an acquisition again."""
+
+    name: str
+    serial: int
+    first_number: int
+    began_at: float  # Unix time, as its first frame showed it.
+
+
+class Acquisitions:
+    """`calibration` is the cluster file's. It stands in while a lane lacks the one in force."""
+
+    def __init__(self, random: Random, calibration: Calibration, earlier: Acquisition | None) -> None:
+        self.latest = earlier or Acquisition("", 0, -1, -math.inf)
+        self._random = random
+        self._check = lru_cache(256)(lambda settings: partial(_misfit, settings, calibration))
+        self._last: Position | None = None
+        self._ended = True
+        self._prompt_origin = (
+            -math.inf
+        )  # When an image of timestamp 0 would have come, had it lain in no queue.
+        self._began: dict[int, tuple[int, int]] = {}  # By place: the number and timestamp of its first frame.
+        self._misnumbered: set[int] = set()
+
+    def messages(self, frame: Frame, now: float, unix_s: float) -> Iterator[Parsed]:
+        """The frame's image, after a `Start` if it begins an acquisition."""
+        self._began |= {
+            n: (it.frame_number, it.timestamp) for n, it in frame.parts.items() if not it.frame_index
+        }
+        if frame.stray or not frame.parts:
+            yield InputError(f"Frames were lost. {_TOO_LITTLE}")
+            return
+        (falls, number), last = frame.position, self._last
+        firsts = {part.first_number for part in frame.parts.values()}
+        time_s = frame.parts[min(frame.parts)].time_s
+        origin, warnings = frame.arrived_at - time_s, list[str]()
+        if last and last >= (falls, min(firsts)):
+            warnings += [_SKIPPED] * (number > last[1] + 1)
+        elif last or not self._resumes(firsts, origin + unix_s - now, time_s):
+            yield from self.end()
+            name = f"jungfrau-{self._random.getrandbits(62):x}"
+            self.latest = Acquisition(name, self.latest.serial + 1, min(firsts), origin + unix_s - now)
+            self._prompt_origin, self._misnumbered = -math.inf, set()
+            yield Start(self.latest.serial, name)
+        self._last, self._ended = frame.position, False
+        self._prompt_origin = origin if frame.prompt else self._prompt_origin
+        if len(firsts) > 1:
+            self._find_misnumbered(frame)
+        share = self._mask(frame, warnings)
+        pixels = frame.pixels.reshape(-1, frame.pixels.shape[2])
+        check: Callable[[Any], str] = self._check(
+            frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values())
+        )
+        yield Image(
+            End(self.latest.serial, self.latest.name).key,
+            number - self.latest.first_number,
+            time_s,
+            pixels if share >= LEAST_SHARE else InputError(_TOO_LITTLE),
+            queued_s=max(now - self._prompt_origin - time_s, 0.0),
+            warnings=tuple(warnings),
+            misfit=check,
+        )
+
+    def end(self) -> Iterator[End]:
+        """The `End` of the latest acquisition, once."""
+        if not self._ended:
+            self._ended = True
+            yield End(self.latest.serial, self.latest.name)
+
+    def _resumes(self, firsts: set[int], began_at: float, time_s: float) -> bool:
+        """Numbers alone do not show it, since each acquisition may begin with the same one."""
+        apart_s = abs(began_at - self.latest.began_at)
+        return self.latest.first_number in firsts and apart_s < min(
+            _SAME_START_S + _TICK_DRIFT * time_s, time_s
+        )
+
+    def _find_misnumbered(self, frame: Frame) -> None:
+        began = {
+            n: it
+            for n, it in self._began.items()
+            if n in frame.parts and it[0] == frame.parts[n].first_number
+        }
+        self._misnumbered |= misnumbered(began)
+
+    def _mask(self, frame: Frame, warnings: list[str]) -> float:
+        """Returns the share of its pixels that are left."""
+        n_ports, rows, _ = frame.pixels.shape
+        n_rows = 0
+        for place in range(n_ports):
+            if (part := frame.parts.get(place)) is None or place in self._misnumbered:
+                frame.pixels[place] = MISSING
+                warnings.append((_MISNUMBERED if part else _NO_PORT).format(place))
+                continue
+            n_rows += part.packet_number * ROWS_A_PACKET
+            if part.packet_number * ROWS_A_PACKET < rows:
+                warnings.append(_LOST_PACKETS)
+        return float(n_rows / (n_ports * rows))
+
+
+def _misfit(settings: frozenset[int], stand_in: Calibration, reducer: Any) -> str:
+    calibration = getattr(reducer, "calibration", stand_in)
+    return next(filter(None, (misfit(it, calibration) for it in settings)), "")

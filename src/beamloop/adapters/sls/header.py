@@ -1,0 +1,85 @@
+"""The JSON that slsReceiver sends before each part of a frame, and at the end of an acquisition."""
+
+from typing import Annotated
+
+import msgspec
+
+from beamloop.adapters.files.sls_raw import JUNGFRAU, PORT_SHAPES, ROWS_A_PACKET
+from beamloop.errors import InputError
+
+_TICKS_HZ = 1e7
+
+_Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+
+
+class Part(msgspec.Struct, rename="camel", gc=False):
+    """One UDP port's share of a frame: a module, or half of one. Pairs have x first."""
+
+    data: int
+    det_type: int
+    bitmode: int
+    detshape: tuple[int, int]  # In ports.
+    shape: tuple[int, int]
+    row: _Count
+    column: _Count
+    frame_number: _Count  # The module's own count, which goes on across acquisitions.
+    frame_index: Annotated[int, msgspec.Meta(ge=0, lt=1 << 40)]
+    packet_number: _Count  # How many packets were caught.
+    timestamp: _Count
+    det_spec3: _Count  # The module's settings: gain mode, storage cell and so on.
+
+    @property
+    def place(self) -> int:
+        """Among the ports, which fill a column first. A frame has their rows in this order."""
+        return self.column * self.detshape[1] + self.row
+
+    @property
+    def first_number(self) -> int:
+        """Of the first frame of this acquisition that the port caught."""
+        return self.frame_number - self.frame_index
+
+    @property
+    def time_s(self) -> float:
+        """From the start of the acquisition."""
+        return self.timestamp / _TICKS_HZ
+
+
+class _Any(msgspec.Struct):
+    data: int
+
+
+_decode = msgspec.json.Decoder(Part).decode
+
+
+def parse_header(raw: bytes, n_ports: int, shape: tuple[int, int]) -> Part | None:
+    """None for the end of an acquisition. Raises `InputError` unless `n_ports` such parts make a frame of `shape`."""
+    try:
+        try:
+            part = _decode(raw)
+        except msgspec.ValidationError:
+            if msgspec.json.decode(raw, type=_Any).data:
+                raise
+            return None
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InputError(
+            f"A message is not from slsReceiver 7.0 or later ({error}). Give the gateway its rx_zmqport."
+        ) from None
+    if not part.data:
+        return None
+    (across, down), (columns, rows) = part.detshape, part.shape
+    if (part.det_type, part.bitmode) != (JUNGFRAU, 16) or (rows, columns) not in PORT_SHAPES:
+        raise InputError(
+            f"The stream is not a JUNGFRAU's: it has detType {part.det_type}, and {rows} x {columns} pixels of "
+            f"{part.bitmode} bits."
+        )
+    if across * down != n_ports or (rows * n_ports, columns) != shape:
+        raise InputError(
+            f"The detector has {across * down} ports of {rows} rows, but the gateway has --jungfrau {n_ports} and a "
+            f"geometry of {shape[0]} rows. Correct those."
+        )
+    if part.row >= down or part.column >= across or part.packet_number > rows // ROWS_A_PACKET:
+        raise InputError(
+            f"A part has row {part.row}, column {part.column} and {part.packet_number} packets, which no detector of "
+            f"{down} x {across} ports sends. Leave each module's `row` and `column` as the client sets them."
+        )
+    return part

@@ -1,0 +1,172 @@
+"""Joins the ports' parts into frames by frame number. No I/O: parts and the time go in.
+
+Frames come out in order, each at most once. One comes out when every port has given its part or gone past it, or after
+`PATIENCE_S`. A port that took longer is not waited for until it is in time again.
+
+Users may set the frame number back. So each port counts how often its numbers have fallen, and parts are joined only if
+that count agrees too. A port that misses a whole such round is left out until all are silent for `_AFRESH_S`.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from beamloop.adapters.files.sls_raw import MISSING, ROWS_A_PACKET
+from beamloop.adapters.sls.header import Part
+from beamloop.errors import InputError
+from beamloop.science.reduction.photons import Array
+
+PATIENCE_S = 0.4  # At 2 kHz, slsReceiver's queue of 1,000 messages lasts a little longer.
+_QUIET_S = 0.3  # After so long without a part, none is queued anywhere.
+_AFRESH_S = 10.0
+_LONGEST_TICK_S = 0.05  # The rest of a longer one is the gateway's own delay, which no port is blamed for.
+
+Position = tuple[int, int]
+"""How often the frame numbers had fallen, and the frame number."""
+
+
+@dataclass(eq=False)
+class Frame:
+    """The rows of a place that is not in `parts` hold rubbish."""
+
+    position: Position
+    first_number: int  # Of its acquisition, by the part that came first.
+    pixels: Array  # (ports, rows, columns).
+    opened_at: float  # By the joiner's own clock.
+    arrived_at: float
+    prompt: bool  # Its first part lay in no queue.
+    parts: dict[int, Part] = field(default_factory=dict)  # By place.
+    filling: set[int] = field(default_factory=set)
+    stray: bool = (
+        False  # Most ports have not come so far, so its number says nothing of the detector's count.
+    )
+
+
+@dataclass
+class _Port:
+    at: Position = (0, -1)
+    heard_at: float = -math.inf
+    ended: bool = False
+    lagging: bool = False
+
+    def has_passed(self, frame: Frame) -> bool:
+        return self.at >= ((frame.position[0], frame.first_number) if self.ended else frame.position)
+
+
+class Full(Exception):
+    """Too many frames are waiting to be taken. Give the same part again later."""
+
+
+class Joiner:
+    """It is not safe for threads, except that the pixels of a part may be written between `open` and `close`."""
+
+    def __init__(self, n_ports: int, shape: tuple[int, int], most_bytes: int) -> None:
+        self._shape = n_ports, shape[0] // n_ports, shape[1]
+        self._most_frames = max(most_bytes // (2 * math.prod(shape)), 2)
+        self._ports = [_Port() for _ in range(n_ports)]
+        self._waiting: dict[Position, Frame] = {}
+        self._front: Position = (0, -1)  # Of the latest frame that came out.
+        self._recent = deque[tuple[Position, float]]()  # Those that came out, but could still be waiting.
+        self._clock = 0.0  # It runs only while frames are asked for.
+        self._ticked_at = self._filled_at = -math.inf
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._waiting
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether some port has sent the end, and so has every other that is not silent. An end can be dropped."""
+        ports, since = self._ports, self._clock - PATIENCE_S
+        return (
+            self.is_empty
+            and any(it.ended for it in ports)
+            and all(it.ended or it.heard_at < since for it in ports)
+        )
+
+    def end(self, port: int) -> None:
+        self._ports[port].ended = True
+
+    def open(self, port: int, part: Part, now: float) -> Frame | None:
+        """The frame into which to write this part before `close`, or None if it is of no use.
+
+        Raises `Full`, or `InputError` if another port has claimed its place.
+        """
+        if (position := self._advance(source := self._ports[port], part)) is None:
+            return None
+        if position > self._front or (self._recent and position >= self._recent[0][0]):
+            source.lagging = False
+        if position <= self._front or not part.packet_number:
+            source.at = position
+            return None
+        prompt, self._filled_at = self._clock > self._filled_at + _QUIET_S, self._clock
+        if (frame := self._waiting.get(position)) is None:
+            # Only earlier frames count, so that a port which is far ahead cannot shut out the others.
+            most = self._most_frames
+            if len(self._waiting) >= most and sum(it < position for it in self._waiting) >= most:
+                source.at = position[0], position[1] - 1
+                raise Full
+            pixels = np.empty(self._shape, np.uint16)
+            frame = self._waiting[position] = Frame(
+                position, part.first_number, pixels, self._clock, now, prompt
+            )
+        source.at, place = position, part.place
+        if place in frame.parts or place in frame.filling:
+            raise InputError(
+                f"Two ports send row {part.row} and column {part.column}. Check the gateway's addresses, and leave "
+                "each module's `row` and `column` as the client sets them."
+            )
+        frame.filling.add(place)
+        return frame
+
+    def close(self, frame: Frame, part: Part, *, written: bool) -> None:
+        """The stream does not say which packets were lost. So a part counts only if padding shows each of them."""
+        frame.filling.remove(place := part.place)
+        n_packets = self._shape[1] // ROWS_A_PACKET
+        if written and (n_lost := n_packets - part.packet_number):
+            written = (frame.pixels[place].reshape(n_packets, -1).min(axis=1) == MISSING).sum() == n_lost
+        if written:
+            frame.parts[place] = part
+
+    def take(self, now: float, most: float, *, wait: bool = True) -> list[Frame]:
+        """The next frames that need no more waiting for."""
+        self._clock, self._ticked_at = self._clock + min(now - self._ticked_at, _LONGEST_TICK_S), now
+        while self._recent and self._recent[0][1] < self._clock - PATIENCE_S:
+            self._recent.popleft()
+        if self._clock > max(it.heard_at for it in self._ports) + _AFRESH_S:
+            for port in self._ports:
+                port.at = self._front
+        taken: list[Frame] = []
+        for position in sorted(self._waiting):
+            frame = self._waiting[position]
+            behind = [it for it in self._ports if not it.has_passed(frame)]
+            frame.stray = 2 * len(behind) > len(self._ports)
+            awaited = frame.stray or not all(it.lagging for it in behind)
+            if (
+                len(taken) >= most
+                or frame.filling
+                or (wait and awaited and self._clock < frame.opened_at + PATIENCE_S)
+            ):
+                break
+            taken.append(self._waiting.pop(position))
+            if not frame.stray:
+                self._front = position
+                self._recent.append((position, frame.opened_at))
+                for port in behind:
+                    port.lagging = True
+        return taken
+
+    def _advance(self, port: _Port, part: Part) -> Position | None:
+        """None for what a packet that was overtaken has made the receiver send."""
+        fell = part.frame_number <= port.at[1]
+        if (
+            fell
+            and part.frame_index
+            and not port.ended
+            and part.packet_number * ROWS_A_PACKET < self._shape[1]
+        ):
+            return None
+        port.heard_at, port.ended = self._clock, False
+        return port.at[0] + fell, part.frame_number

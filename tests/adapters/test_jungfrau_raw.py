@@ -1,0 +1,182 @@
+"""slsReceiver's raw files in `calibrate` and `replay`, and its stream between real sockets and a real cluster."""
+
+import asyncio
+import json
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+import zmq
+
+from beamloop.adapters.files import open_frames
+from beamloop.adapters.replay.setup import Request, prepare
+from beamloop.api.client.client import connect
+from beamloop.cli.calibrate import calibrate
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.errors import InputError
+from beamloop.model.records import Kind
+from beamloop.net.access import folder_of
+from beamloop.science.calibration import Jungfrau, read_calibration
+from beamloop.science.geometry import tiled_geometry
+from beamloop.science.pixels import MASKED, decompress
+from beamloop.storage.offline import read_folder
+from tests.adapters.sls import Detector
+from tests.adapters.test_dectris_system import CELL, PHOTON_EV
+from tests.science import patterns
+from tests.science.frames import add_spots
+
+CELL_3 = 3 << 8
+DETECTOR = Detector(settings=CELL_3)
+GEOMETRY = tiled_geometry(DETECTOR.shape, 0.15, 100.0, PHOTON_EV, (2, 1))
+PEDESTAL = np.random.default_rng(0).integers(2000, 2400, (3, *DETECTOR.shape))
+GAIN = np.broadcast_to(np.array([40, -1.5, -0.1])[:, None, None], PEDESTAL.shape)
+LOST = {(1, 2): [0, 30], (2, 0): None}
+
+
+def rows_lost(index, lost=LOST):
+    packets = np.zeros((DETECTOR.n_ports, 64), bool)
+    for (_, port), own in (it for it in lost.items() if it[0][0] == index):
+        packets[port, slice(None) if own is None else list(own)] = True
+    return packets.ravel().repeat(4)[:, None]
+
+
+@pytest.fixture
+def crystals(tmp_path):
+    """The photons and words of four hits, with the files that they need."""
+    random, photons = np.random.default_rng(1), []
+    for _ in range(4):
+        q = patterns.crystal(random, CELL, 100, cell_error=0)[0]
+        spots = np.transpose(GEOMETRY.pixels(q, photon_ev=PHOTON_EV))
+        mean = add_spots(np.full(DETECTOR.shape, 0.3), spots[np.isfinite(spots).all(1)], 80)
+        photons.append(random.poisson(mean).clip(0, 25))
+    (tmp_path / "a.geom").write_text(GEOMETRY.text())
+    (tmp_path / "a.cell").write_text(CELL.text())
+    Jungfrau(PEDESTAL, GAIN, PHOTON_EV, storage_cell=3).save(tmp_path / "a.npz")
+    return photons, np.rint(PEDESTAL[0] + np.array(photons) * 0.04 * PHOTON_EV).astype(np.uint16)
+
+
+def test_ports_are_joined_by_number_across_files_and_what_was_not_caught_is_masked(tmp_path):
+    frames = np.random.default_rng(0).integers(1, 9999, (7, *DETECTOR.shape), np.uint16)
+    lost = {(0, 1): None, (2, 3): [5, 63], (3, 2): range(64), (4, 0): None, (4, 1): None, (4, 2): [0]}
+    master = DETECTOR.write(tmp_path, "a_d1[x]", frames, lost)
+    cut = tmp_path / "a_d1[x]_d3_f1_0.raw"
+    cut.write_bytes(cut.read_bytes()[:-1])
+    file = open_frames(master, None)
+    assert file.events.tolist() == [0, 1, 2, 3, 5, 6]
+    for index, frame in zip(file.events, file.frames(), strict=True):
+        assert np.array_equal(frame, np.where(rows_lost(index, lost | {(6, 3): None}), 0xFFFF, frames[index]))
+    assert "1 frames are left out" in file.notes[0]
+    assert "4 frames lack packets" in file.notes[1]
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"Detector Type": "Eiger"}, "Only a JUNGFRAU"),
+        ({"Receiver Roi": {"xmin": 0, "xmax": 9, "ymin": 0, "ymax": 9}}, "cropped"),
+        ({"Geometry": {"x": 1, "y": 4}}, "not from a JUNGFRAU's row 2"),
+        ({"Geometry": 4}, "Cannot read"),
+        ({"lost": {(0, 2): None, (1, 2): None}}, "no files of port 2"),
+        ({"firsts": {1: 502}}, "numbers its frames differently"),
+        ({"settings": [CELL_3, 4 << 8]}, "storage cell 3"),
+        ({"settings": [CELL_3 | 1] * 2}, "high gain"),
+    ],
+)
+def test_files_that_would_give_wrong_photons_are_refused(tmp_path, crystals, changes, cause):
+    master = DETECTOR.write(tmp_path, "run", crystals[1][:2], **changes)
+    with pytest.raises(InputError, match=cause):
+        prepare(Request([master], None, tmp_path / "a.geom", calibration=tmp_path / "a.npz"), tmp_path)
+
+
+def test_raw_files_need_a_calibration(tmp_path, crystals):
+    master = DETECTOR.write(tmp_path, "run", crystals[1][:1])
+    with pytest.raises(InputError, match="need a calibration"):
+        prepare(Request([master], None, tmp_path / "a.geom"), tmp_path)
+
+
+def test_lost_packets_stay_out_of_pedestals_and_the_calibration_names_its_storage_cell(tmp_path):
+    stages = np.arange(36) % 3
+    darks = [(PEDESTAL[it] + (0, 0x4000, 0xC000)[it]).astype(np.uint16) for it in stages]
+    for index, dark in enumerate(darks):
+        dark += np.uint16(900) * rows_lost(index)
+    master = DETECTOR.write(tmp_path, "dark", darks, LOST, [CELL_3 | it << 12 for it in stages.tolist()])
+    np.save(tmp_path / "gain.npy", GAIN)
+    calibrate(PHOTON_EV, [master], gain=[tmp_path / "gain.npy"], out=tmp_path / "made.npz")
+    made = read_calibration(tmp_path / "made.npz")
+    assert np.array_equal(made.pedestal, PEDESTAL)
+    assert made.storage_cell == 3
+    burst = DETECTOR.write(tmp_path, "burst", darks[:2], settings=[15 << 8, 0])
+    with pytest.raises(InputError, match="storage cells 0, 15"):
+        calibrate(PHOTON_EV, [burst], gain=[tmp_path / "gain.npy"], out=tmp_path / "made.npz")
+
+
+@pytest.mark.system
+def test_a_replay_indexes_raw_files(tmp_path, crystals):
+    master = DETECTOR.write(tmp_path, "run", crystals[1], LOST)
+    options = ["--geom", "a.geom", "--cell", "a.cell", "--calibration", "a.npz", "--json"]
+    output = subprocess.check_output(
+        [sys.executable, "-m", "beamloop", "replay", master, *options], cwd=tmp_path
+    )
+    assert json.loads(output.splitlines()[-1])["remote"]["indexed"] == 4
+
+
+@pytest.mark.system
+def test_the_gateway_stores_exact_photons_from_real_sockets_across_a_restart_of_the_receivers(
+    tmp_path, crystals
+):
+    (photons, words), addresses = crystals, free_addresses()
+    ports = [next(addresses) for _ in range(DETECTOR.n_ports)]
+    detector = DetectorConfig("a.geom", 10.0, calibration="a.npz", stream_delay_s=0.1)
+    instrument = InstrumentConfig(next(addresses), counter_lag_s=0.25)
+    path = tmp_path / "cluster.toml"
+    write_cluster(Cluster(detector, instrument, IndexingConfig("a.cell"), local_nodes({}, addresses)), path)
+    cluster = read_cluster(path)
+
+    def acquire():
+        with zmq.Context() as context, ExitStack() as stack:
+            sockets = [stack.enter_context(context.socket(zmq.XPUB)) for _ in ports]
+            for socket, address in zip(sockets, ports, strict=True):
+                socket.rcvtimeo = socket.linger = 60_000
+                socket.bind(f"tcp://{address}")
+                socket.recv()  # The subscription.
+            for index, frame in enumerate(words):
+                for port, pixels in enumerate(np.split(frame, len(ports))):
+                    if (lost := LOST.get((index, port), ())) is not None:
+                        sockets[port].send_multipart(
+                            DETECTOR.message(port, 1 + index, index, 0.0, pixels, lost)
+                        )
+
+    def counts():
+        with connect(f"http://{cluster.nodes('api')[0].address}") as client:
+            results = client.epochs()
+        return sum(it.edge.coverage.captured for it in results), sum(it.remote.indexed for it in results)
+
+    async def story():
+        async with Supervisor(path) as supervisor:
+            supervisor.start_all()
+            await supervisor.wait_ready(with_results=False)
+            arguments = ["gateway", ",".join(ports), str(path), "--jungfrau", "4"]
+            supervisor.start("gateway", [sys.executable, "-m", "beamloop", *arguments])
+            for total in 4, 8:
+                await asyncio.to_thread(acquire)
+                while await asyncio.to_thread(counts) != (total, total):
+                    assert not supervisor.crashes
+                    await asyncio.sleep(0.2)
+
+    asyncio.run(story())
+    seen = set()
+    for stored in read_folder(folder_of(cluster, cluster.nodes("edge")[0].name), [Kind.FRAMES]):
+        rows, bulk = stored.records.rows, bytes(stored.records.bulk)
+        for row, stop in zip(rows, np.cumsum(rows["pixel_bytes"]).tolist(), strict=True):
+            counted = decompress(bulk[stop - int(row["pixel_bytes"]) : stop], DETECTOR.shape)
+            assert np.array_equal(counted, np.where(rows_lost(row["frame"]), MASKED, photons[row["frame"]]))
+            seen.add((stored.records.run, int(row["frame"])))
+    assert len(seen) == 8

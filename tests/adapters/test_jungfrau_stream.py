@@ -1,0 +1,298 @@
+"""A JUNGFRAU's gateway with a real store, agent, edge nodes and ledger, in virtual time.
+
+Every word of a part names its shot and port, so that a frame shows what it was joined from.
+"""
+
+import asyncio
+from collections import deque
+from functools import wraps
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.adapters.dectris import gateway
+from beamloop.adapters.sls import launch
+from beamloop.adapters.sls.header import parse_header
+from beamloop.adapters.sls.joiner import Full, Joiner
+from beamloop.adapters.sls.stream import Streams
+from beamloop.errors import InputError
+from beamloop.science.calibration import Jungfrau
+from beamloop.sim.seeded.standins import OnePixelReducer
+from tests.adapters.sls import CELL_15, END, Detector
+from tests.adapters.test_dectris import RATE_HZ, Beamline
+
+DETECTOR = Detector()
+PORTS, PACKETS = range(4), range(64)
+CALIBRATION = Jungfrau(np.zeros((3, *DETECTOR.shape)), np.full((3, *DETECTOR.shape), 40), 12400)
+
+
+class Message(deque):
+    """A socket that holds the parts of one message."""
+
+    def recv(self, copy=True):
+        return self.popleft()
+
+    def recv_into(self, pixels):
+        part = self.popleft()
+        memoryview(pixels).cast("B")[: len(part)] = part
+        return len(part)
+
+    def get(self, _):
+        return bool(self)
+
+
+class Hutch(Beamline):
+    """`stored` has each shot's run and frame number, and `masked` the ports and packets that it lacks."""
+
+    def __init__(self):
+        super().__init__(stream_delay_s=0.05)
+        self.shots, self.stored, self.masked = 0, {}, {}
+
+    def start_gateway(self, name, first_lane, place=None):
+        def program(host):
+            self.streams = Streams(host, len(PORTS), CALIBRATION, 1 << 30, 2)
+            return gateway.run(host, self.cluster, [self.streams.fetch] * 2, None)
+
+        self.world.start(name, program)
+
+    def send(self, port, message, delay_s=0.0):
+        asyncio.get_running_loop().call_later(
+            delay_s + 0.003 * port, lambda: self.streams.receive(port, Message(message))
+        )
+
+    async def acquire(self, count, first=1, how=lambda index, port: {}, late=None, ends=PORTS):
+        """`how` gives what differs in a message, or None to send none. `late` has delays by port."""
+        late = late or {}
+        for index in range(count):
+            await asyncio.sleep(1 / RATE_HZ)
+            for port in PORTS:
+                if (changes := how(index, port)) is not None:
+                    pixels = np.full((256, 1024), 4 * self.shots + port, np.uint16)
+                    usual = {
+                        "number": first + index,
+                        "index": index,
+                        "time_s": index / RATE_HZ,
+                        "pixels": pixels,
+                    }
+                    self.send(port, DETECTOR.message(port, **usual | changes), late.get(port, 0))
+            self.shots += 1
+        await asyncio.sleep(0.001)
+        for port in ends:
+            self.send(port, [END], late.get(port, 0))
+
+    def reduce(self, run, frames, info):
+        for frame, number in zip(frames, info["frame"].tolist(), strict=True):
+            words = frame.reshape(len(PORTS), len(PACKETS), -1)[:, :, -1]
+            caught = words != 0xFFFF
+            shots = set((words[caught] // 4).tolist())
+            if len(shots) != 1 or (words[caught] % 4 != np.nonzero(caught)[0]).any():
+                self.world.fail(AssertionError(f"Frame {number} was joined wrongly, from the shots {shots}."))
+            self.stored[shot := shots.pop()] = run, number
+            if not caught.all():
+                self.masked[shot] = set(map(tuple, np.argwhere(~caught).tolist()))
+        return OnePixelReducer(self.world.random).reduce(run, np.zeros((len(info), 1, 1), np.uint16), info)
+
+    @property
+    def numbers(self):
+        return {shot: number for shot, (_, number) in self.stored.items()}
+
+    @property
+    def warnings(self):
+        return " ".join(warning for result in self.results for warning in result.warnings)
+
+
+def whole(*ports):
+    return {(port, packet) for port in ports for packet in PACKETS}
+
+
+def in_hutch(story):
+    """Runs an async test, whose `hutch` comes from the fixture."""
+    return wraps(story)(lambda hutch, **others: hutch.run(lambda: story(hutch, **others)))
+
+
+@pytest.fixture
+def hutch():
+    return Hutch()
+
+
+@pytest.mark.parametrize("firsts", [(7001, 7021, 7050), (1, 1, 1)])
+@in_hutch
+async def test_each_acquisition_is_a_run_whatever_becomes_of_its_end(hutch, firsts):
+    for first, ends in zip(firsts, ([], [*PORTS] * 3, [1]), strict=True):
+        await hutch.acquire(20, first, ends=ends)
+    assert await hutch.counts_when_final() == [[20, 20]] * 3
+    assert hutch.numbers == {shot: shot % 20 for shot in range(60)}
+    assert not hutch.masked
+    assert "detector" not in hutch.warnings
+
+
+@in_hutch
+async def test_lost_packets_are_masked_with_a_warning_and_a_frame_that_is_mostly_lost_is_missing(hutch):
+    changes = {(3, 1): {"lost": [0, 63]}, (5, 2): {"lost": [9], "padded": False}, (7, 0): {"lost": PACKETS}}
+    changes |= {
+        (9, 3): None,
+        (11, 0): None,
+        (11, 1): {"lost": PACKETS},
+        (11, 2): {"lost": [1]},
+        (19, 2): None,
+    }
+    await hutch.acquire(20, how=lambda *place: changes.get(place, {}))
+    assert await hutch.counts_when_final() == [[19, 20]]
+    assert hutch.masked == {3: {(1, 0), (1, 63)}, 5: whole(2), 7: whole(0), 9: whole(3), 19: whole(2)}
+    assert 11 not in hutch.stored
+    for what in "packets", "port 0", "port 2", "port 3":
+        assert f"lack {what}" in hutch.warnings
+    assert "Less than half" in await hutch.alarms()
+
+
+@in_hutch
+async def test_a_port_that_missed_the_start_is_joined_by_frame_number(hutch):
+    await hutch.acquire(
+        20, how=lambda index, port: {} if port else {"index": index - 2} if index >= 2 else None
+    )
+    assert await hutch.counts_when_final() == [[20, 20]]
+    assert hutch.masked == {0: whole(0), 1: whole(0)}
+
+
+@pytest.mark.parametrize("offset", [1, 5, 100_000])
+@in_hutch
+async def test_a_module_that_numbers_its_frames_differently_is_masked(hutch, offset):
+    await hutch.acquire(60, how=lambda index, port: {"number": 1 + index + offset * (port == 0)})
+    await hutch.counts_when_final()
+    assert hutch.masked == dict.fromkeys(range(60), whole(0))
+    assert "lack port 0" in hutch.warnings
+
+
+@in_hutch
+async def test_a_module_that_is_late_by_whole_acquisitions_of_the_same_numbers_is_waited_for(hutch):
+    for _ in range(3):
+        await hutch.acquire(10, late={2: 0.3})
+    assert await hutch.counts_when_final() == [[10, 10]] * 3
+    assert not hutch.masked
+
+
+@in_hutch
+async def test_a_module_that_is_too_late_is_masked_until_it_is_in_time(hutch):
+    for _ in range(3):
+        await hutch.acquire(50, late={2: 0.8})
+    await asyncio.sleep(1)
+    await hutch.acquire(20)
+    assert await hutch.counts_when_final() == [[50, 50]] * 3 + [[20, 20]]
+    hutch.masked.pop(150, None)  # It shows only with this frame that it is in time again.
+    assert hutch.masked == dict.fromkeys(range(150), whole(2))
+    assert "lack port 2" in hutch.warnings
+
+
+@in_hutch
+async def test_a_module_that_was_silent_while_the_numbers_were_set_back_returns_after_a_pause(hutch):
+    await hutch.acquire(10)
+    await hutch.acquire(10, how=lambda _, port: {} if port else None, ends=PORTS[1:])
+    await asyncio.sleep(12)
+    await hutch.acquire(10)
+    assert await hutch.counts_when_final() == [[10, 10]] * 3
+    assert hutch.masked == dict.fromkeys(range(10, 20), whole(0))
+
+
+@in_hutch
+async def test_a_restarted_gateway_carries_on_the_run_and_still_tells_frames_before_a_move_from_those_after(
+    hutch,
+):
+    acquiring = asyncio.create_task(hutch.acquire(700, first=9000))
+    await asyncio.sleep(2)
+    hutch.world.power_loss("gateway")
+    await asyncio.sleep(0.5)
+    hutch.world.start("gateway")
+    await asyncio.sleep(2.5)
+    hutch.jet_um, moved_at = 1.0, hutch.shots
+    await acquiring
+    assert await hutch.counts_when_final() == [[len(hutch.stored), 700]]
+    assert len(hutch.stored) > 640
+    assert all(shot == number for shot, number in hutch.numbers.items())
+    last = hutch.results[-1]
+    assert last.kind == "steady"
+    assert 700 - moved_at - 60 < last.edge.coverage.captured <= 700 - moved_at
+
+
+@in_hutch
+async def test_a_restarted_gateway_does_not_take_another_acquisition_of_the_same_numbers_for_its_run(hutch):
+    await hutch.acquire(200, ends=[])
+    await asyncio.sleep(0.5)
+    hutch.world.kill("gateway")
+    acquiring = asyncio.create_task(hutch.acquire(100))
+    await asyncio.sleep(0.5)
+    hutch.world.start("gateway")
+    await acquiring
+    assert await hutch.counts_when_final() == [[200, 200], [len(hutch.stored) - 200, 100]]
+    assert len(set(hutch.stored.values())) == len(hutch.stored) > 245
+
+
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        (0, "storage cell 15"),
+        (CELL_15 | 1, "high gain"),
+        (CELL_15 | 1 << 12, "forced"),
+        (CELL_15 | 2, "fixed"),
+    ],
+)
+@in_hutch
+async def test_frames_that_the_calibration_does_not_fit_are_refused_with_the_cause(hutch, settings, cause):
+    await hutch.acquire(20, how=lambda index, port: {"detSpec3": settings} if index % 2 and port == 3 else {})
+    assert await hutch.counts_when_final() == [[10, 20]]
+    assert sorted(hutch.stored) == list(range(0, 20, 2))
+    assert cause in hutch.warnings
+    assert cause in await hutch.alarms()
+
+
+@pytest.mark.parametrize(
+    ("message", "cause"),
+    [
+        ([b"\xff{", b"", b""], "not from slsReceiver"),
+        ([DETECTOR.header(0, -1, 0, 0)], "not from slsReceiver"),
+        ([DETECTOR.header(0, 1, 0, 0, detType=1), b""], "not a JUNGFRAU"),
+        ([DETECTOR.header(0, 1, 0, 0, detshape=[2, 4]), b""], "has 8 ports"),
+        ([DETECTOR.header(0, 1, 0, 0, row=2), b""], "has row 2"),
+        ([DETECTOR.header(0, 1, 0, 0), bytes(10)], "sent 10 bytes"),
+    ],
+)
+@in_hutch
+async def test_a_bad_message_raises_an_alarm_and_the_stream_goes_on(hutch, message, cause):
+    hutch.send(0, message)
+    await hutch.acquire(3, first=10)
+    assert await hutch.counts_when_final() == [[3, 3]]
+    assert not hutch.masked
+    assert cause in await hutch.alarms()
+
+
+def test_a_port_that_is_far_ahead_fills_only_its_own_room():
+    joiner = Joiner(4, DETECTOR.shape, 3 << 21)
+
+    def give(port, number):
+        return joiner.open(port, parse_header(DETECTOR.header(port, number, 0, 0), 4, DETECTOR.shape), 0.0)
+
+    assert all(give(0, number) for number in (101, 102, 103))
+    with pytest.raises(Full):
+        give(0, 104)
+    assert give(1, 1)
+
+
+def test_a_cluster_file_that_does_not_suit_a_jungfrau_is_refused_at_once(tmp_path):
+    CALIBRATION.save(path := tmp_path / "calibration.npz")
+    good = Hutch().cluster
+    calibrated = replace(good, detector=replace(good.detector, calibration=str(path)))
+    for cluster, cause in [
+        (Beamline(standby=True).cluster, "only one gateway"),
+        (Beamline().cluster, "stream_delay_s"),
+        (good, "three gain stages"),
+        (calibrated, "3 ports do not fill"),
+    ]:
+        with pytest.raises(InputError, match=cause):
+            launch.run_gateway(cluster, launch.addresses_of("127.0.0.1", 3), 1, 1 << 20, 1)
+
+
+def test_the_ports_are_shared_out_among_the_machines():
+    assert launch.addresses_of("a,b:40000", 4) == ["a:30001", "a:30002", "b:40000", "b:40001"]
+    for hosts in "a,b,c", "a,a:30002", "a:65534", "", "a..b":
+        with pytest.raises(InputError, match="4 different ports"):
+            launch.addresses_of(hosts, 4)
