@@ -1,4 +1,4 @@
-"""A JUNGFRAU 4M's eight streams through `beamloop gateway` and a whole cluster on this machine, with every frame checked.
+"""A JUNGFRAU 4M's eight streams through `beamloop gateway` and a whole cluster, with every frame checked.
 
     python -m benchmarks.edge.jungfrau_gateway [--rate 2000] [--seconds 15] [--hits 0.02] [--edges 4] [--keep FOLDER]
 
@@ -58,7 +58,7 @@ SCENARIO = parse_scenario(f"""
 
 
 def simulate(folder):
-    """Writes the detector's files. Returns the photons and the words of `N_BLANKS` blanks and then `N_HITS` crystals."""
+    """Writes the detector's files. Returns the photons and words of `N_BLANKS` blanks and then `N_HITS` crystals."""
     camera, random = Camera(Truth(SCENARIO), 1 << 28), np.random.default_rng()
     shots, photon_ev = camera.truth.frames(0, 500), camera.sensor.photon_ev
     shots = np.concatenate([shots[shots["crystals"] == 0][:N_BLANKS], shots[shots["crystals"] == 1][:N_HITS]])

@@ -13,8 +13,6 @@ from msgspec.structs import replace
 
 from beamloop.adapters.dectris import gateway
 from beamloop.adapters.sls import launch
-from beamloop.adapters.sls.header import parse_header
-from beamloop.adapters.sls.joiner import Full, Joiner
 from beamloop.adapters.sls.stream import Streams
 from beamloop.errors import InputError
 from beamloop.science.calibration import Jungfrau
@@ -24,6 +22,7 @@ from tests.adapters.test_dectris import RATE_HZ, Beamline
 
 DETECTOR = Detector()
 PORTS, PACKETS = range(4), range(64)
+BUFFER_FRAMES = 50
 CALIBRATION = Jungfrau(np.zeros((3, *DETECTOR.shape)), np.full((3, *DETECTOR.shape), 40), 12400)
 
 
@@ -51,7 +50,7 @@ class Hutch(Beamline):
 
     def start_gateway(self, name, first_lane, place=None):
         def program(host):
-            self.streams = Streams(host, len(PORTS), CALIBRATION, 1 << 30, 2)
+            self.streams = Streams(host, len(PORTS), CALIBRATION, BUFFER_FRAMES << 21, 2)
             return gateway.run(host, self.cluster, [self.streams.fetch] * 2, None)
 
         self.world.start(name, program)
@@ -141,7 +140,7 @@ async def test_lost_packets_are_masked_with_a_warning_and_a_frame_that_is_mostly
     assert await hutch.counts_when_final() == [[19, 20]]
     assert hutch.masked == {3: {(1, 0), (1, 63)}, 5: whole(2), 7: whole(0), 9: whole(3), 19: whole(2)}
     assert 11 not in hutch.stored
-    for what in "packets", "port 0", "port 2", "port 3":
+    for what in "packets", "port 2":
         assert f"lack {what}" in hutch.warnings
     assert "Less than half" in await hutch.alarms()
 
@@ -265,16 +264,24 @@ async def test_a_bad_message_raises_an_alarm_and_the_stream_goes_on(hutch, messa
     assert cause in await hutch.alarms()
 
 
-def test_a_port_that_is_far_ahead_fills_only_its_own_room():
-    joiner = Joiner(4, DETECTOR.shape, 3 << 21)
+@in_hutch
+async def test_a_full_buffer_costs_whole_frames_which_are_listed_as_missing(hutch):
+    await hutch.acquire(5)
+    await asyncio.sleep(1)
+    hutch.world.pause("gateway")
+    await hutch.acquire(BUFFER_FRAMES + 30, first=6, late={1: 0.1})
+    hutch.world.resume("gateway")
+    assert await hutch.counts_when_final() == [[5, 5], [BUFFER_FRAMES, BUFFER_FRAMES + 30]]
+    assert not hutch.masked
+    assert "buffer was full" in hutch.warnings
 
-    def give(port, number):
-        return joiner.open(port, parse_header(DETECTOR.header(port, number, 0, 0), 4, DETECTOR.shape), 0.0)
 
-    assert all(give(0, number) for number in (101, 102, 103))
-    with pytest.raises(Full):
-        give(0, 104)
-    assert give(1, 1)
+@in_hutch
+async def test_two_modules_that_claim_one_place_are_both_masked(hutch):
+    await hutch.acquire(3, how=lambda _, port: {} if port else {"row": 1})
+    assert await hutch.counts_when_final() == [[3, 3]]
+    assert hutch.masked == dict.fromkeys(range(3), whole(0, 1))
+    assert "Two ports" in await hutch.alarms()
 
 
 def test_a_cluster_file_that_does_not_suit_a_jungfrau_is_refused_at_once(tmp_path):

@@ -38,7 +38,12 @@ def gateway(
         ),
     ] = None,
     channel: Annotated[str | None, typer.Option(help="Such as threshold_1. By default, the first.")] = None,
-    buffer_gib: Annotated[float, typer.Option(min=0.01, help="The most unsaved frames that it holds.")] = 4.0,
+    buffer_gib: Annotated[
+        float | None,
+        typer.Option(
+            min=0.01, help="The most unsaved frames that it holds. By default 4, or a JUNGFRAU's second."
+        ),
+    ] = None,
     cores: Annotated[
         int | None, typer.Option(min=1, help="How many it keeps busy at most. By default, all.")
     ] = None,
@@ -70,16 +75,14 @@ def gateway(
             raise InputError(
                 "--simplon, --channel, --standby and --first-lane are for DECTRIS detectors. Leave them out."
             )
-        launch.run_gateway(
-            cluster, launch.addresses_of(detector, jungfrau), receivers, int(buffer_gib * 2**30), cores
-        )
+        launch.run_gateway(cluster, launch.addresses_of(detector, jungfrau), receivers, buffer_gib, cores)
         return
     if standby and standby >= len(counters):
         raise InputError(f"{cluster_file} lists {len(counters) - 1} standby_counters under [instrument].")
     here = (place for place, address in enumerate(counters) if is_here(split_address(address)[0]))
     place = standby or (None if first_lane else next(here, 0))
     first_lane = first_lane or (place or 0) * receivers
-    shares = Shares(int(buffer_gib * 2**30) // receivers, channel, -(-cores // receivers))
+    shares = Shares(int((buffer_gib or 4) * 2**30) // receivers, channel, -(-cores // receivers))
     simplon = simplon or detector.removeprefix("tcp://").rsplit(":", 1)[0]
     simplon = simplon.removeprefix("http://").rstrip("/")
     setup = Setup(detector, simplon, str(cluster_file.resolve()), f"gateway{first_lane}", shares)

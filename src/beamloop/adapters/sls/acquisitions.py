@@ -5,7 +5,7 @@ after the frame before it. Images are numbered from the first frame that any por
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import lru_cache, partial
 from random import Random
 from typing import Any
@@ -18,18 +18,22 @@ from beamloop.adapters.files.sls_raw import LEAST_SHARE, MISSING, ROWS_A_PACKET,
 from beamloop.adapters.sls.joiner import Frame, Position
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
+from beamloop.science.reduction.photons import Array
 
 _SAME_START_S = 1.0
 _TICK_DRIFT = 2e-4  # The most that timestamps are taken to differ in pace from the gateway's clock.
 
 _MASKED = "detector: some frames lack {}. Those pixels are masked, so weak hits may count as blanks. {}"
 _LOST_PACKETS = _MASKED.format("packets", "Check the network, and slsReceiver's socket buffers.")
-_NO_PORT = _MASKED.format("port {}", "It is late or silent, or loses packets while rx_padding is 0.")
+_NO_PORT = _MASKED.format(
+    "port {}, and perhaps others", "It is late or silent, or loses packets while rx_padding is 0."
+)
 _MISNUMBERED = _MASKED.format("port {}", "It numbers its frames differently: set nextframenumber.")
 _SKIPPED = (
     "detector: some frames never reach the gateway. Either it is too slow for the stream, or slsReceiver leaves "
     "them out: set rx_zmqfreq 1 and rx_discardpolicy nodiscard."
 )
+_NO_ROOM = "The gateway's buffer was full: they came faster than frames could be reduced and saved."
 _TOO_LITTLE = "Less than half of a frame arrived. Check each module's link and slsReceiver."
 
 
@@ -51,9 +55,7 @@ class Acquisitions:
         self._check = lru_cache(256)(lambda settings: partial(_misfit, settings, calibration))
         self._last: Position | None = None
         self._ended = True
-        self._prompt_origin = (
-            -math.inf
-        )  # When an image of timestamp 0 would have come, had it lain in no queue.
+        self._prompt_origin = -math.inf  # When timestamp 0 would have come, had it lain in no queue.
         self._began: dict[int, tuple[int, int]] = {}  # By place: the number and timestamp of its first frame.
         self._misnumbered: set[int] = set()
 
@@ -62,7 +64,7 @@ class Acquisitions:
         self._began |= {
             n: (it.frame_number, it.timestamp) for n, it in frame.parts.items() if not it.frame_index
         }
-        if frame.stray or not frame.parts:
+        if frame.stray:
             yield InputError(f"Frames were lost. {_TOO_LITTLE}")
             return
         (falls, number), last = frame.position, self._last
@@ -81,16 +83,12 @@ class Acquisitions:
         self._prompt_origin = origin if frame.prompt else self._prompt_origin
         if len(firsts) > 1:
             self._find_misnumbered(frame)
-        share = self._mask(frame, warnings)
-        pixels = frame.pixels.reshape(-1, frame.pixels.shape[2])
-        check: Callable[[Any], str] = self._check(
-            frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values())
-        )
+        check = self._check(frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values()))
         yield Image(
             End(self.latest.serial, self.latest.name).key,
             number - self.latest.first_number,
             time_s,
-            pixels if share >= LEAST_SHARE else InputError(_TOO_LITTLE),
+            self._masked(frame, warnings),
             queued_s=max(now - self._prompt_origin - time_s, 0.0),
             warnings=tuple(warnings),
             misfit=check,
@@ -117,19 +115,23 @@ class Acquisitions:
         }
         self._misnumbered |= misnumbered(began)
 
-    def _mask(self, frame: Frame, warnings: list[str]) -> float:
-        """Returns the share of its pixels that are left."""
-        n_ports, rows, _ = frame.pixels.shape
+    def _masked(self, frame: Frame, warnings: list[str]) -> Array | InputError:
+        """Its pixels, or why it is lost. It adds to `warnings`."""
+        if not frame.pixels.size:
+            warnings.append(f"detector: some frames are dropped. {_NO_ROOM}")
+            return InputError(_NO_ROOM)
+        n_ports, rows, columns = frame.pixels.shape
         n_rows = 0
         for place in range(n_ports):
-            if (part := frame.parts.get(place)) is None or place in self._misnumbered:
+            if place not in frame.filled or place in self._misnumbered:
                 frame.pixels[place] = MISSING
-                warnings.append((_MISNUMBERED if part else _NO_PORT).format(place))
+                warnings.append((_MISNUMBERED if place in self._misnumbered else _NO_PORT).format(place))
                 continue
-            n_rows += part.packet_number * ROWS_A_PACKET
-            if part.packet_number * ROWS_A_PACKET < rows:
+            n_rows += (caught := frame.parts[place].packet_number * ROWS_A_PACKET)
+            if caught < rows:
                 warnings.append(_LOST_PACKETS)
-        return float(n_rows / (n_ports * rows))
+        enough = n_rows >= LEAST_SHARE * n_ports * rows
+        return frame.pixels.reshape(-1, columns) if enough else InputError(_TOO_LITTLE)
 
 
 def _misfit(settings: frozenset[int], stand_in: Calibration, reducer: Any) -> str:

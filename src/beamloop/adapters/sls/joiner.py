@@ -3,6 +3,9 @@
 Frames come out in order, each at most once. One comes out when every port has given its part or gone past it, or after
 `PATIENCE_S`. A port that took longer is not waited for until it is in time again.
 
+A frame for which there is no room is dropped whole. If the ports were left unread instead, slsReceiver would drop other
+frames for each of them, and few would be whole.
+
 Users may set the frame number back. So each port counts how often its numbers have fallen, and parts are joined only if
 that count agrees too. A port that misses a whole such round is left out until all are silent for `_AFRESH_S`.
 """
@@ -18,9 +21,10 @@ from beamloop.adapters.sls.header import Part
 from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
 
-PATIENCE_S = 0.4  # At 2 kHz, slsReceiver's queue of 1,000 messages lasts a little longer.
+PATIENCE_S = 0.4  # The counter takes receivers that are silent for 0.5 s to be held up.
 _QUIET_S = 0.3  # After so long without a part, none is queued anywhere.
 _AFRESH_S = 10.0
+_MOST_DROPPED = 1000  # So many wait to be counted. Later frames of an acquisition imply the earlier ones.
 _LONGEST_TICK_S = 0.05  # The rest of a longer one is the gateway's own delay, which no port is blamed for.
 
 Position = tuple[int, int]
@@ -29,19 +33,18 @@ Position = tuple[int, int]
 
 @dataclass(eq=False)
 class Frame:
-    """The rows of a place that is not in `parts` hold rubbish."""
+    """The rows of a place that is not in `filled` hold rubbish."""
 
     position: Position
     first_number: int  # Of its acquisition, by the part that came first.
-    pixels: Array  # (ports, rows, columns).
+    pixels: Array  # (ports, rows, columns). Empty if there was no room.
     opened_at: float  # By the joiner's own clock.
     arrived_at: float
     prompt: bool  # Its first part lay in no queue.
     parts: dict[int, Part] = field(default_factory=dict)  # By place.
     filling: set[int] = field(default_factory=set)
-    stray: bool = (
-        False  # Most ports have not come so far, so its number says nothing of the detector's count.
-    )
+    filled: set[int] = field(default_factory=set)
+    stray: bool = False  # Most ports have not come so far, so its number is not to be counted.
 
 
 @dataclass
@@ -55,10 +58,6 @@ class _Port:
         return self.at >= ((frame.position[0], frame.first_number) if self.ended else frame.position)
 
 
-class Full(Exception):
-    """Too many frames are waiting to be taken. Give the same part again later."""
-
-
 class Joiner:
     """It is not safe for threads, except that the pixels of a part may be written between `open` and `close`."""
 
@@ -67,6 +66,8 @@ class Joiner:
         self._most_frames = max(most_bytes // (2 * math.prod(shape)), 2)
         self._ports = [_Port() for _ in range(n_ports)]
         self._waiting: dict[Position, Frame] = {}
+        self._held: set[Position] = set()  # The waiting frames that have room for pixels.
+        self._dropped = deque[Position]()  # The latest that had none.
         self._front: Position = (0, -1)  # Of the latest frame that came out.
         self._recent = deque[tuple[Position, float]]()  # Those that came out, but could still be waiting.
         self._clock = 0.0  # It runs only while frames are asked for.
@@ -90,45 +91,40 @@ class Joiner:
         self._ports[port].ended = True
 
     def open(self, port: int, part: Part, now: float) -> Frame | None:
-        """The frame into which to write this part before `close`, or None if it is of no use.
+        """The frame into which to write this part before `close`, or None if its pixels are of no use.
 
-        Raises `Full`, or `InputError` if another port has claimed its place.
+        Raises `InputError` if another port has claimed its place.
         """
         if (position := self._advance(source := self._ports[port], part)) is None:
             return None
         if position > self._front or (self._recent and position >= self._recent[0][0]):
             source.lagging = False
         if position <= self._front or not part.packet_number:
-            source.at = position
             return None
         prompt, self._filled_at = self._clock > self._filled_at + _QUIET_S, self._clock
         if (frame := self._waiting.get(position)) is None:
-            # Only earlier frames count, so that a port which is far ahead cannot shut out the others.
-            most = self._most_frames
-            if len(self._waiting) >= most and sum(it < position for it in self._waiting) >= most:
-                source.at = position[0], position[1] - 1
-                raise Full
-            pixels = np.empty(self._shape, np.uint16)
-            frame = self._waiting[position] = Frame(
-                position, part.first_number, pixels, self._clock, now, prompt
-            )
-        source.at, place = position, part.place
-        if place in frame.parts or place in frame.filling:
+            frame = Frame(position, part.first_number, self._room_for(position), self._clock, now, prompt)
+            self._waiting[position] = frame
+        if frame.parts.setdefault(part.place, part) is not part:
+            frame.filling.discard(part.place)
+            frame.filled.discard(part.place)
             raise InputError(
-                f"Two ports send row {part.row} and column {part.column}. Check the gateway's addresses, and leave "
-                "each module's `row` and `column` as the client sets them."
+                f"Two ports send row {part.row} and column {part.column}, so both are masked. Check the gateway's "
+                "addresses, and leave each module's `row` and `column` as the client sets them."
             )
-        frame.filling.add(place)
+        if not frame.pixels.size:
+            return None
+        frame.filling.add(part.place)
         return frame
 
     def close(self, frame: Frame, part: Part, *, written: bool) -> None:
         """The stream does not say which packets were lost. So a part counts only if padding shows each of them."""
-        frame.filling.remove(place := part.place)
-        n_packets = self._shape[1] // ROWS_A_PACKET
+        place, n_packets = part.place, self._shape[1] // ROWS_A_PACKET
         if written and (n_lost := n_packets - part.packet_number):
             written = (frame.pixels[place].reshape(n_packets, -1).min(axis=1) == MISSING).sum() == n_lost
-        if written:
-            frame.parts[place] = part
+        if written and place in frame.filling:
+            frame.filled.add(place)
+        frame.filling.discard(place)
 
     def take(self, now: float, most: float, *, wait: bool = True) -> list[Frame]:
         """The next frames that need no more waiting for."""
@@ -151,6 +147,7 @@ class Joiner:
             ):
                 break
             taken.append(self._waiting.pop(position))
+            self._held.discard(position)
             if not frame.stray:
                 self._front = position
                 self._recent.append((position, frame.opened_at))
@@ -169,4 +166,15 @@ class Joiner:
         ):
             return None
         port.heard_at, port.ended = self._clock, False
-        return port.at[0] + fell, part.frame_number
+        port.at = port.at[0] + fell, part.frame_number
+        return port.at
+
+    def _room_for(self, position: Position) -> Array:
+        """Only earlier frames count against it, so that a port which is far ahead cannot shut out the others."""
+        if len(self._held) < self._most_frames or sum(it < position for it in self._held) < self._most_frames:
+            self._held.add(position)
+            return np.empty(self._shape, np.uint16)
+        self._dropped.append(position)
+        if len(self._dropped) > _MOST_DROPPED and (oldest := self._dropped.popleft()) not in self._held:
+            self._waiting.pop(oldest, None)
+        return np.empty((0, *self._shape[1:]), np.uint16)

@@ -1,5 +1,7 @@
 """Starts a JUNGFRAU's gateway. It is one process, since every subscriber would get every frame."""
 
+import os
+
 from beamloop.adapters.dectris import gateway
 from beamloop.adapters.files.sls_raw import PORT_SHAPES
 from beamloop.adapters.sls.stream import Streams
@@ -33,10 +35,13 @@ def addresses_of(hosts: str, n_ports: int) -> list[str]:
 
 
 def run_gateway(
-    cluster: Cluster, addresses: list[str], n_receivers: int, buffer_bytes: int, cores: int
+    cluster: Cluster, addresses: list[str], n_receivers: int, buffer_gib: float | None, cores: int
 ) -> None:
     """Runs until it is signalled. Raises `InputError` at once if the cluster file does not suit a JUNGFRAU."""
     calibration, host = _checked(cluster, len(addresses)), host_in(cluster, "gateway0")
+    a_second = 2 * calibration.pedestal[0].size * cluster.detector.rate_hz
+    memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+    buffer_bytes = int(buffer_gib * 2**30 if buffer_gib else max(min(a_second, memory / 4), 4 << 30))
 
     async def program() -> None:
         streams = Streams(host, len(addresses), calibration, buffer_bytes // 2, n_receivers)

@@ -1,14 +1,9 @@
-"""The ZeroMQ side: a thread for each port copies its parts into frames, and the gateway's receivers take those in turn.
-
-slsReceiver never waits, and sends nothing again. While the joiner is full the threads read nothing, and once 1,000 more
-messages are queued for a port, slsReceiver drops the rest.
-"""
+"""The ZeroMQ side: a thread for each port copies its parts into frames, which the receivers take in turn."""
 
 import asyncio
 import logging
 import math
 import threading
-import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
@@ -19,7 +14,7 @@ import zmq
 from beamloop.adapters.dectris.messages import Parsed
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
 from beamloop.adapters.sls.header import parse_header
-from beamloop.adapters.sls.joiner import Full, Joiner
+from beamloop.adapters.sls.joiner import Joiner
 from beamloop.errors import InputError
 from beamloop.net.host import Host
 from beamloop.science.calibration import Calibration
@@ -29,7 +24,6 @@ log = logging.getLogger(__name__)
 _ACQUISITION_FILE = "acquisition-1.msgpack"  # The number is the format's version.
 _QUEUED_MESSAGES = 8
 _WAIT_MS = 50
-_ROOM_WAIT_S = 0.005
 _GATHER_S, _BATCH_FRAMES = 0.008, 16  # Each batch has a cost, whatever it holds.
 _ROUND_S = 0.1  # Every receiver gets a turn within this, or the counter would take it to be held up.
 
@@ -89,7 +83,7 @@ class Streams:
             return batch
 
     def receive(self, port: int, socket: "zmq.Socket[bytes]") -> None:
-        """Take in one message. It blocks until there is one, and room for it. Raises `zmq.Again`."""
+        """Take in one message. Raises `zmq.Again` if there is none."""
         try:
             self._receive(port, socket)
         except InputError as error:
@@ -131,14 +125,8 @@ class Streams:
             with self._lock:
                 self._joiner.end(port)
             return
-        frame = None
-        while not self._hung_up:
-            try:
-                with self._lock:
-                    frame = self._joiner.open(port, part, self._host.now())
-                break
-            except Full:
-                time.sleep(_ROOM_WAIT_S)
+        with self._lock:
+            frame = self._joiner.open(port, part, self._host.now())
         if frame:
             pixels = frame.pixels[part.place]
             size = socket.recv_into(pixels) if socket.get(zmq.RCVMORE) else 0
