@@ -252,7 +252,6 @@ async def test_frames_that_the_calibration_does_not_fit_are_refused_with_the_cau
         ([DETECTOR.header(0, 1, 0, 0, detType=1), b""], "not a JUNGFRAU"),
         ([DETECTOR.header(0, 1, 0, 0, detshape=[2, 4]), b""], "has 8 ports"),
         ([DETECTOR.header(0, 1, 0, 0, row=2), b""], "has row 2"),
-        ([DETECTOR.header(0, 1, 0, 0), bytes(10)], "sent 10 bytes"),
     ],
 )
 @in_hutch
@@ -274,6 +273,24 @@ async def test_a_full_buffer_costs_whole_frames_which_are_listed_as_missing(hutc
     assert await hutch.counts_when_final() == [[5, 5], [BUFFER_FRAMES, BUFFER_FRAMES + 30]]
     assert not hutch.masked
     assert "buffer was full" in hutch.warnings
+
+
+@in_hutch
+async def test_a_part_of_the_wrong_size_is_masked(hutch):
+    await hutch.acquire(3, how=lambda *place: {"pixels": np.ones(4096, np.uint16)} if place == (1, 2) else {})
+    assert await hutch.counts_when_final() == [[3, 3]]
+    assert hutch.masked == {1: whole(2)}
+    assert "sent 8192 bytes" in await hutch.alarms()
+
+
+@in_hutch
+async def test_a_port_that_falls_behind_but_keeps_sending_is_waited_for(hutch):
+    acquiring = asyncio.create_task(hutch.acquire(40, late=(late := {1: 0.0})))
+    while not acquiring.done():
+        await asyncio.sleep(0.01)
+        late[1] += 0.03
+    assert await hutch.counts_when_final() == [[40, 40]]
+    assert not hutch.masked
 
 
 @in_hutch

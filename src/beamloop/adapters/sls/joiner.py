@@ -1,7 +1,7 @@
 """Joins the ports' parts into frames by frame number. No I/O: parts and the time go in.
 
-Frames come out in order, each at most once. One comes out when every port has given its part or gone past it, or after
-`PATIENCE_S`. A port that took longer is not waited for until it is in time again.
+Frames come out in order, each at most once. One comes out when every port has given its part, has gone past it, or has
+been silent for `PATIENCE_S`. A port that was given up is not waited for until it is in time again.
 
 A frame for which there is no room is dropped whole. If the ports were left unread instead, slsReceiver would drop other
 frames for each of them, and few would be whole.
@@ -22,6 +22,7 @@ from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
 
 PATIENCE_S = 0.4  # The counter takes receivers that are silent for 0.5 s to be held up.
+_LONGEST_WAIT_S = 2.0  # For a port that keeps sending. On a busy machine, ports drift apart.
 _QUIET_S = 0.3  # After so long without a part, none is queued anywhere.
 _AFRESH_S = 10.0
 _MOST_DROPPED = 1000  # So many wait to be counted. Later frames of an acquisition imply the earlier ones.
@@ -83,7 +84,7 @@ class Joiner:
         ports, since = self._ports, self._clock - PATIENCE_S
         return (
             self.is_empty
-            and any(it.ended for it in ports)
+            and any(it.ended and it.at >= self._front for it in ports)
             and all(it.ended or it.heard_at < since for it in ports)
         )
 
@@ -139,12 +140,9 @@ class Joiner:
             frame = self._waiting[position]
             behind = [it for it in self._ports if not it.has_passed(frame)]
             frame.stray = 2 * len(behind) > len(self._ports)
-            awaited = frame.stray or not all(it.lagging for it in behind)
-            if (
-                len(taken) >= most
-                or frame.filling
-                or (wait and awaited and self._clock < frame.opened_at + PATIENCE_S)
-            ):
+            awaited = [max(it.heard_at, frame.opened_at) for it in behind if frame.stray or not it.lagging]
+            due_at = min(max(awaited, default=-math.inf) + PATIENCE_S, frame.opened_at + _LONGEST_WAIT_S)
+            if len(taken) >= most or frame.filling or (wait and self._clock < due_at):
                 break
             taken.append(self._waiting.pop(position))
             self._held.discard(position)
