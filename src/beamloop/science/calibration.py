@@ -4,7 +4,7 @@ import io
 import zipfile
 from functools import cached_property
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import numpy as np
 import numpy.typing as npt
@@ -60,6 +60,7 @@ class Calibration:
             self.write(file)
 
     def write(self, file: BinaryIO) -> None:
+        cell: dict[str, Any] = {} if self.storage_cell is None else {"storage_cell": self.storage_cell}
         np.savez(
             file,
             version=VERSION,
@@ -67,7 +68,7 @@ class Calibration:
             gain=self.gain,
             photon_energy_ev=self.photon_energy_ev,
             per_photon=self.per_photon,
-            storage_cell=-1 if self.storage_cell is None else self.storage_cell,
+            **cell,
         )
 
 
@@ -102,8 +103,8 @@ def read_calibration(path: str | Path, content: bytes | None = None) -> Calibrat
             if version == VERSION:
                 pedestal, gain, photon_ev = file["pedestal"], file["gain"], file["photon_energy_ev"].item()
                 if pedestal.ndim == 3 and len(pedestal) == 3:
-                    cell = int(file["storage_cell"].item()) if "storage_cell" in file else -1
-                    return Jungfrau(pedestal, gain, photon_ev, cell if cell >= 0 else None)
+                    cell = int(file["storage_cell"].item()) if "storage_cell" in file else None
+                    return Jungfrau(pedestal, gain, photon_ev, cell)
                 return Calibration(pedestal, gain, photon_ev, bool(file.get("per_photon", False)))
     except (OSError, ValueError, KeyError, zipfile.BadZipFile) as error:
         raise InputError(
