@@ -22,11 +22,12 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import InputError
-from beamloop.model.records import Kind
+from beamloop.model.records import FRAME_INFO, Kind, reduction_version
 from beamloop.net.access import folder_of
 from beamloop.science.calibration import Jungfrau, read_calibration
 from beamloop.science.geometry import tiled_geometry
 from beamloop.science.pixels import MASKED, decompress
+from beamloop.science.reducer import Reducer
 from beamloop.storage.offline import read_folder
 from tests.adapters.sls import Detector
 from tests.adapters.test_dectris_system import CELL, PHOTON_EV
@@ -96,6 +97,26 @@ def test_files_that_would_give_wrong_photons_are_refused(tmp_path, crystals, cha
         prepare(Request([master], None, tmp_path / "a.geom", calibration=tmp_path / "a.npz"), tmp_path)
 
 
+def test_files_of_a_module_that_missed_a_trigger_are_refused(tmp_path):
+    master = DETECTOR.write(tmp_path, "run", np.ones((5, *DETECTOR.shape), np.uint16))
+    with (tmp_path / "run_d2_f1_0.raw").open("r+b") as file:
+        file.seek(24)
+        file.write((50_007).to_bytes(8, "little"))
+    with pytest.raises(InputError, match=r"Port 2 .* numbers its frames differently"):
+        open_frames(master, None)
+
+
+def test_a_frame_that_lacks_packets_has_another_reduction_unless_the_mask_hides_them(crystals):
+    frames = [np.where(rows_lost(index), np.uint16(0xFFFF), it) for index, it in enumerate(crystals[1])]
+    for hidden, as_whole in (0, [True, False, False, True]), (2, [True, False, True, True]):
+        mask = np.broadcast_to(rows_lost(hidden), DETECTOR.shape)
+        reducer = Reducer(GEOMETRY, Jungfrau(PEDESTAL, GAIN, PHOTON_EV), mask)
+        for given in frames, np.array(frames):
+            rows = reducer.reduce(0, given, np.zeros(4, FRAME_INFO)).rows
+            assert (rows["reduction"] == reduction_version(reducer.digest)).tolist() == as_whole
+            assert rows["pixel_bytes"].all()
+
+
 def test_raw_files_need_a_calibration(tmp_path, crystals):
     master = DETECTOR.write(tmp_path, "run", crystals[1][:1])
     with pytest.raises(InputError, match="need a calibration"):
@@ -125,7 +146,9 @@ def test_a_replay_indexes_raw_files(tmp_path, crystals):
     output = subprocess.check_output(
         [sys.executable, "-m", "beamloop", "replay", master, *options], cwd=tmp_path
     )
-    assert json.loads(output.splitlines()[-1])["remote"]["indexed"] == 4
+    result = json.loads(output.splitlines()[-1])
+    assert result["remote"]["indexed"] == 4
+    assert "reduction: 2 frames" in " ".join(result["warnings"])
 
 
 @pytest.mark.system

@@ -6,6 +6,7 @@ Every word of a part names its shot and port, so that a frame shows what it was 
 import asyncio
 from collections import deque
 from functools import wraps
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from beamloop.adapters.dectris import gateway
 from beamloop.adapters.sls import launch
 from beamloop.adapters.sls.stream import Streams
+from beamloop.edge.lane import Lane
 from beamloop.errors import InputError
 from beamloop.science.calibration import Jungfrau
 from beamloop.sim.seeded.standins import OnePixelReducer
@@ -47,6 +49,7 @@ class Hutch(Beamline):
     def __init__(self):
         super().__init__(stream_delay_s=0.05)
         self.shots, self.stored, self.masked = 0, {}, {}
+        self.lane_reducer = SimpleNamespace(calibration=CALIBRATION)
 
     def start_gateway(self, name, first_lane, place=None):
         def program(host):
@@ -111,8 +114,11 @@ def in_hutch(story):
 
 
 @pytest.fixture
-def hutch():
-    return Hutch()
+def hutch(monkeypatch):
+    hutch = Hutch()
+    # Lanes in virtual time build no reducer.
+    monkeypatch.setattr(Lane, "reducer", property(lambda _: hutch.lane_reducer))
+    return hutch
 
 
 @pytest.mark.parametrize("firsts", [(7001, 7021, 7050), (1, 1, 1)])
@@ -161,6 +167,54 @@ async def test_a_module_that_numbers_its_frames_differently_is_masked(hutch, off
     await hutch.counts_when_final()
     assert hutch.masked == dict.fromkeys(range(60), whole(0))
     assert "lack port 0" in hutch.warnings
+
+
+@pytest.mark.parametrize("offset", [-1, 1, 7])
+@in_hutch
+async def test_offset_numbers_are_found_though_each_module_has_its_own_clock(hutch, offset):
+    for first in 10, 70:
+        await hutch.acquire(
+            60,
+            how=lambda index, port, first=first: {
+                "number": first + index + offset * (port == 0),
+                "time_s": index / RATE_HZ + 0.003 * port,
+            },
+        )
+        await asyncio.sleep(1)
+    await hutch.counts_when_final()
+    assert hutch.masked == dict.fromkeys(range(120), whole(0))
+    assert len(hutch.runs) == 2
+
+
+@in_hutch
+async def test_offset_numbers_are_found_by_a_gateway_that_missed_the_start(hutch):
+    await hutch.acquire(40, how=lambda index, port: {"number": index + (port == 1)} if index > 9 else None)
+    await hutch.counts_when_final()
+    assert hutch.masked == dict.fromkeys(range(10, 40), whole(1))
+
+
+@in_hutch
+async def test_a_module_is_masked_from_when_it_misses_a_trigger_but_not_for_a_drifting_clock(hutch):
+    def how(index, port):
+        own = index - (port == 0 and index > 300)
+        time_s = index / RATE_HZ * (1 + 5e-5 * port) + 0.003 * port
+        return None if (index, port) == (300, 0) else {"number": 1 + own, "index": own, "time_s": time_s}
+
+    await hutch.acquire(320, how=how)
+    assert await hutch.counts_when_final() == [[320, 320]]
+    assert hutch.masked == dict.fromkeys(range(300, 320), whole(0))
+
+
+@pytest.mark.parametrize(("cell", "n_stored"), [(3, 20), (15, 0)])
+@in_hutch
+async def test_frames_wait_until_the_calibration_in_force_is_known(hutch, cell, n_stored):
+    hutch.lane_reducer = None
+    await hutch.acquire(20, how=lambda *_: {"detSpec3": cell << 8})
+    await asyncio.sleep(1)
+    hutch.lane_reducer = SimpleNamespace(
+        calibration=Jungfrau(CALIBRATION.pedestal, CALIBRATION.gain, 12400, 3)
+    )
+    assert await hutch.counts_when_final() == [[n_stored, 20]]
 
 
 @in_hutch

@@ -34,6 +34,7 @@ from beamloop.model.records import (
     set_sent_tags,
 )
 from beamloop.net.wire import Buffer, as_bytes, checksum_of
+from beamloop.science.lost_packets import INCOMPLETE
 
 Pixels: TypeAlias = npt.NDArray[Any] | Sequence[npt.NDArray[Any]] | Sequence[CompressedFrame]
 """Frames as one (n, rows, columns) array, as n arrays of (rows, columns), or as n compressed frames."""
@@ -137,7 +138,8 @@ def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
     pixel_bytes = 0 if block.rows_only else sum(rows["pixel_bytes"].tolist())
     if len(data) != (expected := pixels_start + pixel_bytes):
         raise InputError(f"The rows of {block.count} frames describe {expected} bytes, but {len(data)} came.")
-    if not block.finished and set(rows["reduction"].tolist()) != {reduction_version(block.digest)}:
+    versions = set((rows["reduction"] | INCOMPLETE).tolist())
+    if not block.finished and versions != {reduction_version(block.digest) | INCOMPLETE}:
         raise InputError("These rows were not made by the reducer that their block names.")
     _check_numbers(rows)
     details = np.frombuffer(data[peaks_start:pixels_start], PEAK)

@@ -25,6 +25,7 @@ from beamloop.science.formats.planes import Planes
 from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.geometry.panel import MaskSource
+from beamloop.science.lost_packets import INCOMPLETE, incomplete, needed_packets
 from beamloop.science.pixels import Compressor
 from beamloop.science.reduction.frame_sample import GOLDEN, is_sampled, sample_limit
 from beamloop.science.reduction.history import Artefacts
@@ -72,6 +73,8 @@ class Reducer:
         wide = wide_pixels(geometry) & ~bad
         searched = Converter(geometry, calibration, bad | wide, saturation) if wide.any() else self._converter
         self._finder = PeakFinder(geometry, searched, self.thresholds.false_peaks)
+        is_raw = calibration is not None and calibration.stages == 3
+        self._packets = needed_packets(self._converter.usable & is_raw)
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
@@ -159,6 +162,10 @@ class Reducer:
             stored_ev = np.where(np.isnan(stored_ev) & (knob_ev > 0), -knob_ev, stored_ev)
             rows["photon_ev"] = abs(stored_ev)
         rows["reduction"] = reduction_version(self.digest)
+        if len(self._packets):
+            rows["reduction"][incomplete(np.asarray(images) if in_planes else images, self._packets)] ^= (
+                INCOMPLETE
+            )
         dtype = (images[0] if separate else images).dtype
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         found, drifts = self._finder.find(raw, dtype, rows)

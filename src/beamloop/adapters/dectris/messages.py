@@ -96,7 +96,7 @@ class Image(NamedTuple):
     series_date_s: float | None = None  # By the detector's own clock.
     queued_s: float = math.inf  # The longest that it can have lain in queues, if its source can tell.
     warnings: tuple[str, ...] = ()  # For the results. Each is "detector: a sentence".
-    # Given the lane's reducer, if it has one: why that would count wrong photons in this image, or "".
+    # Given the lane's reducer, which the image waits for: why that would count wrong photons in this image, or "".
     misfit: Callable[[Any], str] | None = None
 
 

@@ -189,8 +189,11 @@ class Receiver:
             if it.book != known.book:
                 self._held.append(_Held(replace(it.sighting, retold=True), it.images))
             elif it.series_id in known.ready:
+                if self._lane.reducer is None and any(image.misfit for image in it.images):
+                    self._held.append(it)  # The cluster file's calibration may have been steered away.
+                    continue
                 run, saturation = known.ready[it.series_id]
-                for block in _blocks(it.images):
+                for block in _blocks(self._fitting(it.images)):
                     self._offer(run, _Offered(it.series_id, block[0].number, block, saturation))
             elif it.series_id in known.waiting:
                 self._held.append(it)
@@ -210,12 +213,25 @@ class Receiver:
                 it = error
             if isinstance(it, InputError):
                 self._complain(str(it))
-            elif isinstance(it, Image) and it.misfit and (cause := it.misfit(self._lane.reducer)):
+            elif isinstance(it, Image) and (cause := self._misfit(it)):
                 yield it._replace(
                     pixels=InputError(cause), warnings=(f"detector: frames are refused. {cause}",)
                 )
             else:
                 yield it
+
+    def _misfit(self, image: Image) -> str:
+        return image.misfit(reducer) if image.misfit and (reducer := self._lane.reducer) else ""
+
+    def _fitting(self, images: list[Image]) -> list[Image]:
+        """Those that the lane's reducer suits, which may have come or changed since they did. The rest are lost."""
+        fitting = []
+        for image in images:
+            if cause := self._misfit(image):
+                self._give_up([image], cause)
+            else:
+                fitting.append(image)
+        return fitting
 
     def _sighting(self, group: list[Start | Image | End]) -> Sighting:
         if isinstance(first := group[0], Start):

@@ -5,10 +5,9 @@ Ports are joined by frame number, and stacked along the rows. Pixels that were n
 
 import glob
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
-from statistics import mode
 from typing import Annotated, NamedTuple, NoReturn
 
 import msgspec
@@ -17,13 +16,13 @@ import numpy as np
 from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.adapters.files.headers import Header
 from beamloop.adapters.files.jungfrau import SETTING_BITS, high_gain_of, storage_cells_of
+from beamloop.adapters.files.sls_numbering import Numbering
 from beamloop.errors import InputError
+from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
 JUNGFRAU = 3  # As a header's detType.
 PORT_SHAPES = (512, 1024), (256, 1024)  # With one interface a module, and with two.
-ROWS_A_PACKET = 4
-MISSING = 0xFFFF
 LEAST_SHARE = (
     0.5  # A frame with fewer of its pixels is left out, since it would be a blank whatever was in it.
 )
@@ -35,7 +34,6 @@ _HEADER = np.dtype(
         "offsets": [0, 24, 34, 36, 40, 46, 48],
     }
 )
-_SAME_SHOT_TICKS = 2000  # Of 100 ns. Frames are at least twice as far apart.
 _NO_ROI = -1, 0xFFFFFFFF
 
 
@@ -70,21 +68,6 @@ class _Port(NamedTuple):
     places: Array  # Which of the paths, and the offset of the pixels in it.
 
 
-def misnumbered(began: Mapping[int, tuple[int, int]]) -> set[int]:
-    """The ports that give a shot another number than most do. `began` has the number and timestamp of each one's first.
-
-    A port that has only missed the start began later, too. Modules whose clocks differ show nothing.
-    """
-    firsts = [first for _, first in sorted(began.items())]
-    usual = mode(number for number, _ in firsts) if firsts else 0
-    stamps = [ticks for number, ticks in firsts if number == usual]
-    return {
-        port
-        for port, (number, ticks) in began.items()
-        if number != usual and any(abs(ticks - it) < _SAME_SHOT_TICKS for it in stamps)
-    }
-
-
 def open_sls_raw(path: Path, skip_absent: bool) -> FrameFile:
     """`path` is the master. With `skip_absent`, a port that has no files is masked. Raises `InputError`."""
     master = _read_master(path)
@@ -94,12 +77,6 @@ def open_sls_raw(path: Path, skip_absent: bool) -> FrameFile:
         raise InputError(
             f"{path} has no files of port {absent[0]} (_d{absent[0]}_) beside it. Copy them there, or give `replay` "
             "--skip-absent to mask that port."
-        )
-    began = {n: it.headers[["number", "ticks"]][0].item() for n, it in enumerate(ports) if len(it.headers)}
-    if apart := misnumbered(began):
-        raise InputError(
-            f"Port {min(apart)} of {path} numbers its frames differently from the others, so they cannot be joined. "
-            "Set nextframenumber before recording."
         )
     numbers = np.unique(np.concatenate([it.headers["number"] for it in ports]))
     records, n_caught = np.full((len(numbers), n_ports), -1), np.zeros((len(numbers), n_ports))
@@ -111,6 +88,7 @@ def open_sls_raw(path: Path, skip_absent: bool) -> FrameFile:
         records[frames, place], n_caught[frames, place] = fullest_last, caught[fullest_last]
         settings[frames, 0] = own = port.headers["settings"][fullest_last] & SETTING_BITS
         all_settings.update(own.tolist())
+    _require_same_shots(path, ports, records)
     share = n_caught.mean(axis=1) * ROWS_A_PACKET / shape[0]
     if not (kept := share >= LEAST_SHARE).any():
         raise InputError(
@@ -134,6 +112,20 @@ def open_sls_raw(path: Path, skip_absent: bool) -> FrameFile:
         storage_cells=storage_cells_of(np.array([*all_settings])[:, np.newaxis]),
         settings=frozenset(all_settings),
     )
+
+
+def _require_same_shots(path: Path, ports: list[_Port], records: Array) -> None:
+    numbering, ticks = Numbering(len(ports)), [it.headers["ticks"].tolist() for it in ports]
+    firsts = {n: int(it.headers["number"][0]) for n, it in enumerate(ports) if len(it.headers)}
+    for own in records.tolist():
+        if stamps := {port: ticks[port][record] for port, record in enumerate(own) if record >= 0}:
+            numbering.check({port: firsts[port] for port in stamps}, stamps)
+    if numbering.doubted:
+        raise InputError(
+            f"Port {min(numbering.doubted)} of {path} numbers its frames differently from the others, or missed the "
+            "start and has a clock of its own. Move its files away, and give `replay` --skip-absent. Before recording, "
+            "set nextframenumber and check the trigger cables."
+        )
 
 
 def _read_master(path: Path) -> _Master:

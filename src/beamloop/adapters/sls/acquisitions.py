@@ -14,21 +14,24 @@ import msgspec
 
 from beamloop.adapters.dectris.messages import End, Image, Parsed, Start
 from beamloop.adapters.files.jungfrau import SETTING_BITS, misfit
-from beamloop.adapters.files.sls_raw import LEAST_SHARE, MISSING, ROWS_A_PACKET, misnumbered
+from beamloop.adapters.files.sls_numbering import TICK_DRIFT, Numbering
+from beamloop.adapters.files.sls_raw import LEAST_SHARE
+from beamloop.adapters.sls.header import TICKS_HZ
 from beamloop.adapters.sls.joiner import Frame, Position
 from beamloop.errors import InputError
-from beamloop.science.calibration import Calibration
+from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
 _SAME_START_S = 1.0
-_TICK_DRIFT = 2e-4  # The most that timestamps are taken to differ in pace from the gateway's clock.
 
-_MASKED = "detector: some frames lack {}. Those pixels are masked, so weak hits may count as blanks. {}"
+_MASKED = "detector: some frames lack {}. They enter no verdict, unless the mask hides those pixels. {}"
 _LOST_PACKETS = _MASKED.format("packets", "Check the network, and slsReceiver's socket buffers.")
 _NO_PORT = _MASKED.format(
     "port {}, and perhaps others", "It is late or silent, or loses packets while rx_padding is 0."
 )
-_MISNUMBERED = _MASKED.format("port {}", "It numbers its frames differently: set nextframenumber.")
+_MISNUMBERED = _MASKED.format(
+    "port {}", "Its numbers may mean other shots. Check nextframenumber and its trigger."
+)
 _SKIPPED = (
     "detector: some frames never reach the gateway. Either it is too slow for the stream, or slsReceiver leaves "
     "them out: set rx_zmqfreq 1 and rx_discardpolicy nodiscard."
@@ -47,42 +50,41 @@ class Acquisition(msgspec.Struct, frozen=True):
 
 
 class Acquisitions:
-    """`calibration` is the cluster file's. It stands in while a lane lacks the one in force."""
+    """The acquisitions of one detector. `earlier` is the latest that this gateway knew before it started."""
 
-    def __init__(self, random: Random, calibration: Calibration, earlier: Acquisition | None) -> None:
+    def __init__(self, random: Random, n_ports: int, earlier: Acquisition | None) -> None:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
         self._random = random
-        self._check = lru_cache(256)(lambda settings: partial(_misfit, settings, calibration))
+        self._check = lru_cache(256)(lambda settings: partial(_misfit, settings))
         self._last: Position | None = None
         self._ended = True
         self._prompt_origin = -math.inf  # When timestamp 0 would have come, had it lain in no queue.
-        self._began: dict[int, tuple[int, int]] = {}  # By place: the number and timestamp of its first frame.
-        self._misnumbered: set[int] = set()
+        self._n_ports, self._numbering = n_ports, Numbering(n_ports)
 
     def messages(self, frame: Frame, now: float, unix_s: float) -> Iterator[Parsed]:
         """The frame's image, after a `Start` if it begins an acquisition."""
-        self._began |= {
-            n: (it.frame_number, it.timestamp) for n, it in frame.parts.items() if not it.frame_index
-        }
         if frame.stray:
             yield InputError(f"Frames were lost. {_TOO_LITTLE}")
             return
         (falls, number), last = frame.position, self._last
-        firsts = {part.first_number for part in frame.parts.values()}
-        time_s = frame.parts[min(frame.parts)].time_s
+        by_place = {place: it.first_number for place, it in frame.parts.items()}
+        trusted = by_place.keys() - self._numbering.doubted or by_place.keys()
+        firsts = {by_place[place] for place in trusted}
+        if not (goes_on := last is not None and last >= (falls, min(firsts))):
+            self._numbering = Numbering(self._n_ports)
+        stamps = {place: it.timestamp for place, it in frame.parts.items()}
+        time_s = self._numbering.check(by_place, stamps) / TICKS_HZ
         origin, warnings = frame.arrived_at - time_s, list[str]()
-        if last and last >= (falls, min(firsts)):
+        if last and goes_on:
             warnings += [_SKIPPED] * (number > last[1] + 1)
         elif last or not self._resumes(firsts, origin + unix_s - now, time_s):
             yield from self.end()
             name = f"jungfrau-{self._random.getrandbits(62):x}"
             self.latest = Acquisition(name, self.latest.serial + 1, min(firsts), origin + unix_s - now)
-            self._prompt_origin, self._misnumbered = -math.inf, set()
+            self._prompt_origin = -math.inf
             yield Start(self.latest.serial, name)
         self._last, self._ended = frame.position, False
         self._prompt_origin = origin if frame.prompt else self._prompt_origin
-        if len(firsts) > 1:
-            self._find_misnumbered(frame)
         check = self._check(frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values()))
         yield Image(
             End(self.latest.serial, self.latest.name).key,
@@ -104,16 +106,8 @@ class Acquisitions:
         """Numbers alone do not show it, since each acquisition may begin with the same one."""
         apart_s = abs(began_at - self.latest.began_at)
         return self.latest.first_number in firsts and apart_s < min(
-            _SAME_START_S + _TICK_DRIFT * time_s, time_s
+            _SAME_START_S + TICK_DRIFT * time_s, time_s
         )
-
-    def _find_misnumbered(self, frame: Frame) -> None:
-        began = {
-            n: it
-            for n, it in self._began.items()
-            if n in frame.parts and it[0] == frame.parts[n].first_number
-        }
-        self._misnumbered |= misnumbered(began)
 
     def _masked(self, frame: Frame, warnings: list[str]) -> Array | InputError:
         """Its pixels, or why it is lost. It adds to `warnings`."""
@@ -123,9 +117,11 @@ class Acquisitions:
         n_ports, rows, columns = frame.pixels.shape
         n_rows = 0
         for place in range(n_ports):
-            if place not in frame.filled or place in self._misnumbered:
+            if place not in frame.filled or place in self._numbering.doubted:
                 frame.pixels[place] = MISSING
-                warnings.append((_MISNUMBERED if place in self._misnumbered else _NO_PORT).format(place))
+                warnings.append(
+                    (_MISNUMBERED if place in self._numbering.doubted else _NO_PORT).format(place)
+                )
                 continue
             n_rows += (caught := frame.parts[place].packet_number * ROWS_A_PACKET)
             if caught < rows:
@@ -134,6 +130,5 @@ class Acquisitions:
         return frame.pixels.reshape(-1, columns) if enough else InputError(_TOO_LITTLE)
 
 
-def _misfit(settings: frozenset[int], stand_in: Calibration, reducer: Any) -> str:
-    calibration = getattr(reducer, "calibration", stand_in)
-    return next(filter(None, (misfit(it, calibration) for it in settings)), "")
+def _misfit(settings: frozenset[int], reducer: Any) -> str:
+    return next(filter(None, (misfit(it, reducer.calibration) for it in settings)), "")

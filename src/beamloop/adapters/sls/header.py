@@ -4,10 +4,11 @@ from typing import Annotated
 
 import msgspec
 
-from beamloop.adapters.files.sls_raw import JUNGFRAU, PORT_SHAPES, ROWS_A_PACKET
+from beamloop.adapters.files.sls_raw import JUNGFRAU, PORT_SHAPES
 from beamloop.errors import InputError
+from beamloop.science.lost_packets import ROWS_A_PACKET
 
-_TICKS_HZ = 1e7
+TICKS_HZ = 1e7
 
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
 
@@ -37,11 +38,6 @@ class Part(msgspec.Struct, rename="camel", gc=False):
     def first_number(self) -> int:
         """Of the first frame of this acquisition that the port caught."""
         return self.frame_number - self.frame_index
-
-    @property
-    def time_s(self) -> float:
-        """From the start of the acquisition."""
-        return self.timestamp / _TICKS_HZ
 
 
 class _Any(msgspec.Struct):

@@ -16,9 +16,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from beamloop.adapters.files.sls_raw import MISSING, ROWS_A_PACKET
 from beamloop.adapters.sls.header import Part
 from beamloop.errors import InputError
+from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
 PATIENCE_S = 0.4  # The counter takes receivers that are silent for 0.5 s to be held up.
@@ -51,12 +51,14 @@ class Frame:
 @dataclass
 class _Port:
     at: Position = (0, -1)
+    first_number: int = -1  # Of its acquisition.
     heard_at: float = -math.inf
     ended: bool = False
     lagging: bool = False
 
     def has_passed(self, frame: Frame) -> bool:
-        return self.at >= ((frame.position[0], frame.first_number) if self.ended else frame.position)
+        ended = self.ended and self.first_number == frame.first_number
+        return self.at >= ((frame.position[0], frame.first_number) if ended else frame.position)
 
 
 class Joiner:
@@ -163,7 +165,7 @@ class Joiner:
             and part.packet_number * ROWS_A_PACKET < self._shape[1]
         ):
             return None
-        port.heard_at, port.ended = self._clock, False
+        port.heard_at, port.ended, port.first_number = self._clock, False, part.first_number
         port.at = port.at[0] + fell, part.frame_number
         return port.at
 

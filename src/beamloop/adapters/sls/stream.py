@@ -40,7 +40,7 @@ class Streams:
         _, rows, columns = calibration.pedestal.shape
         self._host, self._n_ports, self._shape = host, n_ports, (rows, columns)
         self._joiner = Joiner(n_ports, self._shape, buffer_bytes)
-        self._acquisitions = Acquisitions(host.random, calibration, earlier)
+        self._acquisitions = Acquisitions(host.random, n_ports, earlier)
         self._trouble: list[InputError] = []
         self._lock, self._turn = threading.Lock(), asyncio.Lock()
         self._gather_s, self._next_take_at = min(_GATHER_S, _ROUND_S / n_receivers), 0.0

@@ -143,7 +143,8 @@ def _on_counts(book: EpochEntries) -> Iterator[str]:
     if book.epoch.kind == "steady" and other > LEAST_OTHER_REDUCTION_SHARE * totals["included"]:
         yield (
             f"reduction: {other:,} frames were reduced with another mask, calibration or threshold than this "
-            "epoch's, and are left out of the verdicts. Check that every edge node has loaded the change."
+            "epoch's, or lack packets or modules, and are left out of the verdicts. Check that every edge node has "
+            "loaded the change. If a module is dead, add it to the mask."
         )
 
 

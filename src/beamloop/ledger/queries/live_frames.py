@@ -22,6 +22,7 @@ from beamloop.model.live import LiveView, RecentFrames, RingHistory
 from beamloop.model.records import FRAME_KINDS, ROW, Kind, RowFlag, Table
 from beamloop.net.calls import Router
 from beamloop.net.host import Host
+from beamloop.science.lost_packets import INCOMPLETE
 from beamloop.science.reduction.frame_sample import is_sampled, sample_limit
 from beamloop.storage.batch import Lot
 
@@ -137,7 +138,8 @@ class LiveFrames:
             return StoredFrame(frame, batch, int(it["row"]), is_hit, self._age_s(epoch, frame))
 
         steady, frames = epoch.kind == "steady", frames.compress(frames["has_pixels"])
-        if not len(frames := frames[(frames["reduction"] == epoch.reduction) | (not steady)]):
+        own = (frames["reduction"] | INCOMPLETE) == (epoch.reduction | INCOMPLETE)
+        if not len(frames := frames[own | (not steady)]):
             return None
         sampled = frames[
             is_sampled(epoch.run, frames["frame"], sample_limit(self._detector.rate_hz)) & steady

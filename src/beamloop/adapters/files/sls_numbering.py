@@ -1,0 +1,47 @@
+"""Tells by their timestamps whether a JUNGFRAU's ports mean the same shot by a frame number. No I/O.
+
+Each module numbers its own frames, and has its own clock unless the modules are synchronised. So a port is trusted if
+its timestamp is the others', or if it began with their number and they have no common clock to contradict it. From then
+on, its clock must keep its distance from theirs. A missed trigger changes that by a whole period.
+"""
+
+from collections.abc import Mapping
+from statistics import median_low, mode
+
+# Timestamps count ticks of 100 ns.
+_SAME_CLOCK_TICKS = 100
+_SAME_SHOT_TICKS = 2000  # Frames are at least twice as far apart.
+TICK_DRIFT = 2e-4  # The most that two clocks are taken to differ in pace.
+
+
+class Numbering:
+    """The ports of one acquisition. One that is in `doubted` stays there, and its pixels must not be used."""
+
+    def __init__(self, n_ports: int) -> None:
+        self.doubted: set[int] = set()
+        self._n_ports, self._first_number = n_ports, -1
+        self._clocks: dict[int, tuple[int, int]] = {}  # Of trusted ports: the lead, and when it was seen.
+
+    def check(self, firsts: Mapping[int, int], stamps: Mapping[int, int]) -> int:
+        """Judge the ports of the next frame, by their first numbers and timestamps. Returns its timestamp."""
+        if not self._clocks and 2 * len(stamps) < self._n_ports:
+            return median_low(stamps.values())  # Too few to judge the others by. Such a frame is left out.
+        if not self._clocks:
+            self._first_number = mode(sorted(firsts.values()))
+        known = [port for port in stamps if port in self._clocks and port not in self.doubted]
+        models = known or [port for port in stamps if firsts[port] == self._first_number] or stamps
+        usual = median_low(stamps[port] for port in models)
+        now = median_low(stamps[port] - self._clocks[port][0] for port in known) if known else usual
+        for port, ticks in stamps.items():
+            if port in self._clocks:
+                lead, seen_at = self._clocks[port]
+                agrees = abs(ticks - lead - now) < _SAME_SHOT_TICKS + TICK_DRIFT * abs(now - seen_at)
+            elif firsts[port] != self._first_number:
+                agrees = port not in models and usual > 0 and abs(ticks - usual) < _SAME_CLOCK_TICKS
+            else:
+                n_alike = sum(abs(it - usual) < _SAME_CLOCK_TICKS for it in stamps.values())
+                agrees = abs(ticks - usual) < _SAME_SHOT_TICKS or 2 * n_alike <= self._n_ports
+            self._clocks[port] = ticks - now, now
+            if not agrees:
+                self.doubted.add(port)
+        return now
