@@ -18,16 +18,24 @@ all frames a second time. Each thread copies its part into the frame without the
 **Joining knows nothing of acquisitions.** A first design, dropped on paper, matched each port's acquisitions to the others'. One repeated end, or one restarted
 receiver, would have parted a port from the rest. Parts are now joined by frame number and by how often the numbers have fallen. Acquisitions are found afterwards.
 
-**A frame with at least half of its pixels is kept, with a warning.** Dropping every incomplete frame would bias no hit rate, but one dead module would cost the
-shift. A frame with less is listed as missing. The half is a judgement, not a measurement.
+**A frame with at least half of its pixels is kept, but only whole frames enter verdicts.** At first all counted, with a warning, so the gateway's own overload could
+make a move look worse. Dropping them would let one dead module cost the shift's data. Now the reducer gives such a row another reduction version, which the ledger
+already leaves out, live and in a replay. Packets that the mask hides are not needed, so masking a dead module brings verdicts back, in a new epoch.
+A frame with less than half is listed as missing. The half is a judgement, not a measurement.
 
 **Other storage cells are refused.** Sixteen cells need sixteen sets of constants in the reducer, its one-byte codes and the stored setups. Shifting each cell's words
 to one cell's pedestal at the gateway is cheap, but it rounds by up to 0.4 photons in G2, and the epoch would not keep what gave its frames their meaning.
+
+**Duplicated packets are assumed away.** The header is that of a whole frame. Only comparing each packet with thousands of earlier frames could show the stale rows.
 
 ## What failed
 
 - A port that had been silent took its count of falls from the others. With acquisitions that all began at 1, and a module 0.8 s late, a test joined shots 30 and 80.
   Now ports are brought level only after all have been silent for 10 s.
+- Offset numbers were sought only in equal first timestamps. Tests with a clock for each module, a gateway that missed the start, and a missed trigger all failed.
+  Now a port with another first number must prove itself by its timestamp, and every port's clock must keep its distance from the others'.
+- Frames were checked against the lane's latest calibration, or the cluster file's while it had none. After a steered change, that refused right frames and took wrong
+  ones. Now they wait for the calibration of their capture.
 - A full joiner left its sockets unread, to use slsReceiver's queues as a buffer. Those drop other frames for each port.
 - A port was given up 0.4 s after a frame's first part. On a busy machine the ports drift further apart than that by themselves.
 
@@ -51,4 +59,5 @@ That is 11 cores at 2,000 frames/s, **which was not measured**. The interpreter 
 ## DIALS
 
 `--rate 20 --seconds 2 --hits 0.8 --keep FOLDER`, then `beamloop export --format nxmx` and its `dials.sh`: DIALS 3.26 indexed and integrated all 29 hits, which were
-17 different crystals, with 8,084 reflections. The script then failed in `dials.cosym`, as it does with pandas 3, so nothing was merged.
+17 different crystals, with 8,084 reflections. The script then failed in `dials.cosym`, as it does with pandas 3. With pandas 2.3.3, it ran unchanged
+on another 30 hits to `merged_all.mtz`: 2,121 unique reflections. The crystals repeat, so its statistics mean nothing.

@@ -50,6 +50,7 @@ class Hutch(Beamline):
         super().__init__(stream_delay_s=0.05)
         self.shots, self.stored, self.masked = 0, {}, {}
         self.lane_reducer = SimpleNamespace(calibration=CALIBRATION)
+        self.earlier = {}  # By frame, the reducers of those from before `lane_reducer`.
 
     def start_gateway(self, name, first_lane, place=None):
         def program(host):
@@ -118,6 +119,9 @@ def hutch(monkeypatch):
     hutch = Hutch()
     # Lanes in virtual time build no reducer.
     monkeypatch.setattr(Lane, "reducer", property(lambda _: hutch.lane_reducer))
+    monkeypatch.setattr(
+        Lane, "reducer_at", lambda _, run, frame: hutch.earlier.get(frame, hutch.lane_reducer)
+    )
     return hutch
 
 
@@ -215,6 +219,16 @@ async def test_frames_wait_until_the_calibration_in_force_is_known(hutch, cell, 
         calibration=Jungfrau(CALIBRATION.pedestal, CALIBRATION.gain, 12400, 3)
     )
     assert await hutch.counts_when_final() == [[n_stored, 20]]
+
+
+@pytest.mark.parametrize(("cell", "stored"), [(3, range(2, 10)), (15, range(10, 20))])
+@in_hutch
+async def test_a_late_frame_must_fit_the_calibration_of_its_capture(hutch, cell, stored):
+    earlier = SimpleNamespace(calibration=Jungfrau(CALIBRATION.pedestal, CALIBRATION.gain, 12400, 3))
+    hutch.earlier = dict.fromkeys(range(10), earlier) | dict.fromkeys(range(2))
+    await hutch.acquire(20, how=lambda *_: {"detSpec3": cell << 8})
+    assert await hutch.counts_when_final() == [[len(stored), 20]]
+    assert sorted(hutch.stored) == list(stored)
 
 
 @in_hutch

@@ -148,6 +148,10 @@ class Lane:
         """The edge nodes' reducer, or None while the lane lacks it."""
         return self._reducer.reducer
 
+    def reducer_at(self, run: int, frame: int) -> Any:
+        """The one that was in force when this frame was captured, or None if the lane lacks it."""
+        return self._reducer.at(run, frame)
+
     @property
     def saves_only_rows(self) -> bool:
         """Whether the edge nodes take rows, and none takes pixels, as when their disks are full."""

@@ -193,7 +193,7 @@ class Receiver:
                     self._held.append(it)  # The cluster file's calibration may have been steered away.
                     continue
                 run, saturation = known.ready[it.series_id]
-                for block in _blocks(self._fitting(it.images)):
+                for block in _blocks(self._fitting(run, it.images)):
                     self._offer(run, _Offered(it.series_id, block[0].number, block, saturation))
             elif it.series_id in known.waiting:
                 self._held.append(it)
@@ -213,21 +213,16 @@ class Receiver:
                 it = error
             if isinstance(it, InputError):
                 self._complain(str(it))
-            elif isinstance(it, Image) and (cause := self._misfit(it)):
-                yield it._replace(
-                    pixels=InputError(cause), warnings=(f"detector: frames are refused. {cause}",)
-                )
+            elif isinstance(it, Image) and self._lane.reducer and (cause := _misfit(it, self._lane.reducer)):
+                yield it._replace(warnings=(f"detector: frames are refused. {cause}",))
             else:
                 yield it
 
-    def _misfit(self, image: Image) -> str:
-        return image.misfit(reducer) if image.misfit and (reducer := self._lane.reducer) else ""
-
-    def _fitting(self, images: list[Image]) -> list[Image]:
-        """Those that the lane's reducer suits, which may have come or changed since they did. The rest are lost."""
+    def _fitting(self, run: int, images: list[Image]) -> list[Image]:
+        """Those that suit the settings of their capture. The rest are lost."""
         fitting = []
         for image in images:
-            if cause := self._misfit(image):
+            if cause := image.misfit and _misfit(image, self._lane.reducer_at(run, image.number)):
                 self._give_up([image], cause)
             else:
                 fitting.append(image)
@@ -319,6 +314,13 @@ class Receiver:
         if self._host.now() > self._troubled_at + 1:
             log.warning("%s", trouble)
             self._trouble, self._troubled_at = trouble, self._host.now()
+
+
+def _misfit(image: Image, reducer: Any) -> str:
+    """Why this reducer cannot be trusted with the image, or nothing."""
+    if not image.misfit:
+        return ""
+    return image.misfit(reducer) if reducer else "Their calibration was replaced before the gateway had it."
 
 
 def _kind(message: Start | Image | End) -> object:

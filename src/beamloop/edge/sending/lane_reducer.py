@@ -52,6 +52,10 @@ class LaneReducer:
         """None while frames must be sent raw."""
         return self._reducers.get(self._using)
 
+    def at(self, run: int, frame: int) -> Any:
+        """The reducer of this frame's capture, or None."""
+        return self._reducers.get(self._succession.at((run, frame)) or 0)
+
     def reducers_for(self, blocks: Sequence[Block]) -> list[tuple[Any, list[Block]]]:
         """The blocks in groups of one run, each with its reducer: None if that is lacking, or a block needs two."""
         groups = []
