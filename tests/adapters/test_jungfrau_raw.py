@@ -203,3 +203,8 @@ def test_the_gateway_stores_exact_photons_from_real_sockets_across_a_restart_of_
             assert np.array_equal(counted, np.where(rows_lost(row["frame"]), MASKED, photons[row["frame"]]))
             seen.add((stored.records.run, int(row["frame"])))
     assert len(seen) == 8
+
+
+def test_a_calibration_that_names_another_storage_cell_is_another_setting():
+    reducers = [Reducer(GEOMETRY, Jungfrau(PEDESTAL, GAIN, PHOTON_EV, cell)) for cell in (None, 0, 3)]
+    assert len({it.digest for it in reducers}) == 3

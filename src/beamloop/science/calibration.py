@@ -83,7 +83,8 @@ class Jungfrau(Calibration):
         storage_cell: int | None = None,
     ) -> None:
         super().__init__(pedestal, gain, photon_energy_ev)
-        self.storage_cell = storage_cell
+        if storage_cell is not None:
+            self.storage_cell = storage_cell
         if self.stages != 3:
             raise InputError("JUNGFRAU has three gain stages. Give pedestal and gain as (3, rows, columns).")
         # Some programs average whole words. No 14-bit value reaches 0x4000, so the two kinds cannot be confused.

@@ -295,6 +295,8 @@ def _digest(
         for part in calibration.pedestal, calibration.photons_per_adu(geometry.photon_ev):
             digest.update(part.data)
         digest.update(b"per photon" * calibration.per_photon)
+        if calibration.storage_cell is not None:
+            digest.update(f"cell {calibration.storage_cell}".encode())
     if saturation is not None:
         digest.update(saturation.data)
     return digest.intdigest()
