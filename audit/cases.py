@@ -1,5 +1,7 @@
 """Plans by the name that `--plan` takes, each with the options that it needs."""
 
+from audit.tunes import ALONE, ENDINGS
+
 EDGES = "edge0+edge1+edge2"
 ARCHIVES = "archive0+archive1+archive2"
 AGENTS = "agent0+agent1"
@@ -312,4 +314,48 @@ CASES |= {
         "silent_export": True,
         "expect": "disputes",
     },
+}
+
+TUNES = {"plan": "", "seconds": 1, "rate_hz": 600}
+STAYS = {"stays": True, "rate_hz": 400}
+MERGE = STAYS | {"merge": True, "expect": "growing merges"}
+
+# Tunes, quick statements, glimpses and merges.
+CASES |= {
+    # A tune finds a peak, or none. Holds are ended in each way that the manual lists.
+    "tunes": TUNES | {"tunes": [*ALONE, *ENDINGS]},
+    # The process that has just heard of the end dies. Its successor must not go on.
+    "failing-tunes": TUNES | {"tunes": [f"{how}+{role}" for how in ENDINGS[:5] for role in ("api", "agent")]},
+    # A hold outlasts a failover of every role, while it moves often, and while it may not move.
+    "busy-hold": TUNES | {"tunes": ["busy"]},
+    "slow-hold": TUNES | {"tunes": ["slow"]},
+    # Changes, upsets and moves without effect, while the ledgers keep failing over.
+    "so-far": STAYS
+    | {
+        "plan": ",".join(f"{at_s}:kill:ledger{turn % 2}:0.1" for turn, at_s in enumerate(range(30, 130, 7))),
+        "seconds": 135,
+        "rate_hz": 1000,
+        "expect": "quick statements",
+    },
+    # The store is away in each way, and then with a ledger, an edge node and the agents.
+    "glimpses": STAYS
+    | {
+        "plan": "2:kill:store:6,14:pause:store:6,25:wipe:store:5,"
+        "38:kill:store:14,40:kill:ledger0:1,43:kill:edge0:2,45:kill:agent:2,48:pause:edge:3",
+        "seconds": 55,
+        "glimpses": True,
+        "expect": "glimpses without a store",
+    },
+    # Everything that a merge passes through fails while it grows.
+    "merging": MERGE
+    | {
+        "plan": "12:kill:worker0:1,16:pause:archive0:5,22:kill:broker0:1,28:kill:ledger0:1,34:wipe:archive1:1,"
+        "40:pause:broker1:13,44:pause:worker1:5,56:kill:ledger1:1,60:pause:broker0:13,66:kill:archive:1",
+        "seconds": 80,
+        "dispute": 0.02,
+    },
+    # Some indexed hits lose their pixels, and others get them late.
+    "merging-in-a-surge": NARROW
+    | MERGE
+    | {"plan": f"2:narrow:{EDGES}:25,14:wipe:edge0:1", "expect": "lost pixels"},
 }

@@ -9,7 +9,8 @@ from collections import defaultdict
 import numpy as np
 
 from audit.check_commands import accepted_changes, blind_stops, readable_at, repeated_stops
-from audit.detector import hit_chance
+from audit.check_quick_answers import gaps_without_a_store
+from audit.detector import true_change
 from audit.instrument import Move, positions
 from audit.runs import armings_by_run, frames_in, of_unknown_length
 
@@ -289,10 +290,9 @@ def hit_rate_verdicts(record):
     for result in (view["result"] for view in record["views"]):
         against = result["verdict"]["against"]
         if result["kind"] == "steady" and against in settings:
-            change = hit_chance(result["setting"]) - hit_chance(settings[against])
-            truth = "same" if change == 0 else "better" if change > 0 else "worse"
+            truth = true_change(settings[against], result["setting"])
             shown[result["epoch"], against, truth].add(result["verdict"]["hit_rate"])
-    return shown
+    return {pair: answers for pair, answers in shown.items() if pair[2]}
 
 
 def verdicts_point_the_right_way(record):
@@ -361,6 +361,10 @@ def the_plan_had_its_effect(record):
         "disputes": record["disks"]["disputed"],
         "single copies": any(view["result"]["edge"]["pixels"]["one"] for view in record["views"]),
         "lost pixels": record["disks"]["without pixels"],
+        "quick statements": {"higher", "lower", "gone_back"}
+        <= {view["result"]["verdict"]["so_far"]["yield"]["call"] for view in record["views"]},
+        "growing merges": len({view["report"]["integrated"] for view in record["merges"]["views"]}) > 5,
+        "glimpses without a store": any(gaps_without_a_store(record)),
         "blind stops": blind_stops(record),
         "repeated stops": any(repeated_stops(record)),
     }

@@ -2,10 +2,13 @@
 
 from collections import Counter
 
+import numpy as np
+
 from audit.faults import SHORTAGES
 from audit.runs import frames_in, stored_in, versions_shown
 
 ANSWER_S = 2.0  # For an acknowledgement to reach its lane, after a result has shown the second copy.
+COUNTED_S = 2.0  # For an offered frame to be in every result: twice the age at which one is stale.
 SECOND_COPY_FOLLOWS = "second copy follows"
 
 
@@ -29,6 +32,8 @@ def summary(record):
     shown = versions_shown(record).values()
     ones = sum(max(it["edge"]["pixels"]["one"] for it in results) for results in shown)
     yield f"In a shortage: {stale} of {len(views)} results were stale, and {ones} hits were shown with one copy"
+    if waits_s := [wait_s for _, wait_s in _waits_of_rows(record)]:
+        yield f"In a shortage: an offered frame stayed uncounted for at most {max(waits_s):.2f} s"
     yield f"Reasons for giving up: {dict(Counter(it['lost'] for it in record['blocks'] if 'lost' in it))}"
 
 
@@ -38,6 +43,28 @@ def a_shortage_costs_only_pixels(record):
         for block in record["blocks"]:
             if not all(key in record["disks"]["rows"] for key in _keys(block)):
                 yield f"the block from {_keys(block)[0]} is not stored: {block.get('lost')}"
+
+
+def _waits_of_rows(record):
+    """For each result in a shortage, without other faults: how long a frame that it lacks had surely waited."""
+    if not _kinds(record) <= set(SHORTAGES):
+        return
+    first_t = {key: block["offered_t"] for block in reversed(record["blocks"]) for key in _keys(block)}
+    offers = [
+        np.sort([*(first_t.get((it["run"], frame), np.inf) for frame in frames_in(it)), np.inf])
+        for it in record["final"]
+    ]
+    for view in record["views"]:
+        if view["route"] in ("current", "epoch") and _in_a_shortage(record, view["asked_t"]):
+            epoch, included = view["result"]["epoch"], view["result"]["edge"]["coverage"]["included"]
+            later = [it[0] for it in offers[epoch + 1 :]] if view["route"] == "current" else []
+            yield view, max(view["asked_t"] - min([offers[epoch].take(included, mode="clip"), *later]), 0)
+
+
+def rows_do_not_wait_for_pixels(record):
+    for view, wait_s in _waits_of_rows(record):
+        if wait_s > COUNTED_S:
+            yield f"at t={view['asked_t']:.2f}, epoch {view['result']['epoch']} lacked a frame of {wait_s:.2f} s ago"
 
 
 def copies_are_told_truly(record):
@@ -82,4 +109,9 @@ def single_copies_are_exported(record):
                 yield f"epoch {result['epoch']} showed {edge['pixels']}, but {written} were exported and {named} named"
 
 
-CHECKS = [a_shortage_costs_only_pixels, copies_are_told_truly, single_copies_are_exported]
+CHECKS = [
+    a_shortage_costs_only_pixels,
+    rows_do_not_wait_for_pixels,
+    copies_are_told_truly,
+    single_copies_are_exported,
+]

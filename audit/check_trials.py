@@ -9,7 +9,7 @@ COMPLETE = ("sure", "limit", "gave_more")
 IN_FLIGHT_S = 1.0
 
 
-def _near(value, other):
+def is_near(value, other):
     return abs(value - other) < 0.0011
 
 
@@ -27,17 +27,17 @@ def trials_end_as_promised(record):
         codes = {"ctrl-c": 130, "killed": -9}
         rules = {
             "moves only between its two settings": all(
-                _near(it, each["old"]) or _near(it, each["new"]) for it in targets
+                is_near(it, each["old"]) or is_near(it, each["new"]) for it in targets
             ),
             "keeps to its limit of moves": len(targets) <= each["max_moves"],
             "moves nothing once it has ended": max(times) < each["ended_t"],
-            "goes back": how not in GOES_BACK or _near(left, each["old"]),
+            "goes back": how not in GOES_BACK or is_near(left, each["old"]),
             "is cut short": how not in GOES_BACK or trial["ending"] not in COMPLETE,
-            "goes back at a limit": trial["ending"] != "limit" or _near(left, each["old"]),
+            "goes back at a limit": trial["ending"] != "limit" or is_near(left, each["old"]),
             "gives way": how not in STAYS
             or (trial["ending"] == "interrupted" and max(times) < each["done_t"] + IN_FLIGHT_S),
             "runs its course if left alone": how != "none" or trial["ending"] in COMPLETE,
-            "ends at the winner": trial["ending"] not in ("sure", "gave_more") or _near(left, best),
+            "ends at the winner": trial["ending"] not in ("sure", "gave_more") or is_near(left, best),
             "ends at what gave more only if it is quick, and then has no verdict": trial["ending"]
             != "gave_more"
             or (each.get("quick") and trial["verdict"]["yield"] == "undecided"),
@@ -45,9 +45,9 @@ def trials_end_as_promised(record):
             "has no wrong verdict": trial["verdict"]["yield"]
             in ("undecided", "better" if better else "worse"),
             "names the setting that it kept": trial["kept"] not in ("old", "new")
-            or _near(left, each[trial["kept"]]),
+            or is_near(left, each[trial["kept"]]),
             "reports where the knob is": trial["kept"] == "unknown"
-            or _near(left, trial["setting"]["jet_um"]),
+            or is_near(left, trial["setting"]["jet_um"]),
             "exits with the right code": each["code"] == codes.get(how, int(trial["ending"] not in COMPLETE)),
         }
         for rule in (rule for rule, holds in rules.items() if not holds):

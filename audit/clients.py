@@ -14,6 +14,7 @@ from audit.site import LIMIT, MANUAL, MOTORS
 
 NO_ANSWER = (aiohttp.ClientError, TimeoutError)
 HEALTHY = ("ready", "standby")
+REST_S = 45
 
 
 class Clients:
@@ -21,7 +22,7 @@ class Clients:
         self._rng, self._session, self._urls = rng, session, urls
         self._ids = map("c{}".format, itertools.count())
         self.views, self.windows, self.tries, self.errors = [], [], [], []
-        self.outages, self.alarms = [], set()
+        self.outages, self.alarms, self.glimpses = [], set(), []
         self.newest = None
         self.steering = True
 
@@ -37,6 +38,39 @@ class Clients:
                 if reply.status != 503:
                     self.errors.append({"t": time.monotonic(), "path": path, "status": reply.status})
         return None
+
+    async def send(self, path, body):
+        """Posts to any API process. The answer, or None unless that is a success."""
+        with contextlib.suppress(*NO_ANSWER):
+            url = self._rng.choice(self._urls) + path
+            async with asyncio.timeout(15), self._session.post(url, json=body) as reply:
+                if reply.status == 200:
+                    return await reply.json()
+                if reply.status not in (400, 503):
+                    self.errors.append({"t": time.monotonic(), "path": path, "status": reply.status})
+        return None
+
+    async def await_rest(self):
+        end_t = time.monotonic() + REST_S
+        while time.monotonic() < end_t and self.steering:
+            await asyncio.sleep(0.5)
+            result = await self.get("/epochs/current")
+            if result and result["kind"] == "steady" and not result["edge"]["stale"]:
+                return
+
+    def adopt(self, moves, sent_t):
+        """Has the decisions of a trial's moves fetched and judged, like those of any other command."""
+        for move in moves:
+            self.tries.append(
+                {"command": {"id": move["id"]}, "sent_t": sent_t, "reply": {"status": "unknown"}}
+            )
+
+    async def poll_glimpses(self):
+        while True:
+            asked_t = time.monotonic()
+            if glimpse := await self.get("/glimpse"):
+                self.glimpses.append({"asked_t": asked_t, "got_t": time.monotonic(), "glimpse": glimpse})
+            await asyncio.sleep(0.25)
 
     def _saw(self, route, asked_t, result):
         self.views.append({"route": route, "asked_t": asked_t, "got_t": time.monotonic(), "result": result})

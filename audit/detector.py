@@ -1,20 +1,40 @@
 """Uneven lanes that drop, delay, repeat and contradict frames, and record what was offered and acknowledged."""
 
 import asyncio
+import math
 import time
 
 import numpy as np
 
+from audit.instrument import positions
 from audit.patterns import RIVAL_SLOT, SHAPE
 from beamloop.model.records import FRAME_INFO
 
 LANE_SHARES = (0.7, 0.25, 0.05)
 BLOCK_FRAMES = 48
+# Only tunes and long stays come to these values.
+PEAK_UM, PEAK_WIDTH_UM = 800.0, 8.0
+UPSETTING_VALVE, UPSET_S = 900.0, 2.5
 
 
 def hit_chance(setting):
-    """The only real effect: a negative `jet_um` gives a third of the hits."""
+    """A negative `jet_um` gives a third of the hits. Far out, it has a peak."""
+    if abs(off_um := setting["jet_um"] - PEAK_UM) < 100:
+        return 0.02 + 0.4 * math.exp(-((off_um / PEAK_WIDTH_UM) ** 2) / 2)
     return 0.1 if setting["jet_um"] < 0 else 0.3
+
+
+def chance_at(moves, at):
+    """At one value of the valve, each move costs two thirds of the hits for a while."""
+    setting = positions(moves, at)
+    is_upset = setting["valve"] == UPSETTING_VALVE and any(0 <= at - it.ended < UPSET_S for it in moves)
+    return hit_chance(setting) / (3 if is_upset else 1)
+
+
+def true_change(before, after):
+    """Of the hit rate between two settings: `same`, threefold or more `better` or `worse`, or else None."""
+    ratio = round(hit_chance(after) / hit_chance(before), 9)
+    return "same" if ratio == 1 else "better" if ratio >= 3 else "worse" if ratio <= 1 / 3 else None
 
 
 class Detector:
@@ -70,7 +90,7 @@ class Detector:
     def _deal(self, arming, frames):
         rng = self._rng
         for part in filter(None, [frames[::2], frames[1::2]] if rng.random() < 0.3 else [frames]):
-            hits = [rng.random() < hit_chance(self._motors.values(arming.time_of(frame))) for frame in part]
+            hits = [rng.random() < self._motors.effect(chance_at, arming.time_of(frame)) for frame in part]
             fate = rng.random()
             if fate < 0.01 or time.monotonic() < self._dropping_until:
                 continue

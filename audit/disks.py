@@ -1,6 +1,9 @@
 """What the folders of stopped nodes hold. Each is read where it lies, into lists that travel as JSON."""
 
+import itertools
+import multiprocessing
 from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
@@ -77,7 +80,11 @@ def _compare(patterns, key, hit, stored):
 
 
 def read_nodes(site, names, patterns):
-    return {name: read_node(site.data(name), patterns) for name in names if site.data(name).exists()}
+    folders = {name: site.data(name) for name in names if site.data(name).exists()}
+    with ProcessPoolExecutor(len(folders) or 1, multiprocessing.get_context("spawn")) as pool:
+        return dict(
+            zip(folders, pool.map(read_node, folders.values(), itertools.repeat(patterns)), strict=True)
+        )
 
 
 def holders(nodes):

@@ -1,6 +1,7 @@
 """What the exported files hold, and which geometry they fit."""
 
 import csv
+import json
 import re
 from collections import Counter
 
@@ -27,6 +28,27 @@ def read_counts(folder):
             for path in folder.glob("without_pixels/*.csv")
         },
     }
+
+
+def read_crystals(folder):
+    """For each steady epoch's stream: its crystals, and the frames that have any."""
+    found = {}
+    for path in folder.glob("epoch_*.stream"):
+        counts = [chunk.count("--- Begin crystal") for chunk in path.read_text().split("----- Begin chunk")]
+        found[path.stem] = {"crystals": sum(counts), "frames": sum(map(bool, counts))}
+    return found
+
+
+def read_data_sets(folder):
+    found = {}
+    for path in folder.glob("data_sets/*"):
+        hits, facts = (path / "hits.lst").read_text().splitlines(), (path / "data_set.json").read_text()
+        found[path.name] = {
+            "epochs": json.loads(facts)["epochs"],
+            "listed": len(hits),
+            "distinct": len({*hits}),
+        }
+    return found
 
 
 def _named_geometry(text):

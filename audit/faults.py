@@ -240,6 +240,7 @@ class Faults(OutsideFaults):
         async def step(text):
             at_s, kind, names, lasting_s = text.split(":")
             await asyncio.sleep(float(at_s))
+            names = "+".join(self._cluster.named(names)) or names  # A role stands for all its nodes.
             # A retirement may have ended sooner than the plan expected, and its node is then off already.
             off = self._cluster.retired - self._cluster.processes.keys()
             if skipped := [name for name in names.split("+") if name in off]:

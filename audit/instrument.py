@@ -157,6 +157,10 @@ class Motors:
     def values(self, at):
         return positions(self.moves, at)
 
+    @_atomic
+    def effect(self, function, at):
+        return function(self.moves, at)
+
     def _as_of(self, part):
         at = time.monotonic() - self._rng.uniform(0, 0.9 * READBACK_LAG_S)
         if self._readings != "unordered":

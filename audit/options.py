@@ -31,6 +31,10 @@ def add_load_options(parser):
     parser.add_argument(
         "--trials", action="store_true", help="steer only by `beamloop try`, and interrupt it"
     )
+    parser.add_argument("--tunes", nargs="+", help="steer only by tunes, which tunes.py treats in these ways")
+    parser.add_argument("--stays", action="store_true", help="steer only by a move every 8 s or so")
+    parser.add_argument("--glimpses", action="store_true", help="a viewer asks for glimpses")
+    parser.add_argument("--merge", action="store_true", help="a viewer asks for merges, not with --reindex")
     parser.add_argument("--meddle", action="store_true", help="turn a knob by hand during many transitions")
     parser.add_argument("--manual", action="store_true", help="a person sets a knob, and confirms")
     parser.add_argument(
@@ -64,6 +68,9 @@ def add_load_options(parser):
             "disputes",
             "single copies",
             "lost pixels",
+            "quick statements",
+            "growing merges",
+            "glimpses without a store",
         ],
         help="or the run is void",
     )

@@ -1,5 +1,6 @@
 """Shows that the checks can fail: `python -m audit.planted FOLDER` plants breaches in the record of a clean run."""
 
+import argparse
 import pickle
 import sys
 from pathlib import Path
@@ -20,6 +21,7 @@ from audit import (
     check_upgrades,
     check_versions,
     formats,
+    planted_in_plans,
     records,
 )
 from audit.patterns import CELLS
@@ -425,14 +427,14 @@ PLANTS = {
 }
 
 
-def main(folder):
+def main(folder, only_own):
     clean = records.load(folder)
     frozen, missed = pickle.dumps(clean), False
-    plants = [(check, PLANTS[check], ()) for check in CHECKS if check not in VARIANTS]
+    plants = [(check, PLANTS[check], ()) for check in CHECKS if check in PLANTS]
     plants += [(check, plant, how) for check, (plant, hows) in VARIANTS.items() for how in hows]
     plants += [(check_commands.moves_happen_once_and_in_order, _stop_twice, how) for how in NEAR_MISSES]
     plants += [(check_storage.acknowledged_frames_are_held_twice, _acknowledge_a_row_alone, ())]
-    for check, plant, how in plants:
+    for check, plant, how in [*plants * (not only_own), *planted_in_plans.plants_for(clean)]:
         record = pickle.loads(frozen)
         plant(record, *how)
         caught = any(check(record)) and not any(check(clean))
@@ -442,4 +444,8 @@ def main(folder):
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1])))
+    parser = argparse.ArgumentParser("python -m audit.planted", description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--own", action="store_true", help="only those breaches that need this run's plan")
+    options = parser.parse_args()
+    sys.exit(main(options.folder, options.own))

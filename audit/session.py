@@ -12,16 +12,19 @@ from audit.changes import Changes
 from audit.clients import HEALTHY, Clients
 from audit.corrections import correct_often
 from audit.detector import LANE_SHARES, Detector
-from audit.exports import read_counts, read_geometries
+from audit.exports import read_counts, read_crystals, read_data_sets, read_geometries
 from audit.formats import store_formats
 from audit.gateway import Gateway
 from audit.instrument import Counter, Motors
+from audit.merges import Merges
 from audit.patterns import WEAK_THRESHOLDS, Patterns, geometry_text
 from audit.runs import frames_in
 from audit.scenes import Scenes
 from audit.site import GEOMETRIES, REDUCTION_KNOBS, WINDOW_S
+from audit.stays import stay_long
 from audit.strangers import OTHER_FILE, WrongSender
 from audit.trials import Trials
+from audit.tunes import Tunes
 from audit.watcher import Watcher
 from beamloop.config.file import read_cluster
 from beamloop.edge.lane import Lane
@@ -61,6 +64,7 @@ class Session:
         self.faults = faults(rng("faults"), cluster, self.clients)
         self.scenes = Scenes(rng("scenes"), self)
         self.trials = Trials(rng("trials"), self)
+        self.tunes, self.merges = Tunes(rng("tunes"), self), Merges(self)
         self.stray = WrongSender("stray", cluster.file, patterns)
         self.foreign = WrongSender("foreign", cluster.folder / OTHER_FILE, patterns)
         self.changes, self.correcting_rng = Changes(rng("changes"), self), rng("corrections")
@@ -187,6 +191,7 @@ class Session:
             clients.stream,
             self.gateway.record_delays,
         ]
+        loops += [clients.poll_glimpses] * options.glimpses + [self.merges.poll] * options.merge
         tasks = [sending, *(group.create_task(loop()) for loop in loops)]
         strikes = self.gateway.on_own_loop(self._strike())
         steering, mischief = [group.create_task(self._restart_gateway()), group.create_task(strikes)], []
@@ -198,6 +203,10 @@ class Session:
             )
         if options.trials:
             steering.append(trials := group.create_task(self.trials.play()))
+        elif options.tunes:
+            steering.append(trials := group.create_task(self.tunes.play(options.tunes)))
+        elif options.stays:
+            steering.append(trials := group.create_task(stay_long(self)))
         elif options.scenes is None:
             steering += [group.create_task(clients.steer()) for _ in range(2)]
             if not options.no_retune:
@@ -221,7 +230,7 @@ class Session:
                 self.faults.run(options), self.changes.play(options.changes), self._export_meanwhile()
             )
             self.harassing = False
-            if options.trials:
+            if options.trials or options.tunes or options.stays:
                 await trials
             for task in mischief:
                 task.cancel()
@@ -236,6 +245,8 @@ class Session:
         given_up_t = max((it["offered_t"] for it in self.detector.blocks if "lost" in it), default=-math.inf)
         awaited_s = max(given_up_t + RECORDS_KEPT_S - time.monotonic(), 0)
         settled = await _until(self._settled, awaited_s + SETTLE_S)
+        if options.merge:
+            await self.merges.finish()
         for task in tasks:
             task.cancel()
         return {"recovered": recovered, "settled": settled, "meanwhile": meanwhile}
@@ -329,8 +340,12 @@ class Session:
             "calm": self.faults.calm
             and not (self.options.restart_gateway or self.options.strike)
             and self.options.scenes is None
-            and not (self.options.trials or self.options.leaps),
+            and not (self.options.trials or self.options.tunes or self.options.leaps or self.options.merge),
             "trials": self.trials.log,
+            "tunes": self.tunes.log,
+            "merges": self.merges.log,
+            "glimpsing": self.options.glimpses,
+            "glimpses": self.clients.glimpses,
             "changes": self.changes.log,
             "retired": {},
             "stray": self.stray.blocks,
@@ -383,4 +398,6 @@ async def record_run(cluster, faults, options):
     record["commands"] = _endings({"audit": recount, "export": export})
     record |= read_counts(cluster.folder / "export")
     record["geometries"] = read_geometries(cluster.folder / "export")
+    record["crystals"] = read_crystals(cluster.folder / "export")
+    record["data_sets"] = read_data_sets(cluster.folder / "export")
     return record | session.observed()

@@ -37,16 +37,8 @@ class Trials:
         for how in itertools.cycle(order):
             if not session.harassing and len(self.log) >= len(order):
                 return
-            await self._await_rest()
+            await session.clients.await_rest()
             await self._try(how)
-
-    async def _await_rest(self):
-        end_t = time.monotonic() + END_S
-        while time.monotonic() < end_t:
-            await asyncio.sleep(0.5)
-            result = await self._session.clients.get("/epochs/current")
-            if result and result["kind"] == "steady" and not result["edge"]["stale"]:
-                return
 
     async def _try(self, how):
         session, began_t = self._session, time.monotonic()
@@ -83,10 +75,7 @@ class Trials:
                 process.kill()
         entry |= {"moves": self._moves(began_t), "left": session.motors.values(time.monotonic())["jet_um"]}
         self.log.append(entry)
-        # So that the decisions are fetched and judged like those of any other command.
-        for move in entry["moves"]:
-            attempt = {"command": {"id": move["id"]}, "sent_t": began_t, "reply": {"status": "unknown"}}
-            session.clients.tries.append(attempt)
+        session.clients.adopt(entry["moves"], began_t)
 
     def _moves(self, began_t):
         return [

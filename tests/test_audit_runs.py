@@ -1,19 +1,32 @@
 """`python -m audit` is run by hand, so nothing else would notice if a change of the product left it behind."""
 
+import asyncio
 import re
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from audit import check_storage, formats, planted
+from audit import check_storage, formats, planted, planted_in_plans
+from audit.changes import Changes
 from audit.report import CHECKS
 from tests.control.stores import needs_etcd
 
 
 def test_each_check_has_a_planted_breach():
-    assert {*planted.PLANTS, *planted.VARIANTS} == set(CHECKS)
+    assert {*planted.PLANTS, *planted.VARIANTS, *planted_in_plans.CHECKS} == set(CHECKS)
+
+
+@pytest.mark.parametrize("state", ["retired", "joining"])
+def test_a_node_is_started_only_once_cluster_add_has_listed_it(state):
+    session = Mock(**{"cluster.enlist.return_value": []})
+    session.clients.get = lambda _: asyncio.sleep(0, [{"name": "edge3", "state": state}])
+    changes = Changes(None, session)
+    changes._insist = lambda *_: asyncio.sleep(2.2, False)
+    asyncio.run(changes.play("0:add:edge3"))
+    assert session.faults.switch_on.called == (state == "joining")
 
 
 @pytest.mark.system
