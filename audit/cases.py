@@ -359,3 +359,13 @@ CASES |= {
     | MERGE
     | {"plan": f"2:narrow:{EDGES}:25,14:wipe:edge0:1", "expect": "lost pixels"},
 }
+
+# With etcd: a cold start, two members down, and two old disks while the third is paused, each member in turn.
+CASES["resuming-stores"] = {
+    "plan": "2:kill:store:0.5,16:kill:store0+store1:2,"
+    "29:pause:store2:11,30:rollback:store0+store1:0.1,50:pause:store0:8,51:rollback:store1+store2:0.1,"
+    "68:pause:store1:14,69:rollback:store0+store2:0.1,92:kill:store0:1,92:kill:store1:3,92:kill:store2:9",
+    "seconds": 108,
+    "rate_hz": 200,
+    "store": "etcd",
+}

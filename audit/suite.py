@@ -28,6 +28,7 @@ PLANS = {
     "random": BOTH,
     "glimpses": BOTH,
     "trials": ["etcd"],
+    "resuming-stores": ["etcd"],
     "replacing": ["etcd"],
     "all-at-once": ["sqlite"],
     "disputes": ["sqlite"],
