@@ -245,6 +245,7 @@ CASES |= {
         "seconds": 20,
     },
 }
+CASES["full-disks-and-a-raw-lane"] = CASES["full-disks-outwaited"] | {"raw_lane": True}
 
 APART = {"apart": True, "seconds": 36}
 CENTRE = f"{ARCHIVES}+broker0+broker1+worker0+worker1"

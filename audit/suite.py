@@ -28,6 +28,8 @@ PLANS = {
     "random": BOTH,
     "glimpses": BOTH,
     "trials": ["etcd"],
+    "full-disks": ["etcd"],
+    "full-disks-and-a-raw-lane": ["sqlite"],
     "resuming-stores": ["etcd"],
     "replacing": ["etcd"],
     "all-at-once": ["sqlite"],
