@@ -7,6 +7,7 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -36,12 +37,15 @@ PLANS = {
     "disputes": ["sqlite"],
 }
 WITHOUT_A_PLAN = {"upgrade": ["--upgrade", "--rate-hz=400"], "random": ["--glimpses"]}
+_TAKING = threading.Lock()
 
 
 def audit(plan, store, seed, places, out):
     """Whether the run had no breach, and every breach that was then planted in its record was caught."""
     (folder := out / f"{plan}-{store}-{seed}").mkdir(parents=True)
-    cores, port = place = places.get()
+    with _TAKING:  # An upgrade starts eight processes at once, which would starve the lanes.
+        taken = [places.get() for _ in range(min(1 + (plan == "upgrade"), places.maxsize))]
+    cores, port = [core for own, _ in taken for core in own], taken[0][1]
     began_t, python = time.monotonic(), ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m"]
     options = [
         *WITHOUT_A_PLAN.get(plan, ["--plan", plan]),
@@ -57,7 +61,8 @@ def audit(plan, store, seed, places, out):
                 ["audit.planted", folder, "--own"],
             )
         )
-    places.put(place)
+    for place in taken:
+        places.put(place)
     if passed:
         shutil.rmtree(folder)
     found = ", ".join(re.findall(r"^(?:BREACH|MISSED) \w+", path.read_text(), re.MULTILINE))
@@ -75,8 +80,9 @@ def main():
     parser.add_argument("--cores-each", type=int, default=4)
     parser.add_argument("--only", default="", metavar="PATTERN", help="a regular expression for PLAN-STORE")
     options = parser.parse_args()
-    cores, places = sorted(os.sched_getaffinity(0)), queue.Queue()
-    for place in range(max(len(cores) // options.cores_each, 1)):
+    cores = sorted(os.sched_getaffinity(0))
+    places = queue.Queue(max(len(cores) // options.cores_each, 1))
+    for place in range(places.maxsize):
         places.put((cores[place * options.cores_each :][: options.cores_each], 14500 + 100 * place))
     runs = enumerate(((plan, store) for plan, stores in PLANS.items() for store in stores), options.seed)
     chosen = [(*run, seed) for seed, run in runs if re.match(options.only, "-".join(run))]
