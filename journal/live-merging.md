@@ -96,6 +96,9 @@ On two overloaded cores, nothing was merged for 200 s even so, and the brokers' 
 remembered the broker that it had named in its own last term, which takes the merge from the other. A ledger now forgets that as a standby, and names a broker that holds nothing
 only once all have been heard, or after 10 s.
 
+The child also takes no intensities while it works out figures, and the next figures began 0.5 s after the last. So where figures are slow, about eight windows were merged for each answer.
+A backlog now gets four times as long as the figures took, up to 10 s. In virtual time, with figures of 20 s, it is made up; before, 692 of 1,389 frames were. The figures at 6,000 hits/s and the table below are from before this change.
+
 The demo on four cores of an AMD EPYC, at its best setting (2,000 frames/s, about 320 indexed), one run of 12 s each:
 
 | | Idle | Age of results, median and worst | Written |

@@ -7,6 +7,7 @@ import pytest
 
 from beamloop.errors import Unreachable
 from beamloop.refine.quality.archive_reader import PixelReader
+from beamloop.refine.quality.merge_child import MergeChild
 from benchmarks.centre import centre_load
 from benchmarks.centre.centre_merge import MergingSurge, merge_parser
 
@@ -61,4 +62,26 @@ def test_workers_that_cannot_read_the_archive_say_so_and_blame_no_hit(surge):
         _, report = surge.reports[-1]
         assert report.integrated > cut.indexed and (report.reason, report.broken) == ("", 0)
 
+    surge.tell(story)
+
+
+def test_a_backlog_is_made_up_although_figures_are_slow(surge, monkeypatch):
+    async def slow_figures(child, *arguments):
+        async with child._turn:
+            await asyncio.sleep(20)
+        return await figures(child, *arguments)
+
+    async def slow_hits(*arguments):
+        await asyncio.sleep(0.3)
+        return await hits(*arguments)
+
+    async def story():
+        monkeypatch.setattr(MergeChild, "figures", slow_figures)
+        monkeypatch.setattr(PixelReader, "hits", slow_hits)
+        await asyncio.sleep(45)
+        indexed = surge.reports[-1][1].indexed
+        await asyncio.sleep(55)
+        assert surge.reports[-1][1].integrated >= indexed
+
+    figures, hits = MergeChild.figures, PixelReader.hits
     surge.tell(story)

@@ -37,6 +37,8 @@ FIRST_RETRY_S = 0.5
 RETRY_GROWTH, LONGEST_RETRY_S = 1.3, 5.0
 TROUBLE_SHOWN_AFTER_S = 15.0  # In which workers have reported nothing else.
 RESTART_AFTER_S = 5.0
+# The child takes no intensities while it works out figures. So a backlog then gets this many times as long.
+BACKLOG_TURNS, LONGEST_BACKLOG_TURN_S = 4, 10.0
 _PASSING = (Unreachable, Refused, Corrupt)
 
 
@@ -228,6 +230,9 @@ class _DataSet:
                 self._host.name, plan.key, plan.epochs, plan.at_s, is_whole, question, figures
             )
             await ledger.call(answer, Done, timeout_s=CALL_TIMEOUT_S)
+        until = (now := self._host.now()) + min(BACKLOG_TURNS * (now - began), LONGEST_BACKLOG_TURN_S)
+        while self._host.now() < until and len(self._backlog()) >= MAX_WINDOWS:
+            await asyncio.sleep(ASK_EVERY_S / 2)
 
     async def _merge_all(self) -> None:
         while await self._merge.catch_up():
