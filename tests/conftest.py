@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+pytest_plugins = ["tests.leaks"]
+
 SHARED = Path(__file__).parents[2] / "shared"
 
 # As for a node. Tests run side by side, and a pool of BLAS threads in each would only fight for cores.

@@ -172,10 +172,11 @@ def no_experiment_check(patch):
 @pytest.mark.parametrize(
     ("plant", "focus", "caught_by"),
     [
-        (
+        pytest.param(
             acknowledge_before_sync,
             Focus(("blackout",), ("edge",), sync_s=0.03),
             "Promise 1: every acknowledged",
+            marks=pytest.mark.leaks_tasks,
         ),
         (one_copy, Focus(("wipe",), ("edge",)), "Promise 1: every acknowledged"),
         (
