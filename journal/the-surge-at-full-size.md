@@ -104,3 +104,8 @@ That is 318 hits a second against 272, where the surge needs 375. Still to try: 
 **On one quiet machine it gained nothing.** There, `benchmarks.storage.pixel_path` with 8 cores, one lane, no archive and blocks of only 4 frames saved 326, 350 and 325 hits a second before,
 and 326, 338 and 318 after, timed alternately. Offered 450, it saved 296, 260 and 306 before, and 241, 320 and 263 after. So an overload costs about 15%.
 With records made beforehand, a node took 601 to 650 hits a second, and wrote 1.3 to 1.4 GB/s.
+
+## With shared calls in the lane
+
+A lane that is behind now reduces several blocks in one call, and the simulator draws a block's hits with one wait for the GIL. On one machine that cured the dropped frames.
+But one machine did not show the size of this loss before, so the question goes to the same sixteen: is the surge now counted and fresh in three runs, and do they carry 35 kHz at 2% and 10% hits?
