@@ -7,7 +7,9 @@ import pytest
 
 from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.model.records import PEAK, ROW, Kind, Records
-from beamloop.model.trials import Stay
+from beamloop.model.results import Interval
+from beamloop.model.trials import Stay, TuneCurve
+from beamloop.verdicts.tune.ranges import Ranges
 from beamloop.verdicts.tune.readings import crystals_of, index_rate
 from beamloop.verdicts.tune.scan import Visit, best_of
 from benchmarks.verdicts.tune import CASES, FAR, ONCE, WALKS, looks_of, play
@@ -51,6 +53,12 @@ def test_the_limits_of_a_hold_are_right_nine_times_in_ten(name):
     stated = [it.is_right for it in looks if it.is_confirmed]
     assert len(stated) > len(looks) / 3
     assert np.mean(stated) >= 0.9
+
+
+def test_unconfirmed_limits_are_the_ends_of_the_range_however_many_digits_those_have():
+    curves = {"x": TuneCurve(Interval(2.0, 1.0, 3.0), 4.0, ((0.1, 0.2, 0.3),) * 5)}
+    best = Ranges({"x": (-40 / 3, 100 / 3)}).unconfirmed(curves)["x"].best
+    assert (best.low, best.high) == (-40 / 3, 100 / 3)
 
 
 def test_hits_that_do_not_index_count_for_little_and_frames_without_jet_count():

@@ -66,5 +66,7 @@ class Ranges:
 
     def _value(self, knob: str, share: float) -> float:
         low, high = self._ranges[knob]
+        if share in (0, 1):  # A report tells by the exact ends that a limit is open.
+            return high if share else low
         value = round(low + share * (high - low), 3 - math.floor(math.log10(high - low)))
         return max(low, min(value, high)) + 0.0
