@@ -112,15 +112,29 @@ def test_a_pause_as_long_as_the_rest_of_the_wait_costs_only_time(bench, paused):
     bench.run(story)
 
 
-@pytest.mark.parametrize(("pause_s", "end"), [(2, ("gave_more", "new")), (4, ("client_lost", "old"))])
-def test_a_pause_of_the_store_ends_it_only_if_its_client_cannot_be_heard_for_3_s(bench, pause_s, end):
+@pytest.mark.parametrize("pause_s", [2, 2.5, 4])
+def test_a_pause_of_the_store_is_not_taken_for_the_loss_of_its_client(bench, pause_s):
     async def story():
         await bench.waiting()
         bench.world.pause("store0")
         await asyncio.sleep(pause_s)
         bench.world.resume("store0")
-        assert (await bench.ended(120), bench.trial.measured_ratio) == (end, pytest.approx(2))
-        assert ("control store" in bench.trial.reason) == (pause_s > 3)
+        assert await bench.ended(120) == ("gave_more", "new")
+        assert bench.trial.measured_ratio == pytest.approx(2)
+
+    bench.run(story)
+
+
+def test_it_takes_no_further_turn_if_its_client_has_gone_during_a_pause_of_the_store(bench):
+    async def story():
+        await bench.waiting()
+        before = len(bench.positions)
+        bench.world.pause("holder")
+        bench.world.pause("store0")
+        await asyncio.sleep(12)
+        bench.world.resume("store0")
+        assert await bench.ended(6) == ("client_lost", "old")
+        assert bench.instrument.actuations[before:] == [("try-t-back", {"jet_um": 0.0})]
 
     bench.run(story)
 

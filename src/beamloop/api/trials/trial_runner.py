@@ -92,6 +92,7 @@ class TrialRunner:
         self._here = trial.request.epoch  # The steady epoch that the trial last knew for its own.
         self._began_s, self._busy_s = self._host.now() - trial.seconds, busy_s
         self._undecided = False  # One of its moves.
+        self._failed_read_s = self._began_s
         self._saving = asyncio.Lock()
         self._policy = policy(services, self)
 
@@ -152,6 +153,7 @@ class TrialRunner:
             await self.course.read()
             self.trial = replace(self.trial, moves=self.course.move_count)
             return True
+        self._failed_read_s = self._host.now()
         return False
 
     async def move_to(self, targets: Setting) -> tuple[Command, Epoch]:
@@ -322,6 +324,11 @@ class TrialRunner:
     @property
     def client_silent_s(self) -> float:
         return self._host.now() - max(self._store.held_s, self._began_s)
+
+    @property
+    def listened_s(self) -> float:
+        """For how long no read of the store has failed. The client's signs of life pass through the store."""
+        return self._host.now() - self._failed_read_s
 
     @property
     def _is_late(self) -> bool:

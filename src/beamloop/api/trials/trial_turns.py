@@ -113,9 +113,8 @@ class Turns:
             raise Ended("failed", _RESTARTED if current.cause in WITHOUT_A_MOVE else UNVOUCHED)
         if ending := self._alternation.ending:
             raise Ended(ending, "The answer is sure." if ending == "sure" else "A quick trial ends there.")
-        if runner.client_silent_s > CLIENT_SILENCE_S:
-            why = "It has gone, or the control store that passes on its signs of life was silent."
-            raise Ended("client_lost", f"Its client was not heard from for {CLIENT_SILENCE_S:g} s. {why}")
+        if min(runner.client_silent_s, runner.listened_s) > CLIENT_SILENCE_S:
+            raise Ended("client_lost", f"Its client was not heard from for {CLIENT_SILENCE_S:g} s.")
         if runner.elapsed_s + self._move_s + SLACK_S > self._request.max_seconds:
             raise self._at_its_limit()
 
@@ -140,7 +139,10 @@ class Turns:
         return (await self._services.ask_ledger(query, StayAnswer)).stay
 
     async def _take_turn(self, targets: Setting) -> Epoch:
-        """Returns the epoch in which the knobs rest at the targets."""
+        """Returns the epoch in which the knobs rest at the targets. It moves only once the client has been heard."""
+        while self._runner.client_silent_s > CLIENT_SILENCE_S:
+            await asyncio.sleep(POLL_S)
+            await self._runner.check()
         command, here = await self._runner.move_to(targets)
         # A transition keeps its cause across a restart of the detector, so only the run shows one.
         if here.cause in WITHOUT_A_MOVE or here.run != self._runner.course.epochs[0].run:
