@@ -17,7 +17,7 @@ from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.mixture import Errors, Floats
 
 # Counting errors are skewed when counts are small. Each side gets the variance that is exact this many deviations out.
-TYPICAL_DEVIATIONS = 3.3
+TYPICAL_DEVIATIONS = 3.3  # A normal tail of 0.05%.
 # A call that has been made stands while it holds this many deviations out. Otherwise it would flicker at the threshold.
 HOLDING_DEVIATIONS = 0.7
 # For the limits of a change, and for an epoch's own intervals, which are wide enough for all four to hold together.

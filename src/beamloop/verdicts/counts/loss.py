@@ -18,9 +18,9 @@ from beamloop.verdicts.mixture import Floats
 
 # A lane is failing if it delivers less than this share of its blanks alone, and that by this many deviations.
 FAILING_SHARE, FAILING_DEVIATIONS = 0.75, 6.0
-UNSURE_DEVIATIONS = (
-    1.5  # Nobody knows exactly how many frames it was dealt, so this much of its loss stays suspect.
-)
+# Nobody knows exactly how many frames it was dealt, so this much of its loss stays suspect.
+# With 1, false verdicts were 5.4%: journal/missing-frames.md.
+UNSURE_DEVIATIONS = 1.5
 
 
 class Delivery(NamedTuple):

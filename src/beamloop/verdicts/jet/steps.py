@@ -16,7 +16,9 @@ from beamloop.verdicts.jet.wander import Series, WanderModel
 from beamloop.verdicts.mixture import Floats
 
 STEP_VARIANCE = 0.5  # Of the logarithm of a step's factor.
-STEP_ODDS = 1500.0  # How much likelier the slices must be with a step than without.
+# How much likelier the slices must be with a step than without. 96% of twofold steps are told in 3 s, with 0.8 false
+# reports an hour. Odds of 5,000 gave 89% and 0.2: journal/judging-the-move.md.
+STEP_ODDS = 1500.0
 LEAST_STEP = 0.2  # On the log scale. A smaller one counts as drift.
 SHORTEST_PART_S = 0.25
 MOST_STEPS = 12  # That one fit adds.

@@ -23,6 +23,7 @@ from beamloop.config.instrument import KnobConfig
 
 PRESUMED_UPSET_S = 3.2  # Of a knob that is not known to be calm.
 # A first upset after so many calm moves is called. `risk.FIRST_UPSETS_SHARE` bounds the share of such moves.
+# For any chance p of an upset, p (1 - p)^10 is under 3.6%.
 MOVES_TO_TRUST, REMEMBERED_MOVES = 10, 22
 # A jet seldom undoes a jump by itself within the first of these times, now and then within the second, and often later.
 PROMPT_S, LATE_S = 10.0, 30.0

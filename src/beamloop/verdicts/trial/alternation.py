@@ -29,12 +29,15 @@ from beamloop.verdicts.headline import headline
 from beamloop.verdicts.shift.knob_memory import Caution
 from beamloop.verdicts.trial.randomisation import RatioTest, Reading
 
-YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005
+YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005  # Together, `risk.ALLOWED`.
 GAVE_MORE_RISK = 0.05
 SHORTEST_STAY_S, LONGEST_STAY_S = 0.3, 10.0
-ENOUGH_INDEXED = 100  # A stay is lengthened until it is likely to have this many.
+# A stay is lengthened until it is likely to have this many. With 50 or 200, a quick trial of 20% took 9.9 or 12.3 s,
+# against 11.1 s: journal/quick-trials.md.
+ENOUGH_INDEXED = 100
 FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
-FEWEST_PAIRS = 6  # Fewer coins could all fall one way by chance.
+# A bet multiplies wealth by at most 1.95, and the lowest bar is 2 / 0.05 = 40. Five bets reach 28, and six 55.
+FEWEST_PAIRS = 6
 ENOUGH_SAMPLED = 100
 LEAST_USABLE_SHARE = 0.1  # A test leaves a pair out if it takes in less of a stay.
 NOTABLE_SHARE = 0.1
