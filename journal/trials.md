@@ -100,3 +100,8 @@ until it decides anybody else's command. That outlasts a lost or rolled-back sto
 
 `python -m benchmarks.verdicts.trials` runs the product's turns and test in virtual time, on many kinds of jet and fault, with the default limits and, unless a row says otherwise, for a knob that declares `upset_s = 0`. The detector runs at 10 kHz with
 2% to 60% hits, and a move costs 0.6 s from stay to stay. With a new setting that swings by 30% over 30 s, at 700 Hz, 2.5% of 200 trials got a false verdict (seed 60137).
+
+## A silent store is not a lost client
+
+A client's signs of life pass through the store. In virtual time a store that was mute for 2.2 s could end a trial as `client_lost`, since reconnecting took up to a second more. On real processes 2.8 s did not, and 4 s did.
+The 3 s now count from the last read that failed. By itself, that let a trial whose client had gone meanwhile take one more turn. So it also makes no move until it has heard its client.

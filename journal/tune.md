@@ -111,3 +111,13 @@ Holding an optimum that walks and jumps, 12 runs. At 500 Hz without a ring, the 
 
 `scenarios/hold-the-jet.toml` ran once, before the same changes, on an AMD EPYC whose 32 cores had a load of 45 to 50. The hold went on through the deaths of its API process and of the agent, and passed its checks.
 It kept 87.8% over 240 s, the search from three widths away included. The drill failed its freshness check, with 93% against 99%. Its first 60 s, with the faults moved forward, passed every check earlier on four cores of their own.
+
+## Both flanks after a jump
+
+With three jumps within 20 s, a hold read one flank, fitted a width of 2.5 µm for 4, and sat for over 30 s at 83% of the best, with confirmed limits that missed the peak.
+It now forgets which flanks it has read whenever it expects under 60% of the best, and reads both again. Of 25 such runs, 3 did not reach the peak in 40 s before, and none after.
+With a jump every 60 s this costs about a point: 92.2% became 90.9% with the ring, and 87.4% became 86.4% without (24 runs of 200 s). Right limits outrank that. The other figures on this page are from before.
+
+Limits just after a jump were left as they are. In the first 0.25 s they are right 51% of the time with the ring and 27% without, since hardly a frame shows the jump yet. Over the first 2 s it is 84% and 72%,
+and over all times 95%. For 90% in those 2 s they would have to be nearly twice as wide at all times: 2 µm more on 2.6, or 3 on 3.3.
+Over all times, in 12 runs each, they were right for 96% with two knobs, 95% on a pointed peak, 91% on a lopsided one, and 75% for the middle of a flat top.

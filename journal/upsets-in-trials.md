@@ -107,3 +107,22 @@ Half of it is left after the wait, and it fades by little more than the noise of
 
 The slower an upset fades, the more it looks like a change, so each such rule has a slower upset that beats it. The manual gives this as a limit.
 A declared 0 is still trusted until verdicts see an upset, since a knob such as the detector's distance cannot touch the jet.
+
+## Whether a slow upset can be ruled out
+
+These are 300 trials a cell between equal settings, on seed 550917. Each move to the old one makes a dip of 20%. Each cell is for a knob that has not moved; and one after 50 moves.
+
+| Time constant | Quick: the new one is named | The old one is | Median measured ratio | Ordinary: a false verdict |
+|---|---|---|---|---|
+| 6 s | 12%; 14% | 0; 0 | 1.09 | 3.3%; 5.0% |
+| 15 s | 39%; 56% | 0; 0 | 1.15; 1.17 | 7.0%; 29% |
+
+"Gave more during this trial" was true each time, since the setting with the dip was never named. But it keeps a setting that is no better, and an ordinary trial's verdict is false.
+
+No rule can exclude every such dip in 14 s. Take an observer who knows the jet (10% over 0.5 s, which is a variance of 0.01 s over the time watched), has no counting noise, and spends all 14 s on one stay.
+By calculation, a lasting 20% differs from the most similar dip by 3.7, 1.8 and 0.9 standard errors, for time constants of 6, 15 and 30 s. At a risk of 5% that names 98%, 55% and 23% of real changes.
+So a rule that trusts a model of the jet might handle 6 s; it was not built. One with coins has twelve stays in those 14 s, none much over a second after its move, when that dip still has 85% of its depth.
+Making ordinary trials always wait would take 29% to 7%, which is still over 5%, and would at least halve a calm knob's true verdicts on 20%. It was not taken.
+
+On real processes (1 kHz, 1.2 s declared, pauses of the store, ledger and API), a change of 2.6 times was named in 70 s once, and stayed undecided once.
+The model withholds 2.3% of 600 such trials as possible upsets. Whether that was the cause is not known.
