@@ -115,17 +115,19 @@ It kept 87.8% over 240 s, the search from three widths away included. The drill 
 ## Both flanks after a jump
 
 With three jumps within 20 s, a hold read one flank, fitted a width of 2.5 µm for 4, and sat for over 30 s at 83% of the best, with confirmed limits that missed the peak.
-That is not cured. These rules were tried for whenever a hold expects under 60% of the best, and none was kept:
+These rules were tried for whenever a hold expects under 60% of the best:
 
 | Rule | Not at the peak 40 s after a jump | Under 90% of the best, 50 s after the jet was off |
 |---|---|---|
-| None (kept) | 3 of 25 | 0 of 60 |
+| None | 3 of 25 | 0 of 60; 9 of 120 |
 | Read both flanks again | 0 of 25 | 3 of 60 |
 | The same, but only once the recheck is due | 1 of 25 | 3 of 60 |
-| Both flanks, with `MANY` particles | 0 of 23 | 3 of 60 |
-| Begin a second fit, as after a search | 0 of 25 | 16 of 60 |
+| Both flanks, with `MANY` particles (kept) | 0 of 23 | 3 of 60; 11 of 120 |
+| Begin a second fit, as after a search | 0 of 25 | 16 of 60; 37 of 120 |
 
 The last column may count a visit to a flank. With a jump every 60 s, the second row also cost about a point: 92.2% became 90.9% with the ring, and 87.4% became 86.4% without.
+The first 60 seeds misled: on 120 the kept rule is about as good as none after a stop. Under either, a few of the 120 ended with under 15%, for a reason that was not looked into.
+On the fastest walk it keeps 86.1% and 81.3% (12 runs), against 88.3% and 83.3% (48 runs), and on the others about the same. Right limits outrank that. The other figures on this page are from before.
 
 Limits just after a jump were left as they are. In the first 0.25 s they are right 51% of the time with the ring and 27% without, since hardly a frame shows the jump yet. Over the first 2 s it is 84% and 72%,
 and over all times 95%. For 90% in those 2 s they would have to be nearly twice as wide at all times: 2 µm more on 2.6, or 3 on 3.3.

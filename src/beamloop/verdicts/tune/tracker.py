@@ -12,7 +12,7 @@ import math
 import numpy as np
 
 from beamloop.model.trials import TunePhase
-from beamloop.verdicts.tune.peak import FEW, RING, YIELD, Floats, Peak, Reading
+from beamloop.verdicts.tune.peak import FEW, MANY, RING, YIELD, Floats, Peak, Reading
 
 SHORT_READING_S, LONG_READING_S = 0.2, 0.4
 SEARCH_MOVES = 34  # For each knob. They leave no gap above 6% of one knob's range.
@@ -24,6 +24,8 @@ AGREED_SHARE = 0.9  # Two fits agree if the later one expects this much at the e
 RECHECK_AFTER_S = 10.0  # Of readings since a search. Then a hold reads both flanks again.
 PATIENCE = 1.4  # A hold moves once it expects to have lost as much as so many moves cost.
 LEAST_STEP, LEAST_STEP_WITH_RING = 0.5, 0.13  # In widths. A shorter move would show nothing.
+# With less of the best yield, a hold moves at once, and then reads both flanks again. See journal/tune.md.
+JUMPED_SHARE = 0.6
 FLANK = 0.7  # In widths.
 DIM, DARK = (0.5, 0.75), 0.1  # Shares of the expected rate. The first is for the yield and for the ring.
 CHECK_AFTER_S = 0.5  # A hold that has stayed so long reads any flank that it has not seen.
@@ -140,9 +142,11 @@ class Tracker:
         if self.phase == "refining":
             return self._next_flank()
         cost_s = move_s + self.peak.upset_cost_s
-        if self.phase == "holding" and (self._lost_s > PATIENCE * cost_s or self._share < 0.6):
+        if self.phase == "holding" and (self._lost_s > PATIENCE * cost_s or self._share < JUMPED_SHARE):
             self._hasty_moves = self._hasty_moves + 1 if self._read_s < LONGEST_LOOK_S else 0
-            if self._visited:
+            if self._share < JUMPED_SHARE:  # Flanks read before a jump are no longer the peak's.
+                self._visited, self.peak.size = [self._place], MANY
+            elif self._visited:
                 self._visited = [*self._visited[-SEARCH_MOVES:], self._place]
             return self._step_to(self.peak.most_promising())
         return (
