@@ -34,6 +34,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [What the pipeline adds to the reducer, at 2% hits](frame-overheads.md)
 - [Where a hit's processor time goes](hit-path.md)
 - [The pixels' path inside one node](one-node-s-pixel-path.md)
+- [Lanes that fall behind](lanes-that-fall-behind.md)
 - [Several processes for the pixels of one machine](logs-on-a-machine.md)
 - [When a lane sends a frame again, and what credit is for](lane-credit.md)
 - [Overload costs frames, not freshness](overload.md)
