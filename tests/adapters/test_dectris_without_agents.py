@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.adapters.unplaced import find_unplaced
+from beamloop.config.cluster import Node
 from beamloop.control import epoch_map
 from beamloop.control.agent.devices import Devices
 from beamloop.control.instrument import Series
@@ -21,6 +22,7 @@ from beamloop.storage.frame_range import RangeReader
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import Beamline, frames
 from tests.adapters.test_dectris_series import Dealt
+from tests.control.test_dead_racks import restart_two_edge_nodes_then_lose_the_others
 
 
 @pytest.mark.parametrize("standby", [False, True])
@@ -214,6 +216,21 @@ def test_an_agent_reuses_no_claimed_run_however_long_the_control_log_takes_to_re
         await beamline.send(range(3, 90), "gateway", 0.1)
         await asyncio.sleep(2)
         beamline.check(89)
+
+    beamline.run(story)
+
+
+def test_a_standby_takes_over_with_two_dead_edge_nodes_though_the_others_once_restarted():
+    beamline = Marked(standby=True)
+    more = (Node(name, "edge", f"{name}:1", threads=1) for name in ("edge2", "edge3"))
+    beamline.cluster = replace(beamline.cluster, node=(*beamline.cluster.node, *more))
+
+    async def story():
+        await beamline.send([1], "gateway", 0.5)
+        await restart_two_edge_nodes_then_lose_the_others(beamline.world)
+        beamline.world.kill("gateway")
+        await beamline.send([2], "standby")
+        await beamline.until_included(2)
 
     beamline.run(story)
 

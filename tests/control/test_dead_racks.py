@@ -139,6 +139,28 @@ def test_an_old_store_waits_for_the_dead_rack_too():
     bench.run(story)
 
 
+async def restart_two_edge_nodes_then_lose_the_others(world):
+    for name in FIRST:
+        world.kill(name)
+        world.start(name)
+    await asyncio.sleep(4)
+    for name in SECOND:
+        world.power_loss(name)
+
+
+def test_a_counter_may_restart_while_two_edge_nodes_of_no_rack_are_dead():
+    bench = Bench(edges=4)
+
+    async def story():
+        await restart_two_edge_nodes_then_lose_the_others(bench.world)
+        bench.world.kill("instrument")
+        start(bench, "instrument")
+        bench.instrument.restart()
+        await bench.until(lambda: bench.map.current.run > 1, 5)
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize(
     ("places", "domains"),
     [

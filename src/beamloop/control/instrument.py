@@ -70,9 +70,9 @@ def series_id(name: str, start: int) -> str:
     return f"{name}{_START}{start:x}"
 
 
-def is_of_a_stream(series: Series) -> bool:
-    """Whether its counter learns of a later series only when that arrives."""
-    return _START in series.id
+def is_of_a_stream(series: str) -> bool:
+    """Whether the counter that gave this id learns of a later series only when that arrives."""
+    return _START in series
 
 
 def twin_of(series: Series, known: Collection[str]) -> str | None:

@@ -157,6 +157,7 @@ class AgentLeader:
             tasks.create_task(self.committer.keep_noting())
             tasks.create_task(self.committer.keep_choosing_dispensable())
             tasks.create_task(mover.keep_ordering())
+            tasks.create_task(forgotten.keep_telling_claims())
             for name in self.sequencer.head.blockers:
                 tasks.create_task(mover.await_predecessor(name))
 

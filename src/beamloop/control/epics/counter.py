@@ -173,7 +173,7 @@ def _is_reset(watched: _Watched, images: int) -> bool:
 
 def _is_uncounted(series: Series) -> bool:
     """Whether a counter that tells of each series in time has counted no frame of this one."""
-    return series.captured == series.first_frame and not is_of_a_stream(series)
+    return series.captured == series.first_frame and not is_of_a_stream(series.id)
 
 
 def _as_count(images: int, series: Series) -> int:

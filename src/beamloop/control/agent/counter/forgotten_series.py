@@ -7,6 +7,7 @@ begins at the lowest of those, or at 0 for a gateway, and its end is never known
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
+from typing import NoReturn
 
 from msgspec.structs import replace
 
@@ -15,7 +16,7 @@ from beamloop.control.agent.counter.own_permit import highest_claim
 from beamloop.control.agent.counter.run_permits import LEAST_LEFT_OUT, RunPermits
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.instrument import RUNS_A_BLOCK, Numbering, Series, chosen_run, is_among
+from beamloop.control.instrument import RUNS_A_BLOCK, Numbering, Series, chosen_run, is_among, is_of_a_stream
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.other_pasts import caught_up_with_archive
 from beamloop.control.log.watermarks import COPIES
@@ -34,6 +35,7 @@ from beamloop.storage.streams import stream_kind
 ANSWER_WITHIN_S, READ_WITHIN_S = 0.3, 5.0
 WAIT_S = 0.5  # If a search takes longer, the counter numbers its series meanwhile.
 SEARCH_EVERY_S = 1.0
+TELL_CLAIMS_EVERY_S = 2.0
 _BATCHES_A_WRITER = 4  # In one fetch.
 
 _Place = tuple[int, int]  # A run, and a frame's number.
@@ -52,11 +54,20 @@ class ForgottenSeries:
         self._searched_at = 0.0
         self._must_wait = False  # The map may not go on before the search has ended.
         self._found: dict[int, Series] = {}  # By run.
+        self._has_gateways = False  # Only they claim runs.
 
     def close(self) -> None:
         if self._searching:
             abandon(self._searching)
         self._searching = None
+
+    async def keep_telling_claims(self) -> NoReturn:
+        """Brings restarted edge nodes up to date, so that a change of gateway need not wait for the control log."""
+        while True:
+            await asyncio.sleep(TELL_CLAIMS_EVERY_S)
+            if self._has_gateways:
+                with suppress(Unreachable):
+                    await highest_claim(self._host, self._cluster, self._control_log, ask_all=True)
 
     async def added_to(
         self, listed: tuple[Series, ...], numbering: Numbering | None, now: float
@@ -70,9 +81,12 @@ class ForgottenSeries:
         first_run = timeline.run + 1
         run_floor, counter = self._permits.run_floor(numbering, now), numbering.counter if numbering else ""
         goes_on = listed and is_among(listed[-1], runs)
+        self._has_gateways |= bool(numbering and numbering.knows_rivals) or any(map(is_of_a_stream, runs))
         # A gateway may number without a permit. So may the one before it have done.
-        if counter != self._sequencer.head.counter.name and (
-            claimed := await highest_claim(self._host, self._cluster, self._control_log)
+        if (
+            self._has_gateways
+            and counter != self._sequencer.head.counter.name
+            and (claimed := await highest_claim(self._host, self._cluster, self._control_log))
         ):
             self._permits.leave_out(run_floor := max(run_floor, claimed + RUNS_A_BLOCK - 1))
         if self._awaits_counter(listed, numbering):

@@ -43,15 +43,22 @@ async def claim_block(
         return run
 
 
-async def highest_claim(host: Host, cluster: Cluster, control_log: ControlLog) -> int:
-    """The first run of the highest block that a gateway has claimed, or 0. Raises `Unreachable` if that is unknown."""
+async def highest_claim(
+    host: Host, cluster: Cluster, control_log: ControlLog, *, ask_all: bool = False
+) -> int:
+    """The first run of the highest block that a gateway has claimed, or 0. Raises `Unreachable` if that is unknown.
+
+    With `ask_all`, every edge node that answers is brought up to date, though two suffice.
+    """
     edges = host.membership.members.known.read(cluster.nodes("edge"))
     needed = min(COPIES, len(edges))
 
     def is_vouched_for(answers: list[KnownClaim]) -> bool:
-        return sum(it.vouches for it in answers) >= needed
+        return sum(it.vouches for it in answers) >= (len(answers) if ask_all else needed)
 
-    answers = await tell_claim(host, edges, TellClaim(), needed, is_vouched_for)
+    answers = await tell_claim(
+        host, edges, TellClaim(), needed, lambda it: not ask_all and is_vouched_for(it)
+    )
     run = max((it.run for it in answers), default=0)
     if not is_vouched_for(answers):
         contents, _ = await control_log.gather(whole=False)
