@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict, deque
+from contextlib import aclosing
 
 import numpy as np
 import pytest
@@ -13,11 +14,13 @@ from beamloop.config.cluster import Node
 from beamloop.control import epoch_map
 from beamloop.control.agent.devices import Devices
 from beamloop.control.instrument import Series
+from beamloop.control.log import control_log
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.store import open_store
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import Delivery
 from beamloop.storage.frame_range import RangeReader
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import Beamline, frames
@@ -373,5 +376,28 @@ def test_a_series_keeps_its_run_though_its_gateway_forgets_it_in_an_outage():
         beamline.sockets["gateway"] += frames(1)
         await asyncio.sleep(4)
         assert sorted(beamline.pixels) == [(1, 0), (1, 1)]
+
+    beamline.run(story)
+
+
+def test_a_gateway_gets_runs_without_an_agent_though_the_control_log_takes_long_to_read(monkeypatch):
+    beamline, follow = Marked(), control_log.follow
+
+    async def slowly(*arguments):
+        async with aclosing(follow(*arguments)) as deliveries:
+            async for delivery in deliveries:
+                for batch in delivery.batches:
+                    await asyncio.sleep(0.5)
+                    yield Delivery([batch], False)
+                yield delivery
+
+    async def story():
+        await beamline.send(range(1, 5), "gateway", 0.3)
+        beamline.world.kill("agent")
+        monkeypatch.setattr(control_log, "follow", slowly)
+        monkeypatch.setattr(control_log, "GIVE_UP_S", 1.0)
+        beamline.replace("gateway")
+        await beamline.send([5], "gateway")
+        await beamline.until(lambda: len(beamline.series_by_run) == 5)
 
     beamline.run(story)

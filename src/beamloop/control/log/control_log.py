@@ -5,6 +5,7 @@ Each change is witnessed before it is committed, so the witness knows all that t
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import aclosing, suppress
 
@@ -29,7 +30,7 @@ log = logging.getLogger(__name__)
 
 HEDGE_AFTER_S = 0.04  # The watermark waits for each entry, and one that is saved twice costs little.
 WAIT_FOR_ALL_S = 0.3
-GIVE_UP_S = 10.0
+GIVE_UP_S = 10.0  # Without progress. The log of a whole shift takes longer to read.
 RETRY_S = 0.05
 
 
@@ -54,6 +55,7 @@ class ControlLog:
         self.restarted_since: float | None = None  # As that node has said.
         self._testimony = ControlLogContents()
         self._read = BatchSet()
+        self._progress_at = -math.inf  # When a node last sent entries, and had more.
 
     @property
     def members(self) -> MemberList:
@@ -126,6 +128,9 @@ class ControlLog:
         silent = {node.name: node for node in edges}
         began = self._host.now()
 
+        def deadline() -> float:
+            return began + patience_s if is_enough(silent) else max(began, self._progress_at) + GIVE_UP_S
+
         async def keep_asking(node: Node) -> None:
             while node.name in silent:
                 with suppress(BeamloopError):
@@ -135,7 +140,7 @@ class ControlLog:
 
         async with asyncio.TaskGroup() as tasks:
             asking = [tasks.create_task(keep_asking(node)) for node in edges]
-            while silent and self._host.now() <= began + (patience_s if is_enough(silent) else GIVE_UP_S):
+            while silent and self._host.now() <= deadline():
                 await asyncio.sleep(RETRY_S / 5)
             for task in asking:
                 task.cancel()
@@ -159,6 +164,8 @@ class ControlLog:
                     self._read.add(batch)
                 if delivery.caught_up:
                     return
+                if delivery.batches:
+                    self._progress_at = self._host.now()
 
     def _take(self, records: Records) -> None:
         try:
