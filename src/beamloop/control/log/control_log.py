@@ -32,6 +32,7 @@ HEDGE_AFTER_S = 0.04  # The watermark waits for each entry, and one that is save
 WAIT_FOR_ALL_S = 0.3
 GIVE_UP_S = 10.0  # Without progress. The log of a whole shift takes longer to read.
 RETRY_S = 0.05
+_ENTRIES_A_TURN = 500  # Then the other tasks run: an agent must renew its lease while it reads.
 
 
 def as_records(entry: Entry) -> Records:
@@ -158,8 +159,10 @@ class ControlLog:
         self._hear(node, await self.keepers.ask(node.name))
         async with aclosing(follow(self._host, node, self._read, [Kind.WITNESS])) as deliveries:
             async for delivery in deliveries:
-                for batch, records in delivery.batches:
-                    if records.run == Author.AGENT:
+                for count, (batch, records) in enumerate(delivery.batches, 1):
+                    if count % _ENTRIES_A_TURN == 0:
+                        await asyncio.sleep(0)
+                    if records.run == Author.AGENT and batch not in self._read:
                         self._take(records)
                     self._read.add(batch)
                 if delivery.caught_up:
