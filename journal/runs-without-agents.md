@@ -102,6 +102,32 @@ Random schedules of kills, pauses, cuts and empty disks (131, in virtual time) g
 A gateway with a silent rival could now use its block without sharing a run. That was not built. If the rival is only cut off and the agent returns to it, every
 such series gets two runs and a wrong count of captured frames, where waiting counts them all rightly.
 
+## Blocks with dead edge nodes and a long log
+
+Figures are from single runs on four busy cores of an AMD EPYC, with two gateways, four edge nodes and 86,499 notes in the log, as after twelve hours.
+
+| What happened | Cause | Cure |
+|---|---|---|
+| A change of counter stopped the counting while two edge nodes of no one rack were dead. Before blocks, it went on | The other nodes had once restarted, and were brought up to date only at such a change | The agent asks them every 2 s. Where there is no gateway it asks for no claims |
+| A reading of the log gave up after 10 s. A gateway without an agent then began it anew, so in virtual time it never got runs | The limit was meant for silent nodes | The 10 s count from the last progress. A real standby saved its first series 14 s after the leader and the agent were killed |
+| That reading held up its process for 0.22 and 0.37 s at a time. An agent's lease lasts 0.6 s | Whole megabytes were decoded at once, and both copies of each entry | One copy, 500 entries at a time: 0.15 s twice |
+
+Not cured: with a dead rack and no agent, a gateway numbers 100 series and later ones wait. Before blocks it numbered all 110. A claim that only one rack has heard
+would be unknown to the other, if that was only cut off.
+
+## Two cures for a second run that failed
+
+Both are in `experiments/second_run.py`. The agent is away, and the gateway is replaced with an empty disk. Figures are frames included / captured, in virtual time.
+
+| The new gateway gets | Truth | No cure | Count from the first image seen | Look the run up by the series' key |
+|---|---|---|---|---|
+| Images 3 to 5. The old one saved 0 to 2 | 6 / 6 | 6 / **9** | 6 / 6 | 6 / 6 |
+| Images 3 to 5. The `start` and 0 to 2 were lost | 3 / 6 | 3 / 6 | 3 / **3** | 3 / 6 |
+| Images 0 to 2 of a new series with the old one's key, as after a reboot. Its `start` was lost | 6 / 6 | 6 / 6 | 6 / 6 | **3 / 3** |
+
+The first hides lost frames. The second lets two series share a run, so saved frames go uncounted. And though its notes were never late or lost, it joined only one of three split
+series in two random schedules. Too many missing frames is the least harm, so it stays. A safe key would need the series' date as well, which not every source sends.
+
 ## Limits of a counter that numbers series
 
 Moved from the manual, as it stood before release 0.5.0.
