@@ -37,6 +37,14 @@ One of the three earlier runs had a profiler beside them. That gain in pixels co
 A sender's functions may read every block into one buffer. Finding that out after the shared call was too late: the reducer had seen one frame several times, and a later
 frame lacked a peak. So fingerprints are compared before the call, and such a lane goes back to single blocks.
 
+## A shared call must be short
+
+No block of a call is done before all are. With only the bound on bytes, eight threads whose pixel functions took 0.2 s each saved 4.2% of 500 frames/s, since
+their calls outlasted the window of 1 s. And one function that was stuck cost the other blocks of its call.
+
+A call now gets as many blocks as fit into 0.25 s at the pace of the last one. If it lasts 1 s, its blocks wait again, and go singly for one window. A short window shortens both times.
+That lane then saved 15.5%, in calls of one block (one run each). At 940 frames/s from a ring, two runs with these bounds and two without all reduced 100%.
+
 ## Peaks first lost
 
 `experiments/peaks_first.py` compresses nothing of a block that has waited 0.25 s. A lane with one thread was offered 480 frames/s from a ring, which is 1.4 to 2.2 times what it could do:

@@ -1,5 +1,6 @@
 """A lane that is behind reduces the large frames of several blocks in one call. Each block keeps its own fate."""
 
+import asyncio
 from functools import partial
 from unittest.mock import AsyncMock
 
@@ -12,6 +13,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.edge import node as edge
 from beamloop.edge.lane import Lane
+from beamloop.edge.sending import outbox
 from beamloop.model.records import Kind
 from beamloop.science.geometry import tiled_geometry
 from beamloop.science.pixels import decompress
@@ -39,13 +41,17 @@ def frames():
 class Backlog:
     """Offers all the blocks at once. `stored` has the peaks and the pixels, by run and frame."""
 
-    def __init__(self, monkeypatch, pixels_of, run_of=lambda block: 1):
+    def __init__(self, monkeypatch, pixels_of, run_of=lambda block: 1, seconds_for=None):
         self.calls, self.lost, self.stored, find = [], {}, {}, PeakFinder.find
         world, nodes = World(0), [Node(f"edge{n}", "edge", f"edge{n}:1", threads=THREADS) for n in range(2)]
         cluster = Cluster(DetectorConfig("", 1000), InstrumentConfig(""), IndexingConfig(""), tuple(nodes))
 
         def note_loss(run, info, reason):
             self.lost[info["frame"][0] // BLOCK_FRAMES] = reason
+
+        async def compute_slowly(function, reducer, blocks):
+            await asyncio.sleep(sum(seconds_for(block.ticket) for block in blocks))
+            return function(reducer, blocks)
 
         async def story():
             for node in nodes:
@@ -56,6 +62,9 @@ class Backlog:
             host.spawn((lane := Lane(host, nodes, on_lost=note_loss)).run())
             await lane.ready()
             monkeypatch.setattr(PeakFinder, "find", lambda *it: self.calls.append(len(it[-1])) or find(*it))
+            if seconds_for:
+                host.compute = compute_slowly
+                monkeypatch.setattr(outbox, "SMALL_BLOCK_BYTES", -1)  # As with larger frames, none goes raw.
             for block in range(BLOCKS):
                 lane.offer(run_of(block), info_for(block * BLOCK_FRAMES, BLOCK_FRAMES), pixels_of(block))
             await lane.flush()
@@ -100,13 +109,26 @@ def test_blocks_of_other_runs_and_types_share_no_call(monkeypatch, frames):
 
 
 @pytest.mark.parametrize("spoil", [lambda it: it[:, :-1], lambda it: it[:1], lambda it: it[9]])
-def test_a_bad_block_costs_no_other(monkeypatch, frames, spoil):
+@pytest.mark.parametrize("bad", [1, 5], ids=["alone", "in_a_shared_call"])
+def test_a_bad_block_costs_no_other(monkeypatch, frames, spoil, bad):
     def read(block):
-        return spoil(block_of(frames, block)) if block == 1 else block_of(frames, block)
+        return spoil(block_of(frames, block)) if block == bad else block_of(frames, block)
 
     backlog = Backlog(monkeypatch, lambda block: partial(read, block))
     backlog.check(frames)
-    assert list(backlog.lost) == [1]
+    assert list(backlog.lost) == [bad]
+
+
+def test_a_block_that_takes_longer_than_the_window_costs_no_other(monkeypatch, frames):
+    backlog = Backlog(monkeypatch, partial(block_of, frames), seconds_for=lambda it: 8 if it == 5 else 0.01)
+    backlog.check(frames)
+    assert list(backlog.lost) == [5]
+
+
+def test_slow_blocks_are_saved_as_if_each_had_its_own_call(monkeypatch, frames):
+    backlog = Backlog(monkeypatch, partial(block_of, frames), seconds_for=lambda block: 1.5)
+    backlog.check(frames)
+    assert BLOCKS - len(backlog.lost) == 3 * THREADS  # Within the window of 5 s.
 
 
 def test_functions_may_read_every_block_into_the_same_buffer(monkeypatch, frames):

@@ -42,7 +42,7 @@ from beamloop.edge.sending.lane_reducer import Build, LaneReducer
 from beamloop.edge.sending.losses import Losses
 from beamloop.edge.sending.outbox import Outbox
 from beamloop.edge.sending.ranking import ranked
-from beamloop.edge.sending.reducing import Overwritten, Reduced, reduce_blocks
+from beamloop.edge.sending.reducing import CallSharing, Overwritten, Reduced, reduce_blocks
 from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
@@ -115,7 +115,7 @@ class Lane:
         self._rows = RowsAhead(host, self._outbox, self._nodes, self._number, rows_after_s)
         self._losses = Losses(self._number, self._outbox, self._nodes)
         self._threads = min(home.threads if threads is None else threads, host.cores)
-        self._blocks_a_call = self._threads  # At most. The more threads, the longer each waits for the GIL.
+        self._sharing = CallSharing(self._threads, window_s)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._offered = asyncio.Event()
         self._connections: dict[Channel, Connection] = {}
@@ -269,26 +269,42 @@ class Lane:
             while not (blocks := self._take_to_reduce()):
                 self._offered.clear()
                 await self._offered.wait()
-            for reducer, alike in self._reducer.reducers_for(blocks):
-                outcomes: Sequence[Reduced | Exception | None] = [None] * len(alike)
-                try:
-                    if reducer:
-                        async with asyncio.timeout(HUNG_AFTER_S):
-                            outcomes = await self._host.compute(reduce_blocks, reducer, alike)
-                except TimeoutError:
-                    self._reducer.note_hang(alike[0])
-                except Exception as error:  # No thread could be started, for example.
-                    outcomes = [error] * len(alike)
-                for block, outcome in zip(alike, outcomes, strict=True):
-                    self._note_reduced(block, outcome)
-                self._hand_out()
+            began_at = self._host.now()
+            try:
+                async with asyncio.timeout(self._sharing.patience_s if len(blocks) > 1 else None):
+                    for reducer, alike in (groups := self._reducer.reducers_for(blocks)):
+                        await self._reduce(reducer, alike)
+            except TimeoutError:  # One slow block must not cost the others their window.
+                self._sharing.stop_until(self._host.now() + self._held.window_s)
+                for _, unfinished in groups:
+                    self._held.put_back(unfinished)
+                    unfinished.clear()  # So that the thread reads no more of them.
+                self._offered.set()
+            else:
+                self._sharing.note_call(len(blocks), self._host.now() - began_at)
+
+    async def _reduce(self, reducer: Any, blocks: list[Block]) -> None:
+        """Reduce them in one call, and then empty the list. Without a reducer they go raw."""
+        outcomes: Sequence[Reduced | Exception | None] = [None] * len(blocks)
+        try:
+            if reducer:
+                async with asyncio.timeout(HUNG_AFTER_S):
+                    outcomes = await self._host.compute(reduce_blocks, reducer, blocks)
+        except TimeoutError:
+            self._reducer.note_hang(blocks[0])
+        except Exception as error:  # No thread could be started, for example.
+            outcomes = [error] * len(blocks)
+        for block, outcome in zip(blocks, outcomes, strict=True):
+            self._note_reduced(block, outcome)
+        blocks.clear()
+        self._hand_out()
 
     def _take_to_reduce(self) -> list[Block]:
         """One thread's share of the blocks that wait, up to about the size of the largest block."""
         now, waiting = self._host.now(), self._held.raw
         if not (first := self._outbox.take_to_reduce(now)):
             return []
-        blocks, most = [first], min(self._blocks_a_call, 1 + len(waiting) // self._threads)
+        blocks, most = [first], min(self._sharing.most_blocks(now), 1 + len(waiting) // self._threads)
         room_frames = MAX_BLOCK_BYTES // (self._outbox.frame_bytes or MAX_BLOCK_BYTES)
         while len(blocks) < most and (room_frames := room_frames - len(blocks[-1].info)) >= len(first.info):
             blocks.append(waiting.take(now))
@@ -305,7 +321,7 @@ class Lane:
             return
         record, raw_bytes, block.fingerprint, buffer_reused = outcome
         if buffer_reused:
-            self._blocks_a_call = 1
+            self._sharing.stop_until(math.inf)
         self._outbox.frame_bytes = raw_bytes // len(block.info)
         pixels, first_time = block.content, not block.record_bytes
         self._outbox.reduced(block, record, self._host.now())

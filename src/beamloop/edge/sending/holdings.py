@@ -44,6 +44,12 @@ class Holdings:
         block.queued_at = block.offered_at
         self.raw.add(block)
 
+    def put_back(self, blocks: list[Block]) -> None:
+        """Those that are still held wait for the reducer again."""
+        for block in blocks:
+            if block.ticket in self.unreduced:
+                self.raw.put_back(block)
+
     def add_record(self, block: Block, record: Packed, now: float) -> None:
         """The record takes the place of the block's pixels."""
         self._empty(block)

@@ -5,6 +5,7 @@ lane long before its processors do. So the large frames of several blocks share 
 fails alone, and its record shares no memory with the others.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import Any, NamedTuple, TypeVar
@@ -19,6 +20,30 @@ from beamloop.model.records import Records
 T = TypeVar("T")
 
 _LARGE_FRAME_BYTES = 1 << 19  # Finding each of smaller frames would cost more than sharing a call saves.
+_CALL_S, _CALL_SHARE = 0.25, 0.2  # What a shared call should take at most, and as a share of the window.
+
+
+class CallSharing:
+    """How many blocks may share a call. None of them is done before all are, so the call has to be short.
+
+    One that lasts for `patience_s` is to be given up.
+    """
+
+    def __init__(self, threads: int, window_s: float) -> None:
+        self._threads = threads  # The more threads, the longer each waits for the GIL.
+        self._call_s = min(_CALL_S, _CALL_SHARE * window_s)
+        self.patience_s = min(4 * self._call_s, window_s / 2)
+        self._blocks, self._stopped_until = 1, -math.inf
+
+    def most_blocks(self, now: float) -> int:
+        return self._blocks if now >= self._stopped_until else 1
+
+    def note_call(self, blocks: int, took_s: float) -> None:
+        fitting = self._call_s * blocks / took_s if took_s > 0 else math.inf
+        self._blocks = max(int(min(fitting, self._threads)), 1)
+
+    def stop_until(self, time: float) -> None:
+        self._stopped_until = max(self._stopped_until, time)
 
 
 class Overwritten(Exception):

@@ -134,6 +134,15 @@ class SendOrder:
         self._added_work.note(max(block.queued_at, block.offered_at), _work_of(block))
         self._work[period] += _work_of(block)
 
+    def put_back(self, block: Block) -> None:
+        """A block that was taken gets its old place again."""
+        arriving = self._arriving
+        self.add(block)
+        self._arriving, part = arriving, self._part_of(block.ticket)
+        for blocks in self._blocks[part[0]], self._parts[part]:
+            for ticket in [it for it in blocks if it > block.ticket]:
+                blocks.move_to_end(ticket)
+
     def discard(self, ticket: int) -> None:
         if ticket in self._places:
             del self._parts[part := self._part_of(ticket)][ticket]
