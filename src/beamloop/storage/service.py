@@ -114,6 +114,8 @@ class Storage:
         except asyncio.CancelledError:
             await self._upkeep.close()
             raise
+        finally:
+            self.writer.close()
 
     async def _serve(self, tend: bool) -> None:
         await self.log.open()

@@ -118,6 +118,11 @@ class Writer:
         own_s = self._log.times.sync_alone_s(self._host.now())
         return max([own_s, *(holdings.sync_s for holdings in first if holdings)])
 
+    def close(self) -> None:
+        """Stop asking partners why their copies are late."""
+        for pulse in self._pulses.values():
+            pulse.cancel()
+
     async def save(
         self,
         pieces: Sequence[Records],
