@@ -23,6 +23,7 @@ from beamloop.api.wording.wording import setting_text
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, same_position
 from beamloop.control.agent import rules
+from beamloop.control.epoch_map import epoch_key
 from beamloop.control.reasons import Rejected, code_of
 from beamloop.errors import InputError, Unreachable
 from beamloop.model.commands import Command
@@ -92,7 +93,7 @@ class Trials:
             raise InputError(_busy(running))
         services, host = self._services, self._services.host
         epochs = await services.feed.epochs()
-        current = await self._next_counted(first := epochs[max(epochs)])
+        current = await self._next_counted(first := epochs[max(epochs)], request.epoch)
         trial = planned(request, current, services.cluster, counting=_is_counting(first, current))
         _require_cell(trial, (epochs[number] for number in sorted(epochs, reverse=True)))
         marker = Command(command_id(request.id, BEGIN), request.epoch, by=request.by, decisions=decisions)
@@ -110,13 +111,18 @@ class Trials:
         self._begun.put_nowait(self._runner(owner, trial, host.now()))
         return trial
 
-    async def _next_counted(self, first: Result) -> Result:
+    async def _next_counted(self, first: Result, epoch: int) -> Result:
+        """The result to plan by. Raises `Unreachable` if the agent has opened `epoch`, and results stay behind it."""
         feed, current = self._services.feed, first
+        is_behind = first.epoch < epoch and await self._services.store.get(epoch_key(epoch))
+        due = epoch if is_behind else 0
         with suppress(TimeoutError):
             async with asyncio.timeout(COUNTED_WITHIN_S):
-                while current.state == "open" and not _is_counting(first, current):
+                while current.epoch < due or (current.state == "open" and not _is_counting(first, current)):
                     await feed.news(COUNTED_WITHIN_S)
                     current = feed.held() or current
+        if current.epoch < due:
+            raise Unreachable(f"Nothing has begun, since the results do not show epoch {due} yet. Ask again.")
         return current
 
     async def _abandoned(self) -> TrialRunner | None:
