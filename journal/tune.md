@@ -126,9 +126,26 @@ These rules were tried for whenever a hold expects under 60% of the best:
 | Begin a second fit, as after a search | 0 of 25 | 16 of 60; 37 of 120 |
 
 The last column may count a visit to a flank. With a jump every 60 s, the second row also cost about a point: 92.2% became 90.9% with the ring, and 87.4% became 86.4% without.
-The first 60 seeds misled: on 120 the kept rule is about as good as none after a stop. Under either, a few of the 120 ended with under 15%, for a reason that was not looked into.
+The first 60 seeds misled: on 120 the kept rule is about as good as none after a stop. Under either, a few of the 120 ended with under 15%, for [another reason](#the-jets-return-taken-for-a-peak).
 On the fastest walk it keeps 86.1% and 81.3% (12 runs), against 88.3% and 83.3% (48 runs), and on the others about the same. Right limits outrank that. The other figures on this page are from before.
 
 Limits just after a jump were left as they are. In the first 0.25 s they are right 51% of the time with the ring and 27% without, since hardly a frame shows the jump yet. Over the first 2 s it is 84% and 72%,
 and over all times 95%. For 90% in those 2 s they would have to be nearly twice as wide at all times: 2 µm more on 2.6, or 3 on 3.3.
 Over all times, in 12 runs each, they were right for 96% with two knobs, 95% on a pointed peak, 91% on a lopsided one, and 75% for the middle of a flat top.
+
+## The jet's return taken for a peak
+
+Three of 120 holds gave 3% of the best 50 s after a stop of 10 s. The guess was that they had used up their moves. Their traces showed otherwise: the jet came back during the search, the step
+from nothing to the floor of the curve was fitted as a narrow peak, and the hold then crept along that floor. It had also forgotten its last good value.
+
+Now a hold whose search ends at under half of the yield that it lost goes back to that value and searches once more. The second answer is taken, so a jet that has come back weaker is still held.
+The first try asked for a tenth, and cured none of the three, since their fits expected 19 to 27%. It took the share with the ring from 50% to 74%.
+
+| Seeds 9100 to 9219, 70 s, jet off from 10 to 20 s (AMD EPYC) | With the ring: before; after | Without |
+|---|---|---|
+| Share of the best over the run | 47%; 77% | 61%; 69% |
+| Runs that end under 15% of the best | 8; 1 | 1; 1 |
+| Under 90%, which counts visits to a flank | 16; 3 | 25; 20 |
+
+The two that remain were not traced. With a jump every 15 s and no stop, the rule acted in none of 72 runs. Its cost for a jet that comes back both weaker and elsewhere, a second search, was not measured.
+Its test first asked for 80% at the last instant. One seed had found the peak, but was then reading a flank at 69%. So it asks for half over the whole run, where the three had 10 to 15%.

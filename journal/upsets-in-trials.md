@@ -126,3 +126,21 @@ Making ordinary trials always wait would take 29% to 7%, which is still over 5%,
 
 On real processes (1 kHz, 1.2 s declared, pauses of the store, ledger and API), a change of 2.6 times was named in 70 s once, and stayed undecided once.
 The model withholds 2.3% of 600 such trials as possible upsets. Whether that was the cause is not known.
+
+## Why 50 moves make a slow upset worse
+
+The knob is wrongly learnt to be calm. An onset compares the first half second with the time from 3.2 to 6.4 s, by when a dip with a time constant of 15 s has lost only a quarter of its depth.
+So a dip of 0.22 shows as 0.057, with a standard error of 0.038. By chance 26% of such knobs pass for calm, with a mean difference of 0.021 and a doubt of 0.13.
+Their trials do not wait, see nearly the whole dip, and are false in 89%. The others wait, and are false in 7.2%, like a knob that has not moved.
+
+Two cures were tried on ordinary trials after 50 moves, on seed 550917. Neither keeps to 5%, so neither was taken.
+
+| | Today | The doubt doubled | Always wait, and subtract half an error of the fade |
+|---|---|---|---|
+| False: down 20%, 15 s (300 trials) | 29% | 11% | 6.0% |
+| False: down 30%, 15 s (150) | 13% | 13% | 6.0% |
+| False: down 30%, 30 s (100) | 34% | 34% | 10% |
+| A real 20% on a calm jet is called in 120 s, motions of 0.1 s (60) | 60% | 20% | 22% |
+
+A larger doubt only moves the fault to a deeper dip. The second cure is within noise of 5% at 15 s, but a slower dip beats it. It also costs two thirds of the true verdicts, and no verdict could come in under a minute.
+Not tried: onsets that reach further than 6.4 s into the long stays of a shift, which would show such a dip at no cost to trials.

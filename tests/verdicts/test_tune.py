@@ -39,6 +39,12 @@ def test_a_jet_that_starts_during_a_search_does_not_leave_it_on_a_flank(world):
     assert all(play(world, seed).last_share > 0.8 for seed in (4, 7, 9))
 
 
+@pytest.mark.parametrize("seed", [79, 96, 99])
+def test_a_hold_does_not_take_the_return_of_the_jet_for_a_peak(seed):
+    """Judged over the whole run, since at any one instant a hold may be reading a flank."""
+    assert play(FAR._replace(off_s=(10, 20), seconds=70), seed).share > 0.5
+
+
 def test_a_jet_that_stops_for_a_moment_is_not_taken_for_a_peak():
     assert all(math.isnan(play(ONCE._replace(floor=1, off_s=(3, 5)), seed).last_share) for seed in (4, 7, 9))
 

@@ -109,16 +109,24 @@ class Tracker:
         self._exposure += reading.crystals.exposure
         self._lost_s += (1 - self._share) * reading.seconds
         if self.phase == "searching" and self._share > 0.75 and self.peak.chance_of_a_rise > 0.995:
-            self.phase = "holding" if self._hold else "refining"
-            self.peak.rule_out_flat()
-            if self._hold:
-                self._refit = Peak(place, self._moves_ring, self._random, self._upset_s)
-                self._refit.rule_out_flat()
-            self.home = self.peak.best()[:, 1]
+            self._end_search()
         elif self.phase == "refining" or (self.phase == "holding" and self._share > 0.9):
             self.home, self._widths = self.peak.best()[:, 1], self.peak.widths
             if self._hold and self._read_s > 2:
                 self.peak.size = FEW
+
+    def _end_search(self) -> None:
+        """A peak far below the lost one may be only the jet's return. Then it searches once more, from `home`."""
+        usual, self._usual = self._usual, 0.0
+        if self.home is not None and self.peak.expected(YIELD) < DIM[YIELD] * usual:
+            self.phase, self._route = "waiting", [self.home]
+            return
+        self.phase = "holding" if self._hold else "refining"
+        self.peak.rule_out_flat()
+        if self._hold:
+            self._refit = Peak(self._place, self._moves_ring, self._random, self._upset_s)
+            self._refit.rule_out_flat()
+        self.home = self.peak.best()[:, 1]
 
     def _fit(self, reading: Reading, passed_s: float) -> None:
         for peak in filter(None, (self.peak, self._refit)):
@@ -141,19 +149,17 @@ class Tracker:
             return self._next_guess()
         if self.phase == "refining":
             return self._next_flank()
+        if self.phase == "waiting":
+            return self._route.pop() if self._route else None
         cost_s = move_s + self.peak.upset_cost_s
-        if self.phase == "holding" and (self._lost_s > PATIENCE * cost_s or self._share < JUMPED_SHARE):
+        if self._lost_s > PATIENCE * cost_s or self._share < JUMPED_SHARE:
             self._hasty_moves = self._hasty_moves + 1 if self._read_s < LONGEST_LOOK_S else 0
             if self._share < JUMPED_SHARE:  # Flanks read before a jump are no longer the peak's.
                 self._visited, self.peak.size = [self._place], MANY
             elif self._visited:
                 self._visited = [*self._visited[-SEARCH_MOVES:], self._place]
             return self._step_to(self.peak.most_promising())
-        return (
-            self._unread_flank()
-            if self.phase == "holding" and self._visited and self._read_s > CHECK_AFTER_S
-            else None
-        )
+        return self._unread_flank() if self._visited and self._read_s > CHECK_AFTER_S else None
 
     def _next_guess(self) -> Floats | None:
         is_promising = self._share > 0.7 and self.peak.chance_of_a_rise > 0.5
@@ -232,5 +238,7 @@ class Tracker:
     def _is_search_due(self, reading: Reading) -> bool:
         if self.phase != "waiting":
             return self._hasty_moves > MOST_HASTY_MOVES * len(self._place)
+        if self._route:  # It has yet to go home.
+            return False
         limit = DIM[YIELD] * self._usual * reading.crystals.exposure
         return self._read_s > SEARCH_AGAIN_S or reading.crystals.events > limit + math.sqrt(limit)
