@@ -30,6 +30,25 @@ and with their folders in memory. One run, at epoch 43,000, while that epoch sta
 | A summary of the newest epoch | 0.4 s, during which the ledger does nothing else |
 | Memory | 360 MB at 1,600 epochs and 1,420 MB at the end. It is not flat |
 
+## On a machine that is too small
+
+A standby always looks fitter there, and the 30 s of patience run out again and again. On two cores the lease changed hands every 15 to 30 s.
+We expected that to make results staler, and compared it with staying put: no handover for fresher counts, and no takeover from a slow leader.
+
+In virtual time, each turn of whichever ledger had published last took a random time, for 45 s (`tests/ledger/hutch.py`, one seed). So a successor ran at full speed until its first result, which favours handovers.
+
+| A turn takes | Handovers | Stale, with them and without | Median age | 99th percentile |
+|---|---|---|---|---|
+| 0.02 to 0.12 s | 3 | 1% and 0% | 0.45 and 0.44 s | 0.90 and 0.70 s |
+| 0.05 to 0.15 s | 4 | 5% and 0% | 0.59 and 0.60 s | 1.54 and 0.92 s |
+| 0.1 to 0.2 s | 5 | 16% and 34% | 0.75 and 0.90 s | 1.82 and 1.30 s |
+| 0.1 to 0.3 s | 4 | 51% and 75% | 1.01 and 1.21 s | 2.14 and 1.84 s |
+
+On real processes, `tests/api/test_quality_system.py` ran once each way, on two cores of a busy AMD EPYC. In its first 180 s, about 6% of results were stale with handovers, and 9% without.
+Up to the end of the frames it was about 10% and 9%. The kills fall at different times, so that is no difference. Its test of kills took 213 and 185 s, of the 300 s that a test may take.
+
+So handovers lengthen the worst ages by 0.2 to 0.6 s, and do not raise the median. The rule stays. A longer patience would keep a leader that is slow for a cause of its own.
+
 ## What is still open
 
 The stand-in logs save nothing, so almost no result became final, which also costs memory. Fed a hundred times too fast, the ledger
