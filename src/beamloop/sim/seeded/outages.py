@@ -14,6 +14,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.deploy.allocation import with_brokers
 from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
+from beamloop.sim.seeded.strangers import holds_trimmed_batches
 from beamloop.sim.virtual import World
 
 SHARE_OF_SEEDS = 0.4
@@ -65,19 +66,21 @@ class Outages:
             with self._only_small_packets(edge := self._random.choice(edges)):
                 await self._require_alarm("network: Large packets", edge.name)
         elif self._kind == "centre":
-            await self._move_centre(archives)
+            await self._move_centre(edges, archives)
 
-    async def _move_centre(self, archives: list[Node]) -> None:
+    async def _move_centre(self, edges: list[Node], archives: list[Node]) -> None:
         world = self._world
         ended = [*self._cluster.nodes("broker"), *self._cluster.nodes("worker")]
         for node in ended:
             world.power_loss(node.name)
         with self._other_allocation():
             await self._require("the centre is at work on other hosts", _has_moved)
-            for node in archives:
+            # The archive has the only copies of pixels that the edge has trimmed.
+            spared = any(holds_trimmed_batches(world, node.name) for node in edges)
+            for node in archives[:1] if spared else archives:
                 world.wipe(node.name)
                 world.start(node.name)
-            if archives:
+            if archives and not spared:
                 await self._require_alarm("archive:", "came back empty")
         for node in ended:
             world.start(node.name)
