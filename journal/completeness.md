@@ -130,3 +130,10 @@ The time under the dashboard's coverage is the same sum for a number of frames t
 Nothing is done unless somebody has asked within 10 s. The active ledger then reads the crystals from the edge nodes, and any
 broker fetches them and predicts in a child process. That needs no archive and no setting. The child takes up to 600 MB, and only the
 processor time that others leave, so predictions are slow while workers fill the broker's machine.
+
+## On busy edge nodes
+
+In the demo on two cores, `enough` once had no prediction within its 60 s. In the next run the ledger took about 15 s to read the crystals.
+It fetched the peaks of 128 frames one after another, trying the nodes in their order, and an edge node that is short of time keeps each reader waiting for 0.1 s.
+It now fetches 16 at once, first from the nodes that hold them. With that wait, in virtual time, the first prediction takes 2.7 s in place of 14.5 s.
+In the demo, on two cores of an AMD EPYC that also ran other tests, `enough` took 20 s in place of 43 s (one run each). The two changes were not timed apart, and the run of 60 s was not traced.

@@ -23,6 +23,7 @@ from beamloop.net.background import Background
 from beamloop.net.calls import Caller
 from beamloop.refine.predicting import ORIENTED, Job
 from beamloop.sim.seeded.standins import CELL
+from beamloop.storage.service import READERS_WAIT_S, Storage
 from beamloop.verdicts.shift.comparability import Indexed
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 
@@ -107,6 +108,25 @@ def test_a_long_shift_is_sampled_only_when_asked_and_its_beam_time_is_the_summar
         summary = (await ask(shift, SummaryQuery(answer.epoch, answer.target_indexed), SummaryAnswer)).summary
         assert answer.beam_time_needed_s == summary.beam_time_needed_s
         assert answer.beam_time_needed_s.value > 0
+
+    Shift(2, story).play()
+
+
+def test_a_prediction_comes_soon_though_busy_edge_nodes_keep_each_reader_waiting(jobs, monkeypatch):
+    fetch = Storage._fetch
+
+    async def fetch_late(*arguments):
+        await asyncio.sleep(READERS_WAIT_S)
+        return await fetch(*arguments)
+
+    monkeypatch.setattr(Storage, "_fetch", fetch_late)
+
+    async def story(shift):
+        await shift.moves(1, 6)
+        began = shift.world.now()
+        await until(shift, lambda it: it.predicted)
+        assert len(jobs[0].spotted) == crystals.SPOTTED
+        assert shift.world.now() - began < 6
 
     Shift(2, story).play()
 

@@ -19,9 +19,10 @@ from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
 from beamloop.ledger.data_sets import are_kept, mergeable, mergeable_by_slice
 from beamloop.ledger.judging.hash_order import sample_keys
 from beamloop.model.entries import ENTRY, Mark
-from beamloop.model.records import BatchId, Kind, Status, Table, outcome_version
+from beamloop.model.records import BatchId, Kind, Records, Status, Table, outcome_version
 from beamloop.refine.predicting import ORIENTED, Spotted
 from beamloop.storage.batch import Lot
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
@@ -31,6 +32,7 @@ MAX_FRAMES = 60_000  # Indexed ones. Beyond it the share that is taken is halved
 STRETCH_FRAMES = 8192  # At least. A stretch is whole windows.
 ENOUGH_STRETCHES, MAX_STRETCHES = 128, 2048
 SPOTTED = 128  # About so many crystals come with their peaks.
+FETCHES_AT_ONCE = 16  # Of those peaks. A busy edge node keeps each reader waiting for 0.1 s or more.
 REST_S = 0.01  # After each stretch.
 _KEYS = float(1 << 62)
 
@@ -171,12 +173,9 @@ class StretchReader:
         if not found.all() and (self.ranges.silent or book.epoch.indexing.version != stretch.version):
             raise Unreachable("No edge node gave some outcomes.")
         geometry_ev = crystals["photon_ev"] = self.reader.geometry_of(epoch).photon_ev or np.nan
-        for place in np.flatnonzero(found)[:spotted].tolist():
-            entry = entries[place]
-            with suppress(BeamloopError):
-                records = await self.log.fetch(
-                    BatchId(int(entry["stream"]), int(entry["sequence"])), [entry["row"]]
-                )
+        with_peaks = np.flatnonzero(found)[:spotted]
+        for place, records in zip(with_peaks, await self._frames(entries[with_peaks], held), strict=True):
+            if records is not None:
                 # A frame's own photon energy stands for those after it in the stretch.
                 crystals["photon_ev"][starts[place] :] = np.nan_to_num(
                     self.reader.energies(records.rows, epoch), nan=geometry_ev
@@ -186,6 +185,21 @@ class StretchReader:
         if np.isnan(crystals["photon_ev"][found.repeat(counts)]).any():
             raise Unreachable("No edge node gave a frame's photon energy.")
         stretch.frames, stretch.crystals = int(found.sum()), crystals[found.repeat(counts)]
+
+    async def _frames(self, entries: Table, held: dict[str, BatchSet]) -> list[Records | None]:
+        """The row and the peaks of each entry's frame, or None if no edge node gives them."""
+        room = asyncio.Semaphore(FETCHES_AT_ONCE)
+
+        async def fetch(stream: int, sequence: int, row: int) -> Records | None:
+            batch = BatchId(stream, sequence)
+            async with room:
+                with suppress(BeamloopError):
+                    return await self.log.fetch(
+                        batch, [row], holders=[it for it in held if batch in held[it]]
+                    )
+            return None
+
+        return await asyncio.gather(*(fetch(*it) for it in entries[["stream", "sequence", "row"]].tolist()))
 
 
 def progress(book: EpochEntries) -> tuple[int, int]:
