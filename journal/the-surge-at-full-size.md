@@ -109,3 +109,26 @@ With records made beforehand, a node took 601 to 650 hits a second, and wrote 1.
 
 A lane that is behind now reduces several blocks in one call, and the simulator draws a block's hits with one wait for the GIL. On one machine that cured the dropped frames.
 But one machine did not show the size of this loss before, so the question goes to the same sixteen: is the surge now counted and fresh in three runs, and do they carry 35 kHz at 2% and 10% hits?
+
+The machines were Zen 5 again, and the code 39fd3e65. In each surge another machine lost its power at 20 s, and was started at 35 s.
+
+| | Counted, of the frames that were sent | Fresh | Capture to viewer, p99 | Verdicts, s |
+|---|---|---|---|---|
+| Surge 1 | About 96% at 60% hits | 99.8% | 0.68 s | 2.1, 2.1, 1.5 |
+| Surge 2 | 97.1% | 96.7% | 1.05 s | 1.4, 2.5, 1.5 |
+| Surge 3 | 97.8% | 100.0% | 0.69 s | 1.5, 1.5, 1.5 |
+| 35 kHz at 2% hits, and 1% from 30 s | 97.6%, all saved twice | 100% | 0.19 s | 2.3 |
+| 35 kHz at 10% hits, and 5% from 30 s | 84.9% | 98.8% | 0.83 s | 2.9 |
+
+No promise was breached in these runs. Surge 2 had results 0.3 s older from its first second on; the cause is unknown.
+
+**One machine caused most of the loss.** It counted 69 and 71% in surges 2 and 3, where thirteen of the others counted at least 99.9%. At 35 kHz and 2% it saved 60%, and
+the other fifteen saved everything, at 18.4 GB/s each. Its host was probably busy, which was not measured. A lane cannot pass 5 GB/s of raw frames to a neighbour over this network.
+
+**Most pixels of a surge are still lost on these machines**, as their size dictates. About 90% of the hits had a copy for the first 12 s. Then the disks of 8 GB were full, and under 15% had one.
+
+The gain from 66% is of the lane's and the simulator's change together. With drawn frames, neither gained alone on one machine ([lanes-that-fall-behind.md](lanes-that-fall-behind.md)).
+The later limit on the time of a shared call was not in these runs.
+
+Four more runs were void. They were started while nodes of the run before still ran, and their folders were deleted under those. Three never began, and one mixed two drills and failed
+most checks, promise 1 among them. End every process on every machine between two drills.
