@@ -36,6 +36,10 @@ to one cell's pedestal at the gateway is cheap, but it rounds by up to 0.4 photo
   Now a port with another first number must prove itself by its timestamp, and every port's clock must keep its distance from the others'.
 - Frames were checked against the lane's latest calibration, or the cluster file's while it had none. After a steered change, that refused right frames and took wrong
   ones. Now they wait for the calibration of their capture.
+- That check was made only when the gateway took a frame. If news of a steered calibration came while the frame waited, the new one reduced it: in virtual time, frames
+  of 2 photons a pixel were stored with 7 (another cell) or 4 (another mode). Now the modules' settings go with each block, and the lane or edge node checks them
+  against the reducer that it uses. So a node that cannot build a frame's reducer rejects the frame if its own files do not fit either. Refusing the command was dropped
+  on paper: the agent does not know the detector's settings, and an acquisition can begin while a command is under way.
 - A full joiner left its sockets unread, to use slsReceiver's queues as a buffer. Those drop other frames for each port.
 - A port was given up 0.4 s after a frame's first part. On a busy machine the ports drift further apart than that by themselves.
 

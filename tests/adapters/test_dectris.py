@@ -42,7 +42,7 @@ class Beamline:
         self.queue, self.stalled = deque(), False
         self.jet_um, self.number, self.began = 0.0, 0, None
         self.photon_evs, self.pixels, self.sources = {}, {}, [self._fetch] * 2
-        self._buffer_bytes = buffer_bytes
+        self._buffer_bytes, self.edge_options = buffer_bytes, {"reducer": self}
         names = ["store", "agent", "ledger", "edge0", "edge1"]
         nodes = tuple(Node(name, name.rstrip("01"), f"{name}:1", threads=1) for name in names)
         instrument = InstrumentConfig(
@@ -61,7 +61,7 @@ class Beamline:
 
     def run(self, story):
         async def whole():
-            extras = {"edge": {"reducer": self}, "ledger": {"geometry": GEOMETRY, "cell": CELL.text()}}
+            extras = {"edge": self.edge_options, "ledger": {"geometry": GEOMETRY, "cell": CELL.text()}}
             for node in self.cluster.node:
                 program = run_store if node.role == "store" else program_of(node.role)
                 self.world.start(

@@ -117,7 +117,8 @@ def in_hutch(story):
 @pytest.fixture
 def hutch(monkeypatch):
     hutch = Hutch()
-    # Lanes in virtual time build no reducer.
+    # The edge nodes' stand-in has no calibration, and no lane can build it. test_jungfrau_steering.py has real ones.
+    monkeypatch.setattr("beamloop.edge.settings.reduction.require_fit", lambda *_: None)
     monkeypatch.setattr(Lane, "reducer", property(lambda _: hutch.lane_reducer))
     monkeypatch.setattr(
         Lane, "reducer_at", lambda _, run, frame: hutch.earlier.get(frame, hutch.lane_reducer)

@@ -88,8 +88,11 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
 
 
 def _reduce_in_time(live: LiveReducer, block: FrameBlock, payload: memoryview) -> Records:
+    settings = block.jungfrau_settings
     try:
-        return compute(lambda: live.reduce(block.run, *unpack(block, payload))).result(HUNG_AFTER_S)
+        return compute(lambda: live.reduce(block.run, *unpack(block, payload), *settings)).result(
+            HUNG_AFTER_S
+        )
     except TimeoutError:
         raise InputError(
             f"{REDUCER_FAILED} on a block of lane {block.lane} in run {block.run}: it had not finished after "

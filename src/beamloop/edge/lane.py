@@ -164,12 +164,14 @@ class Lane:
         pixels: Pixels | Callable[[], Pixels],
         *,
         tags: npt.ArrayLike | None = None,
+        jungfrau_settings: tuple[int, ...] = (),
     ) -> None:
         """Queue frames that are saved or lost together. Never waits: when the buffer is full, some are lost.
 
         `info` is a `FRAME_INFO` row for each frame. It is copied. The pixels may not change until the block is
         settled. A function in place of pixels is called on another thread, each time that they are needed.
         `tags` has, for each frame, the place of its tag among the cluster file's `names`.
+        `jungfrau_settings` has the modules' `detSpec3`. The frames are lost unless their calibration fits them all.
         """
         if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
             raise InputError(
@@ -177,6 +179,7 @@ class Lane:
             )
         ticket = next(self._tickets)
         block = Block(ticket, run, info.copy(), pixels, 0, self._host.now(), offered_info=info)
+        block.jungfrau_settings = tuple(map(int, jungfrau_settings))
         if tags is not None:
             block.tags = pack_tags(tags, len(info))
         if not callable(pixels):
@@ -447,7 +450,8 @@ class Lane:
             async with asyncio.timeout(HUNG_AFTER_S):
                 pixels = await self._host.compute(content) if callable(content) else content
             packed = sealed(pack(block.ticket, block.run, block.info, pixels))
-            packed = packed._replace(message=replace(packed.message, may_return=True))
+            message = replace(packed.message, may_return=True, jungfrau_settings=block.jungfrau_settings)
+            packed = packed._replace(message=message)
         except Exception as error:  # The sender's function may raise anything, or return anything.
             reason = (
                 str(error) if isinstance(error, InputError) else f"Their pixels could not be read: {error!r}"

@@ -52,6 +52,8 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     tags: bytes = b""  # None, or one for each frame.
     # A node that has no room for the pixels may save the rows alone, and answer with a `finished` record.
     may_return: bool = False
+    # What a JUNGFRAU's modules record. The block is rejected unless its calibration fits them all.
+    jungfrau_settings: tuple[int, ...] = ()
 
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):

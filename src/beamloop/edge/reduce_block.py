@@ -1,7 +1,7 @@
 """A block of frames is reduced where it lies in the sender's memory. These functions run on a lane's threads."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from typing import Any, Protocol
 
@@ -10,9 +10,11 @@ import numpy.typing as npt
 
 from beamloop.edge.packing import Pixels
 from beamloop.edge.protocol import CompressedFrame
+from beamloop.errors import InputError
 from beamloop.model.records import Records, Table
 from beamloop.net.wire import as_bytes, checksum_of
 from beamloop.science.energies import KnobEnergies
+from beamloop.science.jungfrau_settings import misfit
 
 HUNG_AFTER_S = 10.0  # A block takes the reducer under half a second.
 
@@ -40,6 +42,17 @@ def succeeding(reducer: Any, earlier: Any) -> Reduces:
         reducer.succeed(earlier)
     successor: Reduces = reducer
     return successor
+
+
+def misfit_of(reducer: Any, jungfrau_settings: Iterable[int]) -> str:
+    """Why the reducer would count wrong photons in frames with these settings. Empty if it fits, or there are none."""
+    return next(filter(None, (misfit(it, reducer.calibration) for it in jungfrau_settings)), "")
+
+
+def require_fit(reducer: Any, jungfrau_settings: Iterable[int]) -> None:
+    """Raises `InputError` for a misfit. Call it on the reducer that does the work: it can change while frames wait."""
+    if cause := misfit_of(reducer, jungfrau_settings):
+        raise InputError(cause)
 
 
 def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> list[Records]:

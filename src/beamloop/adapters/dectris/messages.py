@@ -6,7 +6,7 @@ An image's pixels are not decoded. Its type and shape come from its own tags, si
 
 import math
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from datetime import datetime
 from typing import Annotated, Any, NamedTuple, cast
@@ -96,8 +96,8 @@ class Image(NamedTuple):
     series_date_s: float | None = None  # By the detector's own clock.
     queued_s: float = math.inf  # The longest that it can have lain in queues, if its source can tell.
     warnings: tuple[str, ...] = ()  # For the results. Each is "detector: a sentence".
-    # Given the lane's reducer, which the image waits for: why that would count wrong photons in this image, or "".
-    misfit: Callable[[Any], str] | None = None
+    # What its modules record. With any, it waits for the lane's reducer, whose calibration must fit them.
+    jungfrau_settings: frozenset[int] = frozenset()
 
 
 Parsed = Start | Image | End | InputError

@@ -24,6 +24,7 @@ from beamloop.adapters.dectris.socket_queue import SocketQueue
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
+from beamloop.edge.reduce_block import misfit_of
 from beamloop.edge.sending.losses import KEPT_ONCE
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
@@ -189,7 +190,7 @@ class Receiver:
             if it.book != known.book:
                 self._held.append(_Held(replace(it.sighting, retold=True), it.images))
             elif it.series_id in known.ready:
-                if self._lane.reducer is None and any(image.misfit for image in it.images):
+                if self._lane.reducer is None and any(image.jungfrau_settings for image in it.images):
                     self._held.append(it)  # The cluster file's calibration may have been steered away.
                     continue
                 run, saturation = known.ready[it.series_id]
@@ -222,7 +223,9 @@ class Receiver:
         """Those that suit the settings of their capture. The rest are lost."""
         fitting = []
         for image in images:
-            if cause := image.misfit and _misfit(image, self._lane.reducer_at(run, image.number)):
+            if image.jungfrau_settings and (
+                cause := _misfit(image, self._lane.reducer_at(run, image.number))
+            ):
                 self._give_up([image], cause)
             else:
                 fitting.append(image)
@@ -280,8 +283,9 @@ class Receiver:
         )
         frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
         self._offered[id(info)] = block
+        settings = {it for image in images for it in image.jungfrau_settings}
         try:
-            self._lane.offer(run, info, frames)
+            self._lane.offer(run, info, frames, jungfrau_settings=tuple(settings))
         except InputError as error:
             self._on_lost(run, info, str(error))
 
@@ -318,9 +322,11 @@ class Receiver:
 
 def _misfit(image: Image, reducer: Any) -> str:
     """Why this reducer cannot be trusted with the image, or nothing."""
-    if not image.misfit:
+    if not image.jungfrau_settings:
         return ""
-    return image.misfit(reducer) if reducer else "Their calibration was replaced before the gateway had it."
+    if not reducer:
+        return "Their calibration was replaced before the gateway had it."
+    return misfit_of(reducer, image.jungfrau_settings)
 
 
 def _kind(message: Start | Image | End) -> object:

@@ -7,19 +7,20 @@ import numpy as np
 
 from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.errors import InputError, require
-from beamloop.science.calibration import Calibration
+from beamloop.science.jungfrau_settings import (
+    CELL_SHIFT,
+    FIXED_STAGE_BITS,
+    FORCED_STAGE_BITS,
+    HIGH_GAIN_BIT,
+    LEAST_HIGH_GAIN,
+    MODE_NAMES,
+)
 from beamloop.science.reduction.photons import Array
 
 MODULE_SHAPE = (512, 1024)
-MODE_NAMES = {False: "normal", True: "high"}
 # Files hold G0, G1 and G2, and may go on with HG0, or with HG0, HG1 and HG2.
 _HIGH_GAIN_MAPS = {4: [3, 1, 2], 6: [3, 4, 5]}
-_LEAST_HIGH_GAIN = 70.0  # ADU/keV, half-way between the usual G0 and HG0.
 _MOST_GAIN = 500.0
-_HIGH_GAIN_BIT, _FORCED_STAGE_BITS = 1, 0b11 << 12
-_FIXED_STAGE_BITS, _CHIP_BITS = 0b11 << 1, 0b111 << 5
-_CELL_SHIFT, _DEFAULT_CELL = 8, 15
-SETTING_BITS = _HIGH_GAIN_BIT | _FIXED_STAGE_BITS | _CHIP_BITS | 0xF << _CELL_SHIFT | _FORCED_STAGE_BITS
 
 
 def read_stages(paths: Sequence[Path], high_gain: bool | None) -> Array:
@@ -50,36 +51,11 @@ def require_gains(gains: Array, source: Path) -> None:
 def require_mode(gains: Array, source: Path, high_gain: bool) -> None:
     """Three maps do not name their mode, but the first stage's gain differs more than twofold between the two."""
     usual = float(np.nanmedian(abs(gains[0])))
-    if (usual > _LEAST_HIGH_GAIN) != high_gain:
+    if (usual > LEAST_HIGH_GAIN) != high_gain:
         raise InputError(
             f"The frames are in {MODE_NAMES[high_gain]} gain mode, but {source} gives {usual:.0f} ADU/keV for the "
             "first stage. That is about 40 in normal and 100 in high gain mode. Calibrate with the maps of this mode."
         )
-
-
-def misfit(settings: int, calibration: Calibration | None) -> str:
-    """Why this calibration would give wrong photons for a module that records these settings. Empty if it fits.
-
-    One that names no storage cell is for the default one. Chips after 1.0 take no bursts, so any cell will do there.
-    """
-    if calibration is None or calibration.stages != 3:
-        return "They are raw values of three gain stages, and need a calibration from `beamloop calibrate --gain`."
-    if settings & (_FIXED_STAGE_BITS | _FORCED_STAGE_BITS):
-        return "They were taken in a forced or fixed gain stage, as darks are. Set gainmode dynamic."
-    if (high_gain := bool(settings & _HIGH_GAIN_BIT)) != (calibration.usual_gain > _LEAST_HIGH_GAIN):
-        return (
-            f"They are in {MODE_NAMES[high_gain]} gain mode, but the calibration's gains are those of "
-            f"{MODE_NAMES[not high_gain]} gain mode. Calibrate with the darks and maps of this mode."
-        )
-    cell, own = settings >> _CELL_SHIFT & 0xF, calibration.storage_cell
-    if own is None:
-        own = cell if settings & _CHIP_BITS else _DEFAULT_CELL
-    if cell != own:
-        return (
-            f"They are not from storage cell {own}, whose pedestals the calibration holds. Each cell has its own, so "
-            "bursts are not supported. Set extrastoragecells 0, and calibrate with darks of the cell in use."
-        )
-    return ""
 
 
 def high_gain_of(daq_rec: Array | None) -> Array | None:
@@ -87,12 +63,12 @@ def high_gain_of(daq_rec: Array | None) -> Array | None:
     if daq_rec is None or not daq_rec.size:
         return None
     settings = daq_rec[:, 0].astype(np.int64)
-    return np.where(settings & _FORCED_STAGE_BITS, np.nan, settings & _HIGH_GAIN_BIT)
+    return np.where(settings & FORCED_STAGE_BITS, np.nan, settings & HIGH_GAIN_BIT)
 
 
 def storage_cells_of(daq_rec: Array | None) -> frozenset[int]:
     settings = np.zeros(0, np.int64) if daq_rec is None else daq_rec[:, :1].astype(np.int64)
-    return frozenset((settings.ravel() >> _CELL_SHIFT & 0xF).tolist())
+    return frozenset((settings.ravel() >> CELL_SHIFT & 0xF).tolist())
 
 
 def modes_in(files: Sequence[FrameFile]) -> set[bool]:
@@ -108,7 +84,7 @@ def modes_in(files: Sequence[FrameFile]) -> set[bool]:
 
 def mode_of_darks(files: Sequence[FrameFile], asked: bool | None) -> bool | None:
     modes = modes_in(files)
-    if fixed := next((file for file in files if any(it & _FIXED_STAGE_BITS for it in file.settings)), None):
+    if fixed := next((file for file in files if any(it & FIXED_STAGE_BITS for it in file.settings)), None):
         raise InputError(
             f"{fixed.path} was taken in a fixed gain stage, which has other pedestals. Take darks with gainmode "
             "dynamic, forceswitchg1 and forceswitchg2."

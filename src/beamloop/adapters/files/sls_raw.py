@@ -15,9 +15,10 @@ import numpy as np
 
 from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.adapters.files.headers import Header
-from beamloop.adapters.files.jungfrau import SETTING_BITS, high_gain_of, storage_cells_of
+from beamloop.adapters.files.jungfrau import high_gain_of, storage_cells_of
 from beamloop.adapters.files.sls_numbering import Numbering
 from beamloop.errors import InputError
+from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from beamloop.adapters.files import FrameFile, open_frames
 from beamloop.adapters.files.frame_file import Corrections
-from beamloop.adapters.files.jungfrau import misfit, modes_in, require_mode
+from beamloop.adapters.files.jungfrau import modes_in, require_mode
 from beamloop.adapters.replay.headers import (
     cropped,
     own_geometry,
@@ -30,6 +30,7 @@ from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.cell import read_cell
 from beamloop.science.geometry import Geometry, read_geometry
+from beamloop.science.jungfrau_settings import misfit
 
 RATE_HZ = 100.0  # Files have no pace. This only sets how many frames make a time slice.
 RESEND_WINDOW_S = 120.0

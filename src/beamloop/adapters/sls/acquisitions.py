@@ -6,19 +6,17 @@ after the frame before it. Images are numbered from the first frame that any por
 
 import math
 from collections.abc import Iterator
-from functools import lru_cache, partial
 from random import Random
-from typing import Any
 
 import msgspec
 
 from beamloop.adapters.dectris.messages import End, Image, Parsed, Start
-from beamloop.adapters.files.jungfrau import SETTING_BITS, misfit
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT, Numbering
 from beamloop.adapters.files.sls_raw import LEAST_SHARE
 from beamloop.adapters.sls.header import TICKS_HZ
 from beamloop.adapters.sls.joiner import Frame, Position
 from beamloop.errors import InputError
+from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
@@ -55,7 +53,6 @@ class Acquisitions:
     def __init__(self, random: Random, n_ports: int, earlier: Acquisition | None) -> None:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
         self._random = random
-        self._check = lru_cache(256)(lambda settings: partial(_misfit, settings))
         self._last: Position | None = None
         self._ended = True
         self._prompt_origin = -math.inf  # When timestamp 0 would have come, had it lain in no queue.
@@ -85,7 +82,6 @@ class Acquisitions:
             yield Start(self.latest.serial, name)
         self._last, self._ended = frame.position, False
         self._prompt_origin = origin if frame.prompt else self._prompt_origin
-        check = self._check(frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values()))
         yield Image(
             End(self.latest.serial, self.latest.name).key,
             number - self.latest.first_number,
@@ -93,7 +89,7 @@ class Acquisitions:
             self._masked(frame, warnings),
             queued_s=max(now - self._prompt_origin - time_s, 0.0),
             warnings=tuple(warnings),
-            misfit=check,
+            jungfrau_settings=frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values()),
         )
 
     def end(self) -> Iterator[End]:
@@ -128,7 +124,3 @@ class Acquisitions:
                 warnings.append(_LOST_PACKETS)
         enough = n_rows >= LEAST_SHARE * n_ports * rows
         return frame.pixels.reshape(-1, columns) if enough else InputError(_TOO_LITTLE)
-
-
-def _misfit(settings: frozenset[int], reducer: Any) -> str:
-    return next(filter(None, (misfit(it, reducer.calibration) for it in settings)), "")

@@ -29,6 +29,7 @@ class Block:
     last_try_at: float = 0.0
     irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.
     offered_info: Table | None = None  # The sender's own array, of which `info` is a copy.
+    jungfrau_settings: tuple[int, ...] = ()  # As in `FrameBlock`.
 
     @property
     def reported_info(self) -> Table:

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 
 from beamloop.edge.packing import Packed, pack, pack_records
-from beamloop.edge.reduce_block import fingerprint, reduce_block
+from beamloop.edge.reduce_block import fingerprint, reduce_block, require_fit
 from beamloop.edge.sending.block import Block
 from beamloop.model.records import Records
 
@@ -119,6 +119,7 @@ def _read_again(reducer: Any, read: _Read) -> Reduced:
 
 
 def _finish(reducer: Any, read: _Read, pieces: list[Records] | None) -> Reduced:
+    require_fit(reducer, read.block.jungfrau_settings)
     pieces = pieces or reduce_block(reducer, read.block.run, read.block.info, read.pixels)
     if fingerprint(read.pixels) != read.fingerprint:
         raise Overwritten

@@ -17,7 +17,7 @@ import numpy.typing as npt
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
 from beamloop.edge.protocol import SetupNews
-from beamloop.edge.reduce_block import Reduces, following, succeeding
+from beamloop.edge.reduce_block import Reduces, following, require_fit, succeeding
 from beamloop.edge.settings.detector_files import DetectorFiles, Loaded
 from beamloop.edge.settings.earlier_reducers import EarlierReducers, NotRecalled
 from beamloop.edge.settings.in_force import InForce
@@ -62,13 +62,16 @@ class LiveReducer:
         self._starting_until = math.inf
         self._switched = asyncio.Event()
 
-    def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
-        """The records of these frames. Raises `NotRecalled` while the reducer of any of them is being built."""
+    def reduce(self, run: int, frames: npt.NDArray[Any], info: Table, *jungfrau_settings: int) -> Records:
+        """The records of these frames. Raises `NotRecalled` while the reducer of any of them is being built.
+
+        Raises `InputError` if the calibration of any does not fit all the `jungfrau_settings`.
+        """
         pieces, first = [], 0
         positions = [(run, it) for it in info["frame"].tolist()]
         for reducer, same in groupby(self._reducers_at(positions)):
             part = slice(first, first := first + len(list(same)))
-            pieces.append(self._reduce_with(reducer, run, frames[part], info[part]))
+            pieces.append(self._reduce_with(reducer, run, frames[part], info[part], jungfrau_settings))
         if len(pieces) == 1:
             return pieces[0]
         rows, details = (
@@ -142,7 +145,9 @@ class LiveReducer:
         recalled = dict(zip(earlier, self.recall.at(earlier), strict=True)) if in_force else {}
         return [reducers.get(digest) or recalled.get(position) for position, digest in pairs]
 
-    def _reduce_with(self, reducer: Reduces | None, run: int, frames: Any, info: Table) -> Records:
+    def _reduce_with(
+        self, reducer: Reduces | None, run: int, frames: Any, info: Table, jungfrau_settings: tuple[int, ...]
+    ) -> Records:
         """Without the right reducer, that of the node's files judges the frames, and all keep their pixels."""
         if self._own is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
@@ -153,6 +158,7 @@ class LiveReducer:
             reduce = getattr(reducer, "reduce_keeping_pixels", reducer.reduce)
         else:
             reduce = following(reducer, energies).reduce
+        require_fit(reducer, jungfrau_settings)
         self.give_version(records := reduce(run, frames, info), _digest_of(reducer))
         return records
 
