@@ -58,6 +58,25 @@ def test_a_partner_that_stops_is_left_quickly_even_when_copies_have_been_slow():
     assert tier.world.run(story()) < 0.3
 
 
+def test_a_node_that_stops_leaves_no_question_to_a_silent_partner_running():
+    tier = Tier(2)
+
+    async def story():
+        await tier.start()
+        tier.world.pause("edge1")
+        writer = tier.storages["edge0"].writer
+        saving = tier.world.host("edge0").spawn(writer.save([records_for(0, 4)]))
+        await asyncio.sleep(1.5 * ASK_EVERY_S)
+        (question,) = writer._pulses.values()
+        saving.cancel()
+        assert not question.done()
+        (program := tier.world._running["edge0"]).cancel()
+        await asyncio.wait([program, question])
+        assert question.cancelled()
+
+    tier.world.run(story())
+
+
 @pytest.mark.parametrize("machines", ["aab", "aabb", "aaabbb"])
 def test_a_stall_of_the_other_machine_does_not_put_both_copies_on_this_one(machines):
     tier, others = Tier(len(machines), machines), [f"edge{n}" for n, it in enumerate(machines) if it == "b"]
