@@ -100,8 +100,14 @@ def batches_on(world: World, name: str) -> set[BatchId]:
     return {header.id for header in _headers_on(world, name)}
 
 
-def holds_trimmed_batches(world: World, name: str) -> bool:
-    return not all(header.whole for header in _headers_on(world, name))
+def whole_batches_on(world: World, name: str) -> set[BatchId]:
+    return {header.id for header in _headers_on(world, name) if header.whole}
+
+
+def held_only_trimmed(world: World, names: list[str]) -> set[BatchId]:
+    """The batches that some of these nodes hold, and none with its pixels."""
+    headers = [header for name in names for header in _headers_on(world, name)]
+    return {it.id for it in headers} - {it.id for it in headers if it.whole}
 
 
 def _headers_on(world: World, name: str) -> list[Header]:
