@@ -7,6 +7,7 @@ That of 0.2.0 also has indexes and parity, a calibration file, and missing frame
 That of 0.2.2 has open segments, and a checkpoint that lacks the last epochs.
 That of 0.3.0 has an identity, a manual knob, and epochs that were indexed again with a corrected cell.
 That of 0.4.0 is a drill's, with two ledgers, a mask, signed batches and missing frames in every epoch.
+That of 0.5.0 has pixel format 2, several segments in each log, a tune and a stretch that is left out.
 """
 
 import asyncio
@@ -98,7 +99,8 @@ def test_stored_parity_mends_a_bad_sector(folder):
             for it in read_folder(folder / "data/edge0")
         ]
 
-    whole, [segment] = contents(), folder.glob("data/edge0/*.segment")
+    whole = contents()
+    segment = max(folder.glob("data/edge0/*.segment"), key=lambda path: path.stat().st_size)
     with segment.open("r+b") as file:
         file.seek(8192)
         file.write(bytes(512))
@@ -124,6 +126,8 @@ def test_a_cluster_serves_recounts_and_exports_the_same(folder, expected, lost):
         for request, reply in expected["commands"]:
             assert http.post("commands", json=request).json().items() >= reply.items()
         assert http.get("frames/1/200").json()["state"] == "included"
+        left_out = run(folder, "leave-out", "--json", "--url", f"http://{http.base_url.netloc.decode()}")
+        assert list(map(json.loads, left_out.splitlines())) == expected.get("left_out", [])
         audit = json.loads(run(folder, "audit", "--json"))
         recounts = [it["recount"] for it in audit["epochs"] if it["captured"]]
         assert [(it["included"], it["indexed"]) for it in recounts] == [
