@@ -11,7 +11,7 @@ import pytest
 
 from beamloop.api.wording.completeness_wording import worded
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.errors import BeamloopError
+from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.data_sets import data_set_of
@@ -127,6 +127,25 @@ def test_a_prediction_comes_soon_though_busy_edge_nodes_keep_each_reader_waiting
         await until(shift, lambda it: it.predicted)
         assert len(jobs[0].spotted) == crystals.SPOTTED
         assert shift.world.now() - began < 6
+
+    Shift(2, story).play()
+
+
+def test_a_first_prediction_is_soon_tried_again_after_a_slow_failure(jobs, monkeypatch):
+    refresh = crystals.CrystalSample.refresh
+
+    async def fail_once(*_):
+        monkeypatch.setattr(crystals.CrystalSample, "refresh", refresh)
+        await asyncio.sleep(8)
+        raise Unreachable("The edge nodes do not answer.")
+
+    monkeypatch.setattr(crystals.CrystalSample, "refresh", fail_once)
+
+    async def story(shift):
+        await shift.moves(1, 6)
+        began = shift.world.now()
+        await until(shift, lambda it: it.predicted)
+        assert shift.world.now() - began < 15
 
     Shift(2, story).play()
 
