@@ -11,6 +11,7 @@ import pytest
 import zmq
 
 from beamloop.adapters.files import open_frames
+from beamloop.adapters.replay.run import replay
 from beamloop.adapters.replay.setup import Request, prepare
 from beamloop.api.client.client import connect
 from beamloop.cli.calibrate import calibrate
@@ -21,7 +22,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
-from beamloop.errors import InputError
+from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import FRAME_INFO, Kind, reduction_version
 from beamloop.net.access import folder_of
 from beamloop.science.calibration import Jungfrau, read_calibration
@@ -149,6 +150,18 @@ def test_a_replay_indexes_raw_files(tmp_path, crystals):
     result = json.loads(output.splitlines()[-1])
     assert result["remote"]["indexed"] == 4
     assert "reduction: 2 frames" in " ".join(result["warnings"])
+
+
+@pytest.mark.system
+def test_a_replay_ends_if_the_calibration_has_become_that_of_another_cell(tmp_path, crystals):
+    master = DETECTOR.write(tmp_path, "run", crystals[1])
+    (folder := tmp_path / "replay").mkdir()
+    request = Request([master], tmp_path / "a.cell", tmp_path / "a.geom", calibration=tmp_path / "a.npz")
+    path, files = prepare(request, folder)
+    cluster = read_cluster(path)
+    Jungfrau(PEDESTAL, GAIN, PHOTON_EV, 5).save(cluster.path(cluster.detector.calibration))
+    with pytest.raises(BeamloopError, match="not from storage cell 5"):
+        asyncio.run(replay(path, files, lambda _: None))
 
 
 @pytest.mark.system

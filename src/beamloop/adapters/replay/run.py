@@ -59,6 +59,7 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
             await asyncio.sleep(_POLL_S)
 
         losses: list[str] = []
+        settings = tuple({it for file in files for it in file.settings})
         window_s = cluster.detector.resend_window_s
         async with Lane(
             host, cluster.nodes("edge"), 0, window_s, on_lost=lambda *lost: losses.append(lost[2])
@@ -67,7 +68,7 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
                 info, pixels = block
                 sent = int(info["frame"][-1]) + 1
                 series = replace(series, captured=sent)
-                lane.offer(run, info, pixels)
+                lane.offer(run, info, pixels, jungfrau_settings=settings)
                 progress(f"Sent {sent:,} of {total:,} frames")
                 await lane.flush(_BLOCKS_IN_FLIGHT)
                 block = await anext(blocks, None)
