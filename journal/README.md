@@ -177,3 +177,4 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Every fault on every role, one after another](fault-matrix.md)
 - [Auditing several machines](audit-on-several-machines.md)
 - [Were any tests loosened since 0.3.0?](review-of-changed-tests.md)
+- [Can a newcomer find the file?](finding-files.md)
