@@ -7,7 +7,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 ## Measurements and limits
 
 - [The baseline, and what has been gained since](baseline.md)
-- [Measurements of releases 0.2.2 to 0.4.0, run by run](measurements.md)
+- [Measurements of releases 0.2.2 to 0.5.0, run by run](measurements.md)
 - [The usual design, on the same drills](fifo.md)
 - [Which known issues are limits](limits.md)
 - [What only real machines showed](real-machines.md)

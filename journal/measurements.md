@@ -1,4 +1,4 @@
-# Measurements of releases 0.2.2 to 0.4.0, run by run
+# Measurements of releases 0.2.2 to 0.5.0, run by run
 
 The manual's [performance page](../docs/reference/performance.md) has the newest figure for each claim. This entry keeps the runs behind those, and the older ones.
 
@@ -12,6 +12,47 @@ after `make setup`. Rows of real data need `--real FOLDER`, with the files that 
 | Quiet | 32 cores of either kind, likewise |
 | Busy | 32 cores, shared with other work. Times there are up to twice their best |
 | Cluster | Machines of up to 8 cores on shared hosts, about 100 MB/s apart. Each lane ran on its edge machine, and died with it |
+
+## Release 0.5.0
+
+All on Zen 3. These ran in turn with 0.4.0 (fc53e20), three times each, with fresh seeds. The code was 39fd3e65, and edc92805 for `drill_cpu`.
+`whole_machine` always had `--data /dev/shm`, and here `--seconds 8`. Its only failed checks were the saved share, and freshness in 0.4.0's first and third run (66 and 98.5%). The host withheld 5 cores from that first run.
+
+| What | Method | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| The reducer alone, large frames/s | `system.whole_machine --shares 0.8,0.7,0.6` | 10,622; 12,225; 10,982 | 11,152; 11,418; 11,840 |
+| Saved a second, offered 80% of that | | 7,162; 8,891; 7,948 | 8,320; 8,177; 8,584 |
+| Capture to viewer, p99 in ms | | 1,361; 623; 673 | 741; 787; 650 |
+| Acknowledged, p99 in ms | | 7,726; 1,083; 1,110 | 1,191; 7,514; 1,149 |
+| Offered 70% | | Cut off, at 125 s in all | The same |
+| 60% hits | `--hits 0.6 --rates 2500 --edges 2 --lanes-per-edge 4` | None ended in 80 s | The same |
+| Small frames saved a second | `--side 256 --rates 100000 --edges 2 --lanes-per-edge 1` | 75,263; 80,148; 73,185 | 81,547; 73,642; 66,538 |
+| Capture to viewer, p99 in ms | | 763; 662; 799 | 832; 835; 831 |
+| Processor seconds for 30 s of small frames at 10 kHz | `system.drill_cpu` | 280.7; 299.0; 282.7 | 326.2; 319.0; 312.3 |
+| Capture to viewer, p99 in ms | | 83; 87; 83 | 95; 95; 92 |
+
+So the rates show no gain beyond their spread, and the processor time rose by 13%, against a target of 3%. The edge went from 53 to 65 s, the archive from 14 to 19, the ledger from 32 to 37, and start-up from 48 to 55.
+The time limits were too short: a drill of large frames needs about 50 s beside its beam time, and may drain for 60 s more.
+
+These ran once each, on 0c429b5f. Those from `verdict_drill` to `indexing` ran at the same time, on cores of their own.
+
+| Method | Result |
+|---|---|
+| `faults.fault_matrix --roles edge --kinds kill,pause,power_loss,wipe` | Failed: 85.1% saved twice. Stale until 7.2, 7.3, 8.8 and 9.6 s. An acknowledgement took 44 s |
+| `--roles ledger,store --kinds kill,pause` | Failed: 91.0 and 94.3%. Stale until 8.2, 7.3, 7.6 and 6.3 s. In these two rows the cores ran for 2,869 s, and waited for their host for 1,167 s |
+| `verdicts.verdict_drill --changes 30` | So far: median 0.26 s, worst 0.75. Verdict on yield: median 1.85 s, p95 2.66, worst 3.27. No false one in 5. It fails its own deadlines: 8 of 25 took over 2 s, and 23 on hit rate over 1.5 s |
+| `scenarios/hold-the-jet.toml` | Passed, with `tuned_share` 0.857 |
+| `edge.peak_finding --om PYTHON --rounds 3` | Times OM's fast mode: typical 19.7 to 23.7, weak 19.6 to 25.8, sharp 17.5 to 24.6, broad 24.2 to 26.1, ice 14.1 to 20.5. Cut off at 280 s, before the other frames |
+| `centre.centre_merge` | 6,021 outcomes/s, and 162,380 of 298,574 frames merged. Backlog by thirds: 205,551, 165,791, 172,640. Cores: ledger 0.48, broker 0.59, merge 0.62. A change of leader and an oldest result of 86,400 s are unexplained. It had not exited at 280 s |
+| `viewing.live_view` | A look takes the child 114 ms, or 441 at 4096 x 4096. It takes the ledger 7.6 ms at 10 kHz, and 18.5 at 35 kHz |
+| `science.indexing --real FOLDER` | CPV 0.65 ms and 241 right; LD91 0.15 ms and 294. No peers |
+| `storage.pixel_path --lanes-per-edge 4 --hits-per-s 750` | Did not end in 90 s |
+| `--lanes-per-edge 4 --cores 8` | 286 hits/s. CPU ms a hit: lane 10.8, edge 6.6, archive 4.3 |
+| `--cores 8 --beforehand --archives 0` | 722 hits/s, and 1.55 GB/s written |
+| `system.whole_machine --seconds 10 --rates 7000` | Held; capture to viewer p99 197 ms |
+| `--seconds 10 --rates 5800 --edges 4 --fault kill` | Held; 458 ms. Acknowledged p99 6.7 s |
+| `edge.dectris_gateway --seconds 8` | 3,087 frames/s, all right |
+| `edge.jungfrau_gateway --seconds 8 --rate 500`; `1000`; `2000` | 1,742 of 4,000 saved, 1,440 whole; 1,507 of 8,000, 1,040 whole; cut off at 56 s |
 
 ## Against the targets
 
