@@ -25,7 +25,7 @@ def with_analysis(monkeypatch, cpu_s=0.0):
         offer = Reindex(shift_mm=(0.0, 1.0, 0.0), basis=question.blank.basis)
         return Answer(replace(question.blank, offer=offer, warnings=("geometry: it is off.",)), None, cpu_s)
 
-    monkeypatch.setattr(node, "Background", lambda: nullcontext(SimpleNamespace(run=analyse)))
+    monkeypatch.setattr(node, "Background", lambda only_idle: nullcontext(SimpleNamespace(run=analyse)))
     monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
     return asked
 
