@@ -178,3 +178,4 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Auditing several machines](audit-on-several-machines.md)
 - [Were any tests loosened since 0.3.0?](review-of-changed-tests.md)
 - [Can a newcomer find the file?](finding-files.md)
+- [The audit of release 0.5.0](audit-of-0.5.0.md)
