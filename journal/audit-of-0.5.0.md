@@ -21,3 +21,21 @@ Four breached promise 1. Their plan wiped every archive disk after the edge had 
 The first replacement wiped only one archive, and dropped the check of its alarm, which was looser. Now they are wiped in turn. Each must raise the alarm, and regain its copies before the next.
 
 In 7100161, a dead lane was named late, since its last block arrived 2 s after its death. That is a known issue.
+
+After that change, 120 more seeds from 7200000 all passed.
+
+## Drills
+
+The drill of three failures at 10 kHz, on 24 Zen 5 cores, kept every promise but **missed one deadline of ten**. A doubled hit rate just after an edge node's loss of power was called in 2.29 s, against 2.
+Results were fresh and nearly complete; the interval was too wide. One run of 18aca88e called it in 1.40 s. Those two runs cannot tell a regression from chance.
+
+The fault matrix had failed on a busy host. So its kill and pause of an edge node ran again on a quieter one of 32 Zen 3 cores, alternately with 0.4.0, at 10 kHz and 60% hits.
+All six runs passed with no frame missing.
+
+| Three runs each | 0.4.0 | 96d6f610 |
+|---|---|---|
+| Oldest result after the kill, s | 0.41, 0.33, 0.35 | 0.33, 0.38, 0.41 |
+| Until every batch had two copies again, s | 1.4, 2.0, 2.2 | 2.1, 2.6, 2.6 |
+| Processor time, s | 1,205, 1,130, 1,302 | 1,487, 1,412, 1,499 |
+
+That processor time includes a run of large frames at 60% hits, which gave no figure on either release within 70 s.
