@@ -94,6 +94,7 @@ class Hutch:
         self.captured = 0
         self.saved = set()
         self.unsent = lambda frames: np.zeros(len(frames), bool)
+        self.unsaved_from = None
         self.indexing = True
         self.beam_on = True
         self.seen = Published()
@@ -215,7 +216,7 @@ class Hutch:
     async def _chart(self):
         for beat in range(10**9):
             with suppress(Unreachable):
-                mark = Watermark(1, self.captured, self.captured, 0.001, beat)
+                mark = Watermark(1, self.captured, self.captured, 0.001, beat, unsaved_from=self.unsaved_from)
                 # The newest hundred, which is about what one commit holds.
                 await self.store.commit({}, map_writes(self.epochs[-100:], mark))
             await asyncio.sleep(0.05)

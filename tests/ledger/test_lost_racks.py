@@ -28,11 +28,11 @@ def test_frames_that_a_cut_off_rack_has_acknowledged_count_when_it_is_back(new_l
         await asyncio.sleep(1)
         await far.save(frame_records(frames))
         hutch.change()
-        await asyncio.sleep(5)
+        await asyncio.sleep(40)
         assert (hutch.seen.results[0].state, hutch.seen.results[0].edge.missing) == ("closed", 0)
-        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        assert not hutch.seen.current.edge.stale
         result = hutch.seen.results[0].edge
-        assert result.missing == result.coverage.captured - result.coverage.included == len(frames)
+        assert result.coverage.captured - result.coverage.included == len(frames)
         for name in ["ledger0", "ledger1"] * new_ledgers:
             hutch.world.kill(name)
             hutch.world.start(name)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.members import Member, MemberList, Stage
 from beamloop.model.epochs import Epoch
 from tests.ledger.hutch import Hutch, frame_records
 
@@ -67,14 +68,19 @@ def in_two_racks():
     return hutch
 
 
-def test_a_rack_that_stays_dead_does_not_keep_an_epoch_with_absent_frames_from_being_final():
+def test_an_epoch_with_absent_frames_is_final_once_a_dead_rack_is_retired():
     hutch = in_two_racks()
 
     async def story():
         hutch.unsent = lambda frames: frames % 100 == 0
         await asyncio.sleep(1)
         hutch.world.power_loss("edge2"), hutch.world.power_loss("edge3")
-        await asyncio.sleep(1)
+        hutch.change()
+        await asyncio.sleep(15)
+        assert hutch.seen.results[0].state == "closed"
+        retired = MemberList().merged(Member(it, Stage.RETIRED) for it in hutch.cluster.nodes("edge")[2:])
+        for name in ("ledger0", "ledger1", "edge0", "edge1", "hutch"):
+            hutch.world.host(name).membership.members.learn(retired)
         await hutch.finish()
 
     hutch.run(story)

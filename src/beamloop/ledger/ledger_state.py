@@ -27,8 +27,6 @@ from beamloop.storage.batchset import BatchSet
 UNKNOWN_AGE_S = 86_400.0
 PLAUSIBLE_AHEAD_S = 10.0  # No frame is this far ahead of a counter that was read lately.
 READ_LATELY_S = 5.0
-# What a gateway last said that it holds stands for this long. One that is full cannot say more until it can save.
-HELD_FOR_S = 600.0
 SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
 
 
@@ -104,7 +102,7 @@ class LedgerState:
         if not self.following.caught_up() or self.following.deferred_news:
             return None
         place = self.clock.captured_before(self._host.now() - (kept_s + SAVING_SLACK_S))
-        mark = self._watermark_within(HELD_FOR_S)
+        mark = self.map.watermark  # However old it is: only a gateway can take back that it holds frames.
         return min(place, Place(*mark.unsaved_from)) if place and mark and mark.unsaved_from else place
 
     def age_s(self, epoch: int) -> float:

@@ -24,13 +24,12 @@ from beamloop.ledger.queries.answers import extend_ranges
 from beamloop.model.records import FRAME_KINDS
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
+from beamloop.storage.copies import enough_answered
 
 LOOK_EVERY_S = 0.1
 PLEDGE_EVERY_S = 0.5  # Restoring the control store reads every pledge, so they are kept few.
 HOLDINGS_TIMEOUT_S = 0.5
 ASK_AGAIN_S = 3.0
-# A failure domain that is cut off with a lane goes on saving, and looks like a dead one. It is waited for so long.
-GONE_AFTER_S = 10.0
 
 
 async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Callable[[], bool]) -> NoReturn:
@@ -58,15 +57,13 @@ async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Call
 async def _has_all_saved(accounts: LedgerState, edge_log: LogClient, stranded: StrandedRows) -> bool:
     """Whether this ledger has taken every frame that was acknowledged when it asked.
 
-    Such a frame is on two nodes, so some may be silent. A batch that only one node shows may be among them, and counts
+    Such a frame is on two nodes, so one may be silent. A batch that only one node shows may be among them, and counts
     once its other holder is heard, repair has copied it, or its rows are saved again. One whose second copy was put off
     is not among them.
     """
     holdings = await edge_log.holdings(HOLDINGS_TIMEOUT_S)
-    silent, following = {name for name, held in holdings.items() if held is None}, accounts.following
-    if not following.enough_without(silent) or (
-        len(silent) > 1 and silent - set(following.down(GONE_AFTER_S))
-    ):
+    # A failure domain that is cut off with a lane goes on saving, so none can be done without until it is retired.
+    if not enough_answered([name for name, held in holdings.items() if held is None], dispensable=()):
         return False
     unread = of_kind(BatchSet.union(held.batches for held in holdings.values() if held), *FRAME_KINDS)
     unread -= BatchSet.union(held.deferred for held in holdings.values() if held)
