@@ -177,3 +177,17 @@ def test_a_failure_domain_is_a_rack_or_else_a_machine_or_else_a_node(places, dom
     ]
     assert failure_domains(nodes) == domains
     assert all(enough_answered(it, domains) for it in domains) and not enough_answered("abc", domains)
+
+
+def test_an_agent_that_reaches_one_of_three_racks_hands_over():
+    bench = in_pairs(3)
+
+    async def story():
+        await asyncio.sleep(3)
+        cut_off = await bench.active_agent()
+        bench.world.partition([cut_off], [*SECOND, "edge4", "edge5"])
+        await asyncio.sleep(4)
+        assert await bench.active_agent() != cut_off
+        await bench.change(set={"jet_um": 1})
+
+    bench.run(story)

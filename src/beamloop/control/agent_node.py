@@ -66,7 +66,12 @@ class Agent:
         self._witness = stack.enter_context(closing(ControlLog(host, cluster.nodes("edge"))))
         self._steward = MembershipDriver(host, cluster, stack, self._witness)
         self._devices = Devices(host, cluster.instrument, cluster.detector.rate_hz)
-        self._paths = Paths(host, cluster, self._devices)
+        self._paths = Paths(
+            host,
+            cluster,
+            self._devices,
+            lambda: self._tenure.sequencer.head.dispensable if self._tenure else (),
+        )
         self._rivals = [node.address for node in cluster.nodes("agent") if node.name != host.name]
         self._handover = stack.enter_context(closing(Handover(host, self._rivals, self._fitness)))
         # Each epoch keeps its cell. Without the file here, epochs follow whichever one the ledger has.

@@ -6,7 +6,7 @@ change nothing at a peer, and any answer counts, even a refusal.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import NoReturn
@@ -15,7 +15,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.members import MemberList
 from beamloop.control.agent.devices import TIMEOUT_S, Devices
 from beamloop.control.lease import FLOOR_KEY
-from beamloop.control.log.watermarks import COPIES
+from beamloop.control.log.watermarks import AskKept, Kept, can_keep
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.calls import Caller
@@ -23,8 +23,8 @@ from beamloop.net.health import HealthRequest
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Message
+from beamloop.storage.copies import Domain
 from beamloop.storage.hedge import abandon
-from beamloop.storage.protocol import Probe
 
 # Together with `TIMEOUT_S` it must stay below `handover.PATH_MISSED_FOR_S`.
 PROBE_EVERY_S = 0.2
@@ -32,14 +32,21 @@ STORE_TIMEOUT_S = 1.0
 ALARM_AFTER_S = 3.0
 # A peer that is slow or lossy for every agent answers a standby a few times in a row by chance.
 ANSWERS_TO_BE_SURE = 8
-STORE, EDGES = "the control store", "two edge nodes"
+STORE, EDGES = "the control store", "enough edge nodes"
 
 
 class Paths:
     """Probes each path by itself, so that a silent peer delays no finding about another."""
 
-    def __init__(self, host: Host, cluster: Cluster, devices: Devices) -> None:
-        self._host = host
+    def __init__(
+        self,
+        host: Host,
+        cluster: Cluster,
+        devices: Devices,
+        dispensable: Callable[[], Iterable[Domain]] = tuple,
+    ) -> None:
+        """`dispensable` gives the domains that this agent may not rely on alone, besides those that edge nodes name."""
+        self._host, self._dispensable = host, dispensable
         self._store = open_store(host, cluster)  # Its own, or a probe that times out would end a commit.
         config, members = cluster.instrument, host.membership.members
         self._edges = ByNode(
@@ -49,7 +56,7 @@ class Paths:
         # The most needed comes first: Stop needs all but the counter, and matters more than counts.
         self._probes: dict[str, Callable[[], Awaitable[object]]] = {
             STORE: self._probe_store,
-            EDGES: _Peers(self._edges, Probe(), COPIES).probe,
+            EDGES: _Peers(self._edges, AskKept(), self._could_commit).probe,
         }
         if config.motors:
             self._probes["the motors' gateway"] = self._any_gateway(config.motors)
@@ -102,34 +109,45 @@ class Paths:
             await self._store.get(FLOOR_KEY)
 
     def _any_gateway(self, *addresses: str) -> Callable[[], Awaitable[None]]:
-        return _Peers({it: self._gateways[it] for it in addresses}, HealthRequest(), 1).probe
+        return _Peers(
+            {it: self._gateways[it] for it in addresses},
+            HealthRequest(),
+            lambda answers: bool(answers) or not addresses,
+        ).probe
+
+    def _could_commit(self, answers: Mapping[str, Message]) -> bool:
+        named = (domain for it in answers.values() if isinstance(it, Kept) for domain in it.dispensable)
+        return can_keep(answers, self._edges, (*named, *self._dispensable()))
 
 
 class _Peers:
-    """Peers of which any `needed` will do. All are asked only if those that answered last time fail."""
+    """Peers of which some will do. All are asked only if those that answered last time fail."""
 
-    def __init__(self, callers: Mapping[str, Caller], question: Message, needed: int) -> None:
-        self._callers, self._question, self._needed = callers, question, needed
-        self._answered: list[str] = []
+    def __init__(
+        self,
+        callers: Mapping[str, Caller],
+        question: Message,
+        suffice: Callable[[Mapping[str, Message]], bool],
+    ) -> None:
+        self._callers, self._question, self._suffice = callers, question, suffice
+        self._answers: dict[str, Message] = {}
 
     async def probe(self) -> None:
         """Raises `Unreachable` unless enough of them answer."""
-        needed = min(self._needed, len(self._callers))
-        proven = [name for name in self._answered if name in self._callers]
-        names = proven if len(proven) >= needed else list(self._callers)
-        self._answered, asking = [], [asyncio.create_task(self._ask(name)) for name in names]
+        proven = {name: it for name, it in self._answers.items() if name in self._callers}
+        names = list(proven if proven and self._suffice(proven) else self._callers)
+        self._answers, asking = {}, [asyncio.create_task(self._ask(name)) for name in names]
         try:
             for answer in asyncio.as_completed(asking):
                 with suppress(BeamloopError):
-                    self._answered.append(await answer)
-                if len(self._answered) == needed:
+                    self._answers |= await answer
+                if self._suffice(self._answers):
                     break
         finally:
             for task in asking:
                 abandon(task)
-        if len(self._answered) < needed:
-            raise Unreachable(f"Fewer than {needed} of {', '.join(names)} answer.")
+        if not self._suffice(self._answers):
+            raise Unreachable(f"Too few of {', '.join(names)} answer.")
 
-    async def _ask(self, name: str) -> str:
-        await self._callers[name].exchange(self._question, timeout_s=TIMEOUT_S)
-        return name
+    async def _ask(self, name: str) -> dict[str, Message]:
+        return {name: (await self._callers[name].exchange(self._question, timeout_s=TIMEOUT_S)).message}

@@ -47,6 +47,7 @@ class Timeline:
         self.run_floor = 0  # Runs up to this one may have been used in a past that the hutch has forgotten.
         self.frame = mark.frame if mark else 0
         self.counts = Counts(config, mark.captured if mark else 0)
+        self.inherited_unsaved_from = mark.unsaved_from if mark else None
         self._config = config
         self.dating = dating
         dating.rate.measured_hz = epoch.rate_hz if epoch else None

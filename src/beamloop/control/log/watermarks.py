@@ -13,7 +13,7 @@ does not is kept outside such a domain, none is kept inside it alone. The nodes 
 """
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from itertools import compress
 from typing import NamedTuple, TypeVar
@@ -119,6 +119,13 @@ class _Line(msgspec.Struct, frozen=True):
     committed_beat: int | None = None
     follows: Follows | None = None
     dispensable: tuple[Domain, ...] = ()
+
+
+def can_keep(holders: Collection[str], active: Collection[str], dispensable: Iterable[Domain]) -> bool:
+    """Whether these of the `active` edge nodes suffice for a commit."""
+    # A domain is all that there is once the other nodes have been retired.
+    too_few = (set(it) for it in dispensable if not set(active) <= set(it))
+    return len(holders) >= min(COPIES, len(active)) and not any(set(holders) <= it for it in too_few)
 
 
 def newest(*marks: Watermark | None) -> Watermark | None:
@@ -277,13 +284,11 @@ class WatermarkQuorum:
             min(COPIES, len(self._callers)),
             KeepWatermark(mark, term, committed_beat, follows, dispensable),
         )
-        # A domain is all that there is once the other nodes have been retired.
-        too_few = [set(it) for it in (*dispensable, *not_only) if not self._line.keys() <= set(it)]
         holders: set[str] = set()
         asked: set[str] = set()
         waiting: set[asyncio.Task[Kept | None]] = set()
         answered: set[asyncio.Task[Kept | None]] = set()
-        while len(holders) < wanted or any(holders <= it for it in too_few):
+        while not can_keep(holders, self._line, (*dispensable, *not_only)):
             if not answered or not waiting:
                 line = [name for name in self._line if name not in self._failed]
                 line += [name for name in self._failed if name in self._line]

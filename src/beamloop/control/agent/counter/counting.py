@@ -1,10 +1,13 @@
 """Turns the readings of the frame counter into runs and counts. Pure.
 
 - A new series, late frames and a leap of the counter each end the steady epoch at the watermark.
+- A reading that leaves out the current series vouches for no frame.
 - A leap gets a transition of its own, for which the ledger keeps nothing but the frames that arrive.
 - A new series waits while a rest is being confirmed, since the old run's frames could not be given an epoch afterwards.
 """
 
+import math
+from itertools import dropwhile
 from typing import Literal, Protocol
 
 from msgspec.structs import replace
@@ -16,7 +19,7 @@ from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME
 from beamloop.control.agent.evidence import CaptureTimes, Span
 from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline
-from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting, twin_of
+from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting, is_among, twin_of
 
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
@@ -59,7 +62,7 @@ class Counting:
         self._inherited_count_at = now - timeline.count_age_s()
         self._uncounted_s = 0.0  # For so long the counter has answered, but without the run's true count.
         self.times = CaptureTimes(config.counter_lag_s, now)
-        self.unsaved_from: tuple[int, int] | None = None
+        self.unsaved_from = timeline.inherited_unsaved_from
         self.leaps = Leaps(config.counter_lag_s)
         if timeline.epoch and timeline.epoch.leap:
             self.leaps.await_proof(timeline.counts.captured, now)
@@ -88,6 +91,8 @@ class Counting:
         timeline = self._timeline
         before = timeline.counts.captured
         still_listed = may_grow = False
+        if self._head.series_unlisted:
+            self._doubt_unlisted_time(listed, span.received)
         for series in listed:
             if series.id not in self._head.runs and (twin := twin_of(series, self._head.runs)):
                 self._name_run(series, self._head.runs[twin])
@@ -105,7 +110,8 @@ class Counting:
                 self._on_series(series, run, span, still_listed, may_grow)
             if self._head.runs.get(series.id) == timeline.run:
                 # The frames of a series that follows are known only to be newer than the last reading.
-                sent = span.sent if series is listed[-1] else self._counted_at
+                last_read = -math.inf if self._head.series_unlisted else self._counted_at
+                sent = span.sent if series is listed[-1] else last_read
                 if not self._count_unless_doubted(series, listed, Span(sent, span.received)):
                     return
                 self._reopen_if_grown(span.received)
@@ -119,12 +125,29 @@ class Counting:
         self.unsaved_from = _oldest_unsaved(listed, self._head.runs)
         if still_listed:
             self.times.renew(span.sent)
-        else:
+        else:  # So that knobs can be moved before the next arming.
             timeline.counts.add(span, timeline.counts.captured)
+        if timeline.epoch and self._head.series_unlisted == still_listed:
+            self._head.series_unlisted = not still_listed
+            self._epochs.write(span.received)
         self._reopen_if_grown(span.received)
         if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self._head.counter_rests:
             self._head.counter_rests = rests
             self._epochs.write(span.received)
+
+    def _doubt_unlisted_time(self, listed: tuple[Series, ...], now: float) -> None:
+        """Readings without the current series said nothing of the frames that turn up when it is listed again."""
+        counts, current = self._timeline.counts, self.current_series
+        again = list(dropwhile(lambda it: not is_among(it, current), listed))
+        if not again:
+            return
+        counts.retract()
+        has_grown = again[0].captured > counts.captured or any(
+            it.captured > it.first_frame for it in again[1:]
+        )
+        if has_grown and self._epochs.steady and self.times.uncounted_after < self.steady_since:
+            self._epochs.interrupt("late")
+            self._epochs.write(now)
 
     def _reopen_if_grown(self, now: float) -> None:
         """Frames that turn up after their run's last epoch has closed get a transition."""
