@@ -343,3 +343,18 @@ def test_a_counter_that_creeps_ahead_takes_no_later_frames_into_its_epoch(lag_s)
         assert bench.map.locate(1, turned_at + RATE_HZ).setting["jet_um"] == 5.0
 
     bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N626: elapsed time vouches for frames.")
+def test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting():
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        start_lane(bench)
+        for _ in range(100):
+            bench.offset += round(0.08 * 0.05 * RATE_HZ)
+            await asyncio.sleep(0.05)
+        await bench.change(set={"jet_um": 5.0})
+
+    bench.run(story)

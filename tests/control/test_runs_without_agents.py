@@ -281,3 +281,45 @@ def test_forgotten_series_are_found_after_everything_has_restarted():
         await until_in_transitions(bench, runs, within_s=20)
 
     bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N630: a counter that has just started has no permit."
+)
+@pytest.mark.parametrize("away", AWAY[:2], ids="+".join)
+def test_a_counter_that_restarts_in_an_outage_numbers_its_next_series(away):
+    bench = Bench()
+
+    async def story():
+        await take_away(bench, [*away, "instrument"])
+        bench.world.start("instrument")
+        await arm(bench, each_s=5)
+        assert bench.instrument.armings[-1].run
+        await bring_back(bench, away)
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N629: the map takes no run that it has passed."
+)
+def test_a_forgotten_series_gets_an_epoch_though_it_is_saved_after_the_next_was_counted():
+    bench = Bench()
+    bench.check = lambda: None  # Nobody saw the last counts.
+
+    async def story():
+        await take_away(bench, AWAY[1])
+        await arm(bench)
+        bench.world.kill("instrument")
+        every_series, armings = bench.instrument.series, bench.instrument.armings
+        bench.instrument.series = lambda: every_series()[2:]
+        await arm(bench)
+        for name in ("instrument", *AWAY[1]):
+            bench.world.start(name)
+        await bench.until(lambda: bench.map.current.run == armings[2].run)
+        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+        await log.save(frame_records(np.arange(10), run=armings[1].run))
+        await asyncio.sleep(5)
+        assert armings[1].run in {it.run for it in bench.map.epochs}
+
+    bench.run(story)

@@ -78,3 +78,21 @@ def test_a_turn_that_no_agent_saw_sends_its_frames_to_a_transition():
         assert bench.map.current.setting["jet_um"] == 7 and in_transitions_s(bench) > 3
 
     bench.run(story)
+
+
+def test_frames_keep_the_setting_of_a_move_that_settles_while_the_store_is_away():
+    bench = Bench()
+    bench.instrument.move_s = 1.0
+
+    async def story():
+        await bench.send(id="move", set={"jet_um": 5.0})
+        await asyncio.sleep(0.3)
+        bench.world.kill("store0")
+        await asyncio.sleep(12)
+        bench.world.start("store0")
+        await asyncio.sleep(5)
+        settled = next(it for it in bench.map.epochs if it.kind == "steady" and it.setting["jet_um"] == 5.0)
+        assert bench.times(settled)[0] < bench.instrument.motions[-1].ended + 0.2
+        assert (await bench.decision("move")).state == "settled"
+
+    bench.run(story)

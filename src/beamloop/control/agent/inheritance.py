@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.control import steering
-from beamloop.control.agent.state import MAX_UNCOMMITTED, Change
+from beamloop.control.agent.state import MAX_UNCOMMITTED, Change, decode_head
 from beamloop.control.epoch_map import map_writes
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller, Done, expect
@@ -55,11 +55,14 @@ def inherited(
     """The changes that follow the store's `sequence` and `head`, with beats above `last_beat`.
 
     They end before the first that decides a command, whose client has long been told that the outcome is unknown.
+    What has become of a command that the store holds as under way is no new decision.
     """
     fitting = [it.changes for it in offers if (it.sequence, it.head) == (sequence, head)]
     longest = max(fitting, key=len) if fitting else []
+    stored = decode_head(head)
+    under_way = {steering.command_key(it.command.id) for it in (stored.move, stored.stopped_move) if it}
     changes = takewhile(
-        lambda it: not any(key.startswith(steering.PREFIX) for key in it.writes),
+        lambda it: not any(key.startswith(steering.PREFIX) for key in it.writes.keys() - under_way),
         longest,
     )
     renewed = []
