@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
@@ -12,7 +13,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.export.data_set_files import write_data_sets
+from beamloop.adapters.export.data_set_files import withdraw_data_set, write_data_sets
 from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.nxmx import Sensor
@@ -208,3 +209,26 @@ def test_a_data_set_that_a_new_cell_joins_to_another_keeps_only_the_users_own_fi
     assert [it.name for it in apart.rglob("*")] == ["merged.mtz"]
     (apart / "merged.mtz").unlink()
     assert write(EPOCHS) == sorted(apart.parent.iterdir())
+
+
+@pytest.mark.parametrize("noted", [True, False], ids=["noted", "written by 0.5.0"])
+def test_the_users_files_stay_however_like_ours_they_are_named(exported, tmp_path, noted):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    folder = export / "data_sets/0000_a"
+    if not noted:
+        shutil.rmtree(export / ".progress/data_sets")
+    copy = shutil.copytree(folder, folder.with_name("0000_a_mine"))
+    names = "geometry_1_refined.geom", "geometry_1_best.lst", "geometry_3.geom", "masters/tag_on/mask.h5"
+    own, copied = {folder / name for name in names}, {*copy.rglob("*")}
+    for path in own:
+        path.touch()
+    write_data_sets(export, EPOCHS, exported.cluster.instrument, Sensor())
+    assert own < {*folder.rglob("*.*")}
+    withdraw_data_set(export, 0, EPOCHS)
+    assert ({*folder.rglob("*.*")}, {*copy.rglob("*")}) == (own, copied)
+
+
+def test_indexamajig_is_given_the_orientations_by_their_full_path(exported):
+    """CrystFEL 0.12 looks for a relative one in the folder above."""
+    script = (exported.data_sets[0] / "crystfel.sh").read_text()
+    assert script.count('--fromfile-input-file="$PWD/orientations.sol"') == 2

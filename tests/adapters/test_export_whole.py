@@ -546,3 +546,23 @@ def test_no_list_of_a_data_set_outlives_the_event_numbers_in_it(folder, expected
         assert not listing.exists() and not list(listing.parent.glob("masters/*/*"))
         run(folder, "export", "--no-pixels")
     assert len(listing.read_text().splitlines()) == len(whole) - 1
+
+
+def test_an_export_of_the_last_epoch_has_the_hits_that_may_yet_be_counted_in_it(folder):
+    with served(folder):
+        save(folder, hits(1, [5000]), hits(9, [0]))
+        run(folder, "export", "--epoch", "0")
+        assert not unplaced_in(folder / "export")
+        assert "Wrote 1 hits that lie in no epoch" in run(folder, "export", "--epoch", "4")
+    assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
+
+
+def test_an_export_of_one_epoch_renews_those_that_the_folder_has_at_an_older_indexing(folder):
+    run(folder, "export", "--epoch", "0")
+    accept_a_reindexing(folder)
+    stored = [it.records for it in read_folder(folder / "data/edge0", [Kind.OUTCOMES])]
+    with served(folder):
+        save(folder, *(at_version_1(it) for it in stored))
+    with_store(folder, {result_key(0): None})
+    run(folder, "export", "--epoch", "2")
+    assert json.loads((folder / "export/epoch_0000.json").read_text())["indexing"]["version"] == 1

@@ -5,9 +5,9 @@ All of it is derived from the epochs' files, so it covers every epoch that the e
 
 import re
 from collections import defaultdict
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
-from itertools import compress
+from itertools import compress, count
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,8 +32,7 @@ _UP = "../.."  # From a data set's folder to the export's.
 _LOCK = "data_sets.lock"
 _NO_TAG = "all"
 _FACTS = "data_set.json"
-_LISTS = "hits.lst", "split.lst", "geometry_*.lst", "orientations.sol", "masters/*/*.h5"
-_OURS = *_LISTS, "geometry_*.geom", "sample.cell", "crystfel.sh", "dials.sh", _FACTS
+_FIXED_NAMES = "hits.lst", "split.lst", "orientations.sol", "sample.cell", "crystfel.sh", "dials.sh", _FACTS
 _LINES = (
     b"Event: ",
     b"hit = ",
@@ -79,25 +78,48 @@ def write_data_sets(
         ]
         # A new cell can join a data set to an earlier one.
         for joined in filter(Path.exists, {_folder_of(folder, epoch) for epoch in epochs} - {*written}):
-            _remove_our_files(joined)
+            _make_way(joined)
         return written
 
 
-def withdraw_data_set(folder: Path, epoch: int) -> None:
+def withdraw_data_set(folder: Path, epoch: int, epochs: Sequence[Epoch]) -> None:
     """Remove the lists and masters of this epoch's data set, before its hits get other files or event numbers."""
     with locked(folder / receipts.FOLDER / _LOCK, wait=True):
+        ours = {_folder_of(folder, it) for it in epochs}  # The user may keep copies beside them.
         for path in list((folder / FOLDER).glob(f"*/{_FACTS}")):
-            if epoch in msgspec.json.decode(path.read_bytes())["epochs"]:
-                _remove_our_files(path.parent)
+            if path.parent in ours and epoch in msgspec.json.decode(path.read_bytes())["epochs"]:
+                _make_way(path.parent)
 
 
-def _remove_our_files(folder: Path, but: Container[Path] = ()) -> None:
-    """Remove what an export writes into a data set's folder, and the folders which that leaves empty."""
-    for path in [path for pattern in _OURS for path in folder.glob(pattern) if path not in but]:
-        path.unlink()
-    for path in *folder.glob("masters/*"), folder / "masters", folder:
+def _make_way(folder: Path, names: Collection[str] = ()) -> None:
+    """Note the `names` that are about to be written into a data set's folder, and remove the others noted before.
+
+    Folders that this leaves empty go too.
+    """
+    note = folder.parents[1] / receipts.FOLDER / FOLDER / f"{folder.name}.json"
+    noted = msgspec.json.decode(note.read_bytes(), type=set[str]) if note.exists() else {*_unnoted(folder)}
+    for name in sorted(noted - {*names}, key=lambda it: it == _FACTS):  # The facts lead a next try here.
+        (folder / name).unlink(missing_ok=True)
+    for path in *folder.glob("masters/tag_*"), folder / "masters", folder:
         with suppress(OSError):
             path.rmdir()
+    note.parent.mkdir(exist_ok=True)
+    put(note, msgspec.json.encode(sorted(names)))
+
+
+def _unnoted(folder: Path) -> Iterator[str]:
+    """The files of a data set that release 0.5.0 wrote, which kept no note of them."""
+    if not (folder / _FACTS).exists():
+        return
+    yield from _FIXED_NAMES
+    for path in folder.glob("masters/tag_*/*.h5"):
+        if re.fullmatch(r"epoch_\d+(_\d+)?_master", path.stem):
+            yield str(path.relative_to(folder))
+    for number in count(1):
+        pair = f"geometry_{number}.lst", f"geometry_{number}.geom"
+        if not all((folder / name).exists() for name in pair):
+            return
+        yield from pair
 
 
 def _folder_of(export: Path, first: Epoch) -> Path:
@@ -119,7 +141,11 @@ def _write_one(
     exported = [epoch for epoch in epochs if streams[epoch.number]]
     cell_path = export / f"epoch_{exported[-1].number:04d}.cell"
     cell = read_cell(cell_path) if cell_path.exists() else None
-    lines, stems, masters = defaultdict[str, list[str]](list), dict[str, str](), set[Path]()
+    lines, stems, masters = (
+        defaultdict[str, list[str]](list),
+        dict[str, str](),
+        dict[str, tuple[Path, list[int], Epoch]](),
+    )
     lines.update({"hits.lst": [], "orientations.sol": []})
     counts, left_out = defaultdict[str, int](int), spans_by_epoch(exclusions)
     for epoch in exported:
@@ -140,9 +166,8 @@ def _write_one(
                 events[hit.tag].append(hit.event)
                 counts[hit.tag] += 1
             for tag, its in events.items():
-                path = folder / "masters" / f"tag_{tag}" / f"{cxi.stem}_master.h5"
-                if sensor and _master(path, cxi, its, epoch, sensor):
-                    masters.add(path)
+                if sensor and has_flags(cxi):
+                    masters[f"masters/tag_{tag}/{cxi.stem}_master.h5"] = cxi, its, epoch
     if not (tagged := any(epoch.tagging.names for epoch in exported)):
         lines.pop("split.lst", None)
     texts = {name: "".join(f"{line}\n" for line in its) for name, its in lines.items()}
@@ -162,22 +187,24 @@ def _write_one(
     if cell and stems:
         texts |= {"sample.cell": cell.text(), "crystfel.sh": crystfel_script(cell, [*stems.values()], tagged)}
         texts |= {"dials.sh": dials_script(cell)} if masters else {}
+    _make_way(folder, [*texts, *masters])
     folder.mkdir(parents=True, exist_ok=True)
+    if sensor:
+        for name, master in masters.items():
+            _master(folder / name, *master, sensor)
     for name, text in texts.items():
         put(folder / name, text.encode())
-    _remove_our_files(folder, but=masters | {folder / name for name in texts})
     return folder
 
 
-def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor) -> bool:
-    """Write a master, unless the file was exported without flags. Returns whether it did."""
-    if flagged := has_flags(cxi):
+def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor) -> None:
+    """Write a master, unless the file was exported without flags."""
+    if has_flags(cxi):
         geometry = parse_geometry(_geometry_of(cxi).read_text())
         path.parent.mkdir(parents=True, exist_ok=True)
         write_master(
             path, cxi, np.array(events), geometry, str(epoch.setting.get("sample", "unknown")), sensor
         )
-    return flagged
 
 
 def _geometry_of(cxi: Path) -> Path:

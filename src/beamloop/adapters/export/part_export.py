@@ -300,7 +300,7 @@ class PartExporter:
             )
             self._receipts.withdraw(part)
             if outgrown or not np.array_equal(held, frames[: len(held)]):
-                withdraw_data_set(self._folder, part.epoch.number)
+                withdraw_data_set(self._folder, part.epoch.number, self._source.map.epochs)
             # A master must not outlive the file whose frames it maps.
             for path in *outgrown, *(it.with_suffix(".nxs") for it in (*outgrown, *paths) if self._pixels):
                 path.unlink(missing_ok=True)

@@ -35,6 +35,7 @@ from beamloop.adapters.export.source import Source
 from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, write_report, write_tags_csv
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.snapshot import open_cluster
+from beamloop.adapters.unplaced import Stretch
 from beamloop.errors import BeamloopError, InputError, require
 from beamloop.ledger.publishing.published_high_water import after_disputes
 from beamloop.model.epochs import Epoch
@@ -93,8 +94,13 @@ async def export(
             source = stack.enter_context(closing(Source(snapshot)))
             stretches = await source.unplaced(PART_FRAMES)
             epochs = ended_epochs(source.map, source.results)
-            unplaced = [unplaced_part(it) for it in stretches if not numbers and run in (None, it.run)]
-            listed = _chosen(epochs, numbers, run, bool(unplaced))
+            stretches = [it for it in stretches if run in (None, it.run)]
+            chosen = _chosen(epochs, numbers, run, bool(stretches and not numbers))
+            unplaced = [
+                unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers
+            ]
+            wanted = {it.number for it in chosen} | _indexed_anew(epochs, earlier)
+            listed = [it for it in epochs if it.number in wanted]
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             try:
                 claim_folder(folder, snapshot.host.membership.experiment)
@@ -271,6 +277,22 @@ def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
         if any(result.tags for result in results):
             with whole_file(folder / "tags.csv") as path:
                 write_tags_csv(results, path)
+
+
+def _may_join(stretch: Stretch, epochs: list[Epoch]) -> int | None:
+    """The epoch that these unplaced hits follow in their run, and so may yet be counted in."""
+    before = (it.number for it in epochs if it.run == stretch.run and it.first_frame <= stretch.first_frame)
+    return max(before, default=None)
+
+
+def _indexed_anew(epochs: list[Epoch], earlier: list[tuple[str, Receipt]]) -> set[int]:
+    """The epochs whose files in the folder are of an older indexing. The tables and data sets cover them too."""
+    by_name = {f"{it.number:04d}": it for it in epochs}
+    return {
+        epoch.number
+        for name, receipt in earlier
+        if (epoch := by_name.get(name)) and receipt.written and receipt.basis.version < epoch.indexing.version
+    }
 
 
 def _chosen(epochs: list[Epoch], numbers: Sequence[int], run: int | None, others: bool) -> list[Epoch]:

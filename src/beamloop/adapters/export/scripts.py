@@ -78,7 +78,7 @@ def crystfel_script(cell: Cell, geometries: Sequence[str], tagged: bool) -> str:
         + "mkdir -p crystfel",
         *(
             f'indexamajig -i {stem}.lst -g {stem}.geom -p sample.cell -o crystfel/{stem}.stream -j "$cores" \\\n'
-            "    --peaks=cxi --indexing=file --fromfile-input-file=orientations.sol --multi --no-retry"
+            '    --peaks=cxi --indexing=file --fromfile-input-file="$PWD/orientations.sol" --multi --no-retry'
             for stem in geometries
         ),
         f"cat {' '.join(f'crystfel/{stem}.stream' for stem in geometries)} > crystfel/all.stream",
