@@ -38,3 +38,5 @@ def lacking_spares(nodes: Sequence[NodeReport]) -> Iterator[str]:
             "store" in here and 2 * left.count("store") <= stores
         ):
             yield f"Results and steering wait while {machine} is stopped."
+    if sum(node.role == "gateway" for node in nodes) == 1:
+        yield "No frame is counted, and frames may be lost, while the machine of the only gateway is stopped."

@@ -176,6 +176,11 @@ class RealHost:
         except* (BeamloopError, TimeoutError) as errors:
             note_corruption(errors)
             log.debug("%s: %s", peer, errors.exceptions[0])
+        except* Exception as errors:
+            # That ends a node. A user's program only logs it, and must then still answer its other callers.
+            asyncio.get_running_loop().call_exception_handler(
+                {"message": "a listener failed", "exception": errors}
+            )
 
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
         tune(sock)

@@ -149,8 +149,11 @@ def position_text(result: Result) -> str:
 
 
 def clock_time(unix_s: float | None, form: str = "%H:%M:%S") -> str:
-    """In this machine's time zone."""
-    return "-" if unix_s is None else time.strftime(form, time.localtime(unix_s))
+    """In this machine's time zone. A dash stands for a time that is unknown, or that no calendar has."""
+    try:
+        return "-" if unix_s is None else time.strftime(form, time.localtime(unix_s))
+    except (OSError, OverflowError, ValueError):
+        return "-"
 
 
 def step_words(step: JetStep) -> str:

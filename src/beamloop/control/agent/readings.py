@@ -15,6 +15,8 @@ HIGHEST_OWN_RUN = RUN_LIMIT - (1 << 24)  # That a counter may list. Later runs n
 HIGHEST_FIRST_FRAME = 1 << 61
 MAX_LAG_S = 3600.0
 MAX_LATE_S = 1e12
+MAX_FRAME_AGE_S = 365 * 86400.0
+ODD_FRAME_AGE = "detector: The counter gives a `frame_age` that no frame can have, so it is ignored. It must be in seconds."
 ODD_RUN = (
     "detector: The counter lists this series under a run number that is out of range, so its frames are not "
     "counted. It must list the run that the agent assigned."
@@ -102,6 +104,8 @@ def checked_series(series: Series) -> Series:
         raise Refused("The `late_s` or `behind_s` of a series is no number of seconds.")
     if not 0 <= (series.reserved_run or 0) < RUN_LIMIT:
         raise Refused(f"The counter has reserved run {series.reserved_run}, which no run can be.")
+    if series.frame_age and not -MAX_LAG_S <= series.frame_age[1] <= MAX_FRAME_AGE_S:
+        series = replace(series, frame_age=None, warnings=(*series.warnings, ODD_FRAME_AGE))
     if series.run is not None and not 0 <= series.run <= HIGHEST_OWN_RUN:
         return replace(series, run=None, warnings=(*series.warnings, ODD_RUN))
     return series
