@@ -110,6 +110,25 @@ def test_a_word_that_was_long_under_way_is_old():
     site.world.run(story())
 
 
+@pytest.mark.parametrize("secret", [b"", b"guessed", b"right"])
+def test_only_the_holder_of_the_archives_secret_is_believed(secret):
+    site = Site()
+
+    async def story():
+        await site.start()
+        await site.beam(0.5)
+        host, node = site.world.host("archive"), site.edges[0]
+        host.membership.archive_secret = secret
+        site.world.host(node.name).membership.archive_secret = b"right"
+        last = await ask_holdings(caller := Caller(host, node.address), node, 1)
+        proof = host.membership.archive_proof(node.name, last.clock_s)
+        await ask_holdings(caller, node, 1, AskHoldings(last.batches, last.clock_s, proof))
+        assert bool((await ask_holdings(caller, node, 1)).archived) == (secret == b"right")
+        assert ("archive.secret" in " ".join((await health_of(site, node)).alarms)) == (secret != b"right")
+
+    site.world.run(story())
+
+
 def test_archived_pixels_are_trimmed_when_another_program_has_filled_the_disk():
     site = Site(edges=2, archives=2, hit_bytes=4000, disk_gib=8 / 1024)
 

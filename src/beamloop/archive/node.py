@@ -254,8 +254,10 @@ class Archive:
                 source.pixels.close()
                 await asyncio.sleep(poll_period_s(len(self._sources)))
             try:
-                last = source.holdings
-                question = AskHoldings(self._held_apart(), last.clock_s) if last else AskHoldings()
+                question = AskHoldings()
+                if last := source.holdings:
+                    proof = self._host.membership.archive_proof(last.name, last.clock_s)
+                    question = AskHoldings(self._held_apart(), last.clock_s, proof)
                 source.holdings = await ask_holdings(source.questions, source.node, ASK_TIMEOUT_S, question)
                 self._members.learn(source.holdings.members)
                 source.answered.set()

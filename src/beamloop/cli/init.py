@@ -5,7 +5,11 @@ from typing import Annotated
 
 import typer
 
-_LEFT_OUT = {"HUTCH": (), "CENTRE": ("node.*", "*.token"), "WORKER": ("node.*", "*.token", "centre.*")}
+_LEFT_OUT = {
+    "HUTCH": (),
+    "CENTRE": ("node.*", "*.token"),
+    "WORKER": ("node.*", "*.token", "centre.*", "archive.*"),
+}
 
 
 def init(

@@ -68,6 +68,7 @@ def membership_of(cluster: Cluster, name: str) -> Membership:
     secret = credentials.secrets[credentials.rank] if credentials else b""
     experiment = here.get(folder_of(cluster, name)) or prevailing(hutch_experiments_here(cluster))
     membership = Membership(cluster.experiment_path, experiment, secret)
+    membership.archive_secret = credentials.archive_secret if credentials else b""
     membership.members.learn(members_here(cluster))
     return membership
 

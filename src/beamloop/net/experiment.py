@@ -53,8 +53,14 @@ class Membership:
         # Called with the address and experiment of each peer that agrees, while this process knows none of its own.
         self.on_introduced: Callable[[str, str], None] = lambda _, experiment: self.enter(experiment)
         self.members = Members()
+        self.archive_secret = b""
         self._secret = secret
         self._refused: dict[Badge, tuple[float, str]] = {}
+
+    def archive_proof(self, edge: str, clock_s: float) -> bytes:
+        """Shows the edge node that gave this clock reading that an archive node speaks. Empty without the secret."""
+        said = f"archived {edge} {float(clock_s).hex()}".encode()
+        return hmac.digest(self.archive_secret, said, "sha256") if self.archive_secret else b""
 
     @property
     def experiment(self) -> str:

@@ -188,6 +188,7 @@ class AskHoldings(Message, frozen=True):
     archived: BatchSet | None = None  # From an archive node: what the archive now holds twice.
     # The `clock_s` of this node's last answer. It dates `archived`, however long this question was under way.
     after_s: float = -math.inf
+    proof: bytes = b""  # `Membership.archive_proof`. Whoever may only read cannot give it.
 
 
 class Holdings(Message, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import hmac
 import math
 from collections.abc import Callable, Sequence
 from typing import Protocol
@@ -52,6 +53,7 @@ from beamloop.storage.upkeep.salvage import Salvage
 from beamloop.storage.upkeep.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
 from beamloop.storage.writer import ASK_EVERY_S, Writer
 
+UNPROVEN_ALARM_S = 10.0
 TIME_LEFT_ALARM_S = 900.0
 # In a shortage. Exports and backfill have few calls under way, so this slows them, and is too short for them to hedge.
 READERS_WAIT_S = 0.1
@@ -86,7 +88,7 @@ class Storage:
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
-        self._slow_pull_at = -math.inf
+        self._slow_pull_at = self._unproven_at = -math.inf
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
         self.pulling = False
@@ -172,6 +174,11 @@ class Storage:
                 f"copies: {len(self.repair.alone)} batches have one copy, until repair has made another."
                 + " Repair is paused for a restart." * bool(self.repair.paused)
             )
+        if self._host.now() < self._unproven_at + UNPROVEN_ALARM_S:
+            alarms.append(
+                "archive: A peer speaks for the archive without this node's archive.secret, so no pixels are trimmed "
+                "on its word. Give that file to every archive node, and restart them."
+            )
         alarms += self.earlier.alarms() if self.earlier else []
         alarms += self._endorser.alarms() if self._endorser else []
         return alarms + self._host.membership.alarms(self._host.now())
@@ -244,7 +251,11 @@ class Storage:
 
     async def _holdings(self, request: AskHoldings, _: memoryview) -> Answer:
         if request.archived is not None:
-            self._upkeep.hear_archive(request.archived, request.after_s)
+            wanted = self._host.membership.archive_proof(self._node.name, request.after_s)
+            if not wanted or hmac.compare_digest(request.proof, wanted):
+                self._upkeep.hear_archive(request.archived, request.after_s)
+            else:
+                self._unproven_at = self._host.now()
         if self.log.hung:
             raise Refused(self.log.hung)
         return Holdings(

@@ -16,7 +16,7 @@ HIGHEST_FIRST_FRAME = 1 << 61
 MAX_LAG_S = 3600.0
 MAX_LATE_S = 1e12
 MAX_FRAME_AGE_S = 365 * 86400.0
-ODD_FRAME_AGE = "detector: The counter gives a `frame_age` that no frame can have, so it is ignored. It must be in seconds."
+ODD_FRAME_AGE = "detector: The counter's `frame_age` is impossible, and is ignored. It must be in seconds."
 ODD_RUN = (
     "detector: The counter lists this series under a run number that is out of range, so its frames are not "
     "counted. It must list the run that the agent assigned."

@@ -16,6 +16,7 @@ from beamloop.net.trust.ranks import Trust
 
 HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
 _STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker"}
+ARCHIVE_SECRET = "archive.secret"
 _VALID_DAYS = 3650
 
 
@@ -59,6 +60,12 @@ class Credentials:
     @cached_property
     def secrets(self) -> dict[Trust, bytes]:
         return _secrets_from(self.rank, self._read(f"{_STEMS[self.rank]}.secret").encode())
+
+    @cached_property
+    def archive_secret(self) -> bytes:
+        """What archive nodes prove to edge nodes before those delete pixels. Empty for whoever was not given it."""
+        is_given = os.access(self.folder / ARCHIVE_SECRET, os.R_OK)
+        return self._read(ARCHIVE_SECRET).encode() if is_given else b""
 
     @cached_property
     def view_token(self) -> str:
@@ -111,7 +118,10 @@ def _secrets_from(rank: Trust, secret: bytes) -> dict[Trust, bytes]:
 def make_credentials(folder: Path, hosts: Iterable[str] = ()) -> Credentials:
     """Write new secrets, and a certificate for `hosts` and loopback. The authority's key is not kept."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    files = {name: secrets.token_urlsafe(32).encode() + b"\n" for name in ("view.token", "steer.token")}
+    files = {
+        name: secrets.token_urlsafe(32).encode() + b"\n"
+        for name in ("view.token", "steer.token", ARCHIVE_SECRET)
+    }
     for rank, secret in _secrets_from(Trust.HUTCH, secrets.token_urlsafe(32).encode()).items():
         files[f"{_STEMS[rank]}.secret"] = secret + b"\n"
     for name, content in (files | _certificates({*hosts, "localhost", "127.0.0.1"})).items():
