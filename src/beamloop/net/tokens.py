@@ -1,9 +1,11 @@
 """Each experiment's own tokens, so that the last team can neither watch nor steer the next.
 
-They follow from the hutch's secret and the experiment's name, so every machine arrives at the same ones by itself.
+They follow from the hutch's secret and the experiment's folder, so every machine arrives at the same ones by itself.
 """
 
 import hmac
+import logging
+from pathlib import PurePosixPath
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.file import replace_file
@@ -11,6 +13,9 @@ from beamloop.errors import InputError
 from beamloop.net.access import credentials_of
 from beamloop.net.trust.ranks import Trust
 
+log = logging.getLogger(__name__)
+
+DATA_FILE = "tokens.data"  # The `data` of the tokens. Without it, they are taken for the present one's.
 OWNER_FILE = (
     "tokens.experiment"  # Names the experiment of the tokens. Without it, they are the cluster's first one's.
 )
@@ -28,16 +33,26 @@ def renew_tokens(cluster: Cluster) -> bool:
         or not (credentials.folder / "steer.token").exists()
     ):
         return False
-    owner_file = credentials.folder / OWNER_FILE
+    owner_file, data_file = credentials.folder / OWNER_FILE, credentials.folder / DATA_FILE
+    data = f"{PurePosixPath(cluster.data)}\n".encode()
+    if not data_file.exists():
+        try:
+            replace_file(data_file, data)
+        except OSError as error:  # The tokens are still right, so the API may serve.
+            log.warning(
+                "Cannot write %s: %s. A change of `data` will keep the tokens.", data_file, error.strerror
+            )
     first = (*cluster.earlier_experiments, cluster.experiment)[0]
     try:
-        if (owner_file.read_text().strip() if owner_file.exists() else first) == cluster.experiment:
+        owner = owner_file.read_text().strip() if owner_file.exists() else first
+        if owner == cluster.experiment and (not data_file.exists() or data_file.read_bytes() == data):
             return False
         for name in "view.token", "steer.token":
-            purpose = f"beamloop: {name} of {cluster.experiment}".encode()
+            purpose = f"beamloop: {name} of {cluster.experiment_path}".encode()
             token = hmac.new(credentials.secrets[Trust.HUTCH], purpose, "sha256").hexdigest()
             replace_file(credentials.folder / name, f"{token}\n".encode())
         replace_file(owner_file, f"{cluster.experiment}\n".encode())
+        replace_file(data_file, data)
     except OSError as error:
         raise InputError(
             f"The tokens in {credentials.folder} are an earlier experiment's, and cannot be replaced: "
