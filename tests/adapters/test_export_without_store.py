@@ -30,7 +30,8 @@ def test_the_epochs_come_from_the_witness(folder, expected, reading):
 def test_they_do_when_the_disks_of_etcd_were_replaced(folder, expected, reading):
     cluster = read_cluster(folder / "cluster.toml")
     (first,) = cluster.nodes("store")
-    others = (replace(first, name=f"store{it}", address=f"127.0.0.{it + 1}:7001") for it in (1, 2))
+    port = first.address.rpartition(":")[2]  # Its own, or it would find the stores that another test serves.
+    others = (replace(first, name=f"store{it}", address=f"127.0.0.{it + 1}:{port}") for it in (1, 2))
     etcd = replace(cluster.store, kind="etcd")
     write_cluster(replace(cluster, node=(*cluster.node, *others), store=etcd), folder / "cluster.toml")
     shutil.rmtree(folder / "data/store0")
