@@ -1,0 +1,13 @@
+# N874: centre's report hid a dead edge node
+
+**Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
+
+**How it shows.** A report from the centre showed a killed edge node as ready.
+
+**Cause.** Ledgers took reports of any role.
+
+**Fix.** They refuse the hutch's roles.
+
+**Test.** `test_a_ledger_takes_no_report_in_the_name_of_an_edge_node` in `tests/archive/`. The finder's case passes on real processes.
+
+**Cost and limits.** The centre's secret can still report in the name of a broker or an archive node.
