@@ -232,3 +232,8 @@ def test_indexamajig_is_given_the_orientations_by_their_full_path(exported):
     """CrystFEL 0.12 looks for a relative one in the folder above."""
     script = (exported.data_sets[0] / "crystfel.sh").read_text()
     assert script.count('--fromfile-input-file="$PWD/orientations.sol"') == 2
+
+
+def test_dials_is_told_of_rhombohedral_axes():
+    assert "symmetry=R3:R\n" in dials_script(Cell.from_space_group((45, 45, 45, 102, 102, 102), "R 3"))
+    assert "symmetry=R3\n" in dials_script(Cell.from_space_group((70, 70, 60, 90, 90, 120), "H 3"))

@@ -566,3 +566,14 @@ def test_an_export_of_one_epoch_renews_those_that_the_folder_has_at_an_older_ind
     with_store(folder, {result_key(0): None})
     run(folder, "export", "--epoch", "2")
     assert json.loads((folder / "export/epoch_0000.json").read_text())["indexing"]["version"] == 1
+
+
+def test_a_failed_export_names_the_addresses_that_it_found_silent_and_calls_nothing_lost(folder):
+    add_an_empty_edge_node(folder)
+    shutil.rmtree(folder / "data/edge1")
+    with (
+        served(folder),
+        pytest.raises(AssertionError, match=r"did not answer: edge1 at 127\.0\.0\.1:") as failure,
+    ):
+        run(folder, "export")
+    assert "they are lost" not in str(failure.value)

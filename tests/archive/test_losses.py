@@ -4,8 +4,9 @@ import asyncio
 
 from beamloop.archive.losses import SAMPLE_BATCHES, _sample
 from beamloop.config.cluster import Node
-from beamloop.net.calls import Router
-from beamloop.net.centre_reports import CentreReports
+from beamloop.net.calls import Caller, Router
+from beamloop.net.centre_reports import AskCentre, CentreNodes, CentreReports, keep_reporting
+from beamloop.net.health import Health
 from beamloop.storage.batchset import BatchSet
 from tests.archive.test_trimming import QUOTA_BYTES, health_of
 from tests.storage.site import Site, cluster_of
@@ -22,6 +23,21 @@ def site_with_a_ledger(archives=2, disk_gib=QUOTA_BYTES / 2**30):
 
     site.world.start("ledger", hear_reports)
     return site
+
+
+def test_a_ledger_takes_no_report_in_the_name_of_an_edge_node():
+    site = site_with_a_ledger()
+
+    async def story():
+        await site.start()
+        site.world.start(
+            "other", lambda host: keep_reporting(host, site.edges[0], site.cluster.nodes("ledger"), Health)
+        )
+        await asyncio.sleep(2)
+        heard = await Caller(site.world.host("api"), "ledger:1").call(AskCentre(), CentreNodes, timeout_s=1)
+        assert {it.name for it in heard.nodes} == {"archive0", "archive1"}
+
+    site.world.run(story())
 
 
 async def alarms_of(site, node):

@@ -11,7 +11,8 @@ from functools import partial
 
 import msgspec
 
-from beamloop.config.cluster import Node, Role
+from beamloop.config.cluster import REMOTE_ROLES, Node, Role
+from beamloop.errors import Refused
 from beamloop.net.calls import Router, expect, keep_trying, receive_within, session
 from beamloop.net.health import Health, with_process_news
 from beamloop.net.host import Connection, Host
@@ -99,6 +100,8 @@ class CentreReports:
         router.call(AskCentre, self._answer)
 
     async def _serve(self, opening: OpenReports, connection: Connection) -> None:
+        if opening.role not in REMOTE_ROLES:
+            raise Refused(f"Only the centre's nodes report their health, and {opening.name} is none.")
         try:
             while True:
                 health = expect(await receive_within(connection, SILENCE_S), Health)

@@ -216,9 +216,12 @@ def _require_whole(
     if short := short + files:
         problems.append(f"The files in {folder} lack what no node could give: {'; '.join(short)}.")
     if short or source.silent:
+        silent = [source.cluster.named(name) for name in sorted(source.silent | source.silent_edges)]
         advice = (
-            " Bring back the edge and archive nodes that `beamloop status` calls silent, and export again. "
-            "If none is silent, they are lost: see the epoch's `lost` warning."
+            f" These nodes did not answer: {', '.join(f'{it.name} at {it.address}' for it in silent)}. "
+            "Bring back each, or correct its address in this cluster file, and export again."
+            if silent
+            else " Export again. If no node is silent then either, they are lost: see the epoch's `lost` warning."
         )
         if unheard:
             advice += f" To do without what is gone for good, add --without {' --without '.join(unheard)}."

@@ -57,9 +57,11 @@ done
 
 def dials_script(cell: Cell) -> str:
     """The script for DIALS, which finds and indexes the spots itself."""
+    # To DIALS, a plain R3 has hexagonal axes.
+    axes = ":R" if cell.space_group and cell.lattice_type == "rhombohedral" else ""
     start = _START.format(
         purpose="Writes dials/merged_TAG.mtz. The first argument is the space group.",
-        symmetry=shlex.quote(cell.space_group.replace(" ", "")),
+        symmetry=shlex.quote(cell.space_group.replace(" ", "") + axes),
         example="dials.sh P43212",
     )
     return start + _DIALS.format(cell=",".join(f"{it:g}" for it in cell.parameters))
