@@ -19,6 +19,7 @@ from beamloop.adapters.files.headers import Module, believed_distance, believed_
 from beamloop.adapters.files.jungfrau import high_gain_of, storage_cells_of
 from beamloop.adapters.files.scaling import Scaling
 from beamloop.adapters.files.series import Axes, Series, Stack
+from beamloop.adapters.files.sls_hdf5 import TYPE_FIELD, recorded_settings
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
 from beamloop.science.reduction.masks import ValueLimits, counts_are_signed
@@ -142,6 +143,8 @@ def open_hdf5(
         daq_rec = series.beside_frames(file, "daq_rec", events)
         other_units = readers[0].scaling.sign_of_other_units()
         sign_of_stages = getattr(readers[0].companions.sign_of_stages, "name", "")
+        if (settings := recorded_settings(file, series, events)) is not None:
+            daq_rec, sign_of_stages = settings if settings.size else daq_rec, f"`{TYPE_FIELD}`"
         is_rescaled = any(reader.scaling.changes_values for reader in readers)
         cells = storage_cells_of(daq_rec) | _listed_cells(file, series, events, ignored)
 
@@ -176,6 +179,7 @@ def open_hdf5(
         is_rescaled,
         stores_integers=series.stacks[0].written.dtype.kind != "f",
         storage_cells=cells,
+        settings=frozenset(() if settings is None else np.unique(settings).tolist()),
     )
 
 

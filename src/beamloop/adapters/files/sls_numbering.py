@@ -22,6 +22,11 @@ class Numbering:
         self._n_ports, self._first_number = n_ports, -1
         self._clocks: dict[int, tuple[int, int]] = {}  # Of trusted ports: the lead, and when it was seen.
 
+    def time_of(self, stamps: Mapping[int, int]) -> int | None:
+        """A frame's timestamp by its trusted ports, or None if it has none."""
+        known = stamps.keys() & self._clocks.keys() - self.doubted
+        return median_low(stamps[port] - self._clocks[port][0] for port in known) if known else None
+
     def check(self, firsts: Mapping[int, int], stamps: Mapping[int, int]) -> int:
         """Judge the ports of the next frame, by their first numbers and timestamps. Returns its timestamp."""
         if not self._clocks and 2 * len(stamps) < self._n_ports:
@@ -31,7 +36,7 @@ class Numbering:
         known = [port for port in stamps if port in self._clocks and port not in self.doubted]
         models = known or [port for port in stamps if firsts[port] == self._first_number] or stamps
         usual = median_low(stamps[port] for port in models)
-        now = median_low(stamps[port] - self._clocks[port][0] for port in known) if known else usual
+        now = usual if (trusted := self.time_of(stamps)) is None else trusted
         for port, ticks in stamps.items():
             if port in self._clocks:
                 lead, seen_at = self._clocks[port]
