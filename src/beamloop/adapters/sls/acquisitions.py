@@ -1,7 +1,8 @@
 """Turns joined frames into the gateway's series, one for each acquisition, and masks what they lack. No I/O.
 
 The stream has no start. A frame begins an acquisition if the numbers have fallen, or if all its ports began theirs
-after the frame before it. Images are numbered from the first frame that any port caught.
+after the frame before it, or if after a gap its timestamps count from a later start.
+Images are numbered from the first frame that any port caught.
 """
 
 import math
@@ -34,6 +35,7 @@ _SKIPPED = (
     "detector: some frames never reach the gateway. Either it is too slow for the stream, or slsReceiver leaves "
     "them out: set rx_zmqfreq 1 and rx_discardpolicy nodiscard."
 )
+_DROPPED = "detector: some frames are dropped. "
 _NO_ROOM = "The gateway's buffer was full: they came faster than frames could be reduced and saved."
 _TOO_LITTLE = "Less than half of a frame arrived. Check each module's link and slsReceiver."
 
@@ -54,22 +56,28 @@ class Acquisitions:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
         self._random = random
         self._last: Position | None = None
+        self._last_stray: Position | None = None  # The last that carried on the numbers.
         self._ended = True
         self._prompt_origin = -math.inf  # When timestamp 0 would have come, had it lain in no queue.
+        self._earliest_origin = math.inf  # The same by the promptest frame, whether or not that was queued.
+        self._last_origin, self._last_time_s = math.inf, 0.0
         self._n_ports, self._numbering = n_ports, Numbering(n_ports)
 
     def messages(self, frame: Frame, now: float, unix_s: float) -> Iterator[Parsed]:
         """The frame's image, after a `Start` if it begins an acquisition."""
         if frame.stray:
-            yield InputError(f"Frames were lost. {_TOO_LITTLE}")
+            yield self._stray(frame, now)
             return
         (falls, number), last = frame.position, self._last
         by_place = {place: it.first_number for place, it in frame.parts.items()}
         trusted = by_place.keys() - self._numbering.doubted or by_place.keys()
         firsts = {by_place[place] for place in trusted}
-        if not (goes_on := last is not None and last >= (falls, min(firsts))):
-            self._numbering = Numbering(self._n_ports)
         stamps = {place: it.timestamp for place, it in frame.parts.items()}
+        goes_on = last is not None and last >= (falls, min(firsts))
+        if last and goes_on and number > last[1] + 1:
+            goes_on = not self._began_anew(frame, stamps)
+        if not goes_on:
+            self._numbering, self._earliest_origin = Numbering(self._n_ports), math.inf
         time_s = self._numbering.check(by_place, stamps) / TICKS_HZ
         origin, warnings = frame.arrived_at - time_s, list[str]()
         if last and goes_on:
@@ -81,12 +89,31 @@ class Acquisitions:
             self._prompt_origin = -math.inf
             yield Start(self.latest.serial, name)
         self._last, self._ended = frame.position, False
+        self._earliest_origin = min(
+            self._earliest_origin + TICK_DRIFT * abs(time_s - self._last_time_s), origin
+        )
+        self._last_origin, self._last_time_s = origin, time_s
         self._prompt_origin = origin if frame.prompt else self._prompt_origin
-        yield Image(
+        yield self._image(frame, time_s, self._masked(frame, warnings), warnings, now)
+
+    def _stray(self, frame: Frame, now: float) -> Image | InputError:
+        """Too few ports sent it, so it is lost. It is captured if a trusted one carries on the acquisition's numbers."""
+        (falls, number), first = frame.position, self.latest.first_number
+        stamps = {place: it.timestamp for place, it in frame.parts.items() if it.first_number == first}
+        ticks = self._numbering.time_of(stamps)
+        if ticks is None or (falls, number - 1) not in (self._last, self._last_stray):
+            return InputError(f"Frames were lost. {_TOO_LITTLE}")
+        self._last_stray = frame.position
+        return self._image(frame, ticks / TICKS_HZ, InputError(_TOO_LITTLE), [_DROPPED + _TOO_LITTLE], now)
+
+    def _image(
+        self, frame: Frame, time_s: float, pixels: Array | InputError, warnings: list[str], now: float
+    ) -> Image:
+        return Image(
             End(self.latest.serial, self.latest.name).key,
-            number - self.latest.first_number,
+            frame.position[1] - self.latest.first_number,
             time_s,
-            self._masked(frame, warnings),
+            pixels,
             queued_s=max(now - self._prompt_origin - time_s, 0.0),
             warnings=tuple(warnings),
             jungfrau_settings=frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values()),
@@ -98,6 +125,15 @@ class Acquisitions:
             self._ended = True
             yield End(self.latest.serial, self.latest.name)
 
+    def _began_anew(self, frame: Frame, stamps: dict[int, int]) -> bool:
+        """Whether its timestamps count from after the last frame's capture. The frame after a gap is never much later
+        than the one before it, since frames are dropped at the back of a queue.
+        """
+        if not (ticks := self._numbering.time_of(stamps)):
+            return False
+        origin = frame.arrived_at - ticks / TICKS_HZ
+        return origin > max(self._last_origin + _SAME_START_S, self._earliest_origin + self._last_time_s)
+
     def _resumes(self, firsts: set[int], began_at: float, time_s: float) -> bool:
         """Numbers alone do not show it, since each acquisition may begin with the same one."""
         apart_s = abs(began_at - self.latest.began_at)
@@ -108,7 +144,7 @@ class Acquisitions:
     def _masked(self, frame: Frame, warnings: list[str]) -> Array | InputError:
         """Its pixels, or why it is lost. It adds to `warnings`."""
         if not frame.pixels.size:
-            warnings.append(f"detector: some frames are dropped. {_NO_ROOM}")
+            warnings.append(_DROPPED + _NO_ROOM)
             return InputError(_NO_ROOM)
         n_ports, rows, columns = frame.pixels.shape
         n_rows = 0

@@ -24,6 +24,7 @@ from beamloop.science.reduction.photons import Array
 PATIENCE_S = 0.4  # The counter takes receivers that are silent for 0.5 s to be held up.
 _LONGEST_WAIT_S = 2.0  # For a port that keeps sending. On a busy machine, ports drift apart.
 _QUIET_S = 0.3  # After so long without a part, none is queued anywhere.
+_PAUSE_S = 0.15  # A gateway that has not looked at its ports for so long was held up, so parts may be queued.
 _AFRESH_S = 10.0
 _MOST_DROPPED = 1000  # So many wait to be counted. Later frames of an acquisition imply the earlier ones.
 _LONGEST_TICK_S = 0.05  # The rest of a longer one is the gateway's own delay, which no port is blamed for.
@@ -55,6 +56,18 @@ class _Port:
     heard_at: float = -math.inf
     ended: bool = False
     lagging: bool = False
+    fell_at: float = -math.inf
+    latest: Part | None = None
+
+    def is_continued_by(self, part: Part) -> bool:
+        """Whether the part is of the acquisition that this port was sending, however long ago that was."""
+        return (
+            (latest := self.latest) is not None
+            and not self.ended
+            and part.first_number == latest.first_number
+            and part.frame_number > latest.frame_number
+            and part.timestamp >= latest.timestamp
+        )
 
     def has_passed(self, frame: Frame) -> bool:
         ended = self.ended and self.first_number == frame.first_number
@@ -70,11 +83,12 @@ class Joiner:
         self._ports = [_Port() for _ in range(n_ports)]
         self._waiting: dict[Position, Frame] = {}
         self._held: set[Position] = set()  # The waiting frames that have room for pixels.
-        self._dropped = deque[Position]()  # The latest that had none.
+        self._dropped = deque[Frame]()  # The latest that had none.
         self._front: Position = (0, -1)  # Of the latest frame that came out.
         self._recent = deque[tuple[Position, float]]()  # Those that came out, but could still be waiting.
         self._clock = 0.0  # It runs only while frames are asked for.
-        self._ticked_at = self._filled_at = -math.inf
+        self._ticked_at = self._quiet_since = -math.inf
+        self._watched_at = math.inf
 
     @property
     def is_empty(self) -> bool:
@@ -90,6 +104,12 @@ class Joiner:
             and all(it.ended or it.heard_at < since for it in ports)
         )
 
+    def watch(self, now: float) -> None:
+        """Note that the gateway is running. Only a silence that it has watched shows that no part is queued."""
+        if now > self._watched_at + _PAUSE_S:
+            self._quiet_since = now
+        self._watched_at = now
+
     def end(self, port: int) -> None:
         self._ports[port].ended = True
 
@@ -104,10 +124,13 @@ class Joiner:
             source.lagging = False
         if position <= self._front or not part.packet_number:
             return None
-        prompt, self._filled_at = self._clock > self._filled_at + _QUIET_S, self._clock
+        self.watch(now)
+        prompt, self._quiet_since = now > self._quiet_since + _QUIET_S, now
         if (frame := self._waiting.get(position)) is None:
             frame = Frame(position, part.first_number, self._room_for(position), self._clock, now, prompt)
             self._waiting[position] = frame
+            if not frame.pixels.size:
+                self._note_dropped(frame)
         if frame.parts.setdefault(part.place, part) is not part:
             frame.filling.discard(part.place)
             frame.filled.discard(part.place)
@@ -131,6 +154,7 @@ class Joiner:
 
     def take(self, now: float, most: float, *, wait: bool = True) -> list[Frame]:
         """The next frames that need no more waiting for."""
+        self.watch(now)
         self._clock, self._ticked_at = self._clock + min(now - self._ticked_at, _LONGEST_TICK_S), now
         while self._recent and self._recent[0][1] < self._clock - PATIENCE_S:
             self._recent.popleft()
@@ -141,7 +165,7 @@ class Joiner:
         for position in sorted(self._waiting):
             frame = self._waiting[position]
             behind = [it for it in self._ports if not it.has_passed(frame)]
-            frame.stray = 2 * len(behind) > len(self._ports)
+            frame.stray = self._is_stray(frame, behind)
             awaited = [max(it.heard_at, frame.opened_at) for it in behind if frame.stray or not it.lagging]
             due_at = min(max(awaited, default=-math.inf) + PATIENCE_S, frame.opened_at + _LONGEST_WAIT_S)
             if len(taken) >= most or frame.filling or (wait and self._clock < due_at):
@@ -155,9 +179,19 @@ class Joiner:
                     port.lagging = True
         return taken
 
+    def _is_stray(self, frame: Frame, behind: list[_Port]) -> bool:
+        """Of two halves, the one whose numbers fell gives way while the other goes on. Both send the same shots."""
+        if 2 * len(behind) != len(self._ports):
+            return 2 * len(behind) > len(self._ports)
+        fell_at = max(it.fell_at for it in self._ports if it.has_passed(frame))
+        since = max(fell_at, frame.opened_at - _LONGEST_WAIT_S)
+        return any(it.at[0] < frame.position[0] and it.heard_at > since for it in behind)
+
     def _advance(self, port: _Port, part: Part) -> Position | None:
-        """None for what a packet that was overtaken has made the receiver send."""
+        """None for what a packet that was overtaken has made the receiver send, and for a queue that is out of date."""
         fell = part.frame_number <= port.at[1]
+        if fell and port.is_continued_by(part):
+            return None
         if (
             fell
             and part.frame_index
@@ -166,6 +200,7 @@ class Joiner:
         ):
             return None
         port.heard_at, port.ended, port.first_number = self._clock, False, part.first_number
+        port.latest, port.fell_at = part, self._clock if fell else port.fell_at
         port.at = port.at[0] + fell, part.frame_number
         return port.at
 
@@ -174,7 +209,17 @@ class Joiner:
         if len(self._held) < self._most_frames or sum(it < position for it in self._held) < self._most_frames:
             self._held.add(position)
             return np.empty(self._shape, np.uint16)
-        self._dropped.append(position)
-        if len(self._dropped) > _MOST_DROPPED and (oldest := self._dropped.popleft()) not in self._held:
-            self._waiting.pop(oldest, None)
         return np.empty((0, *self._shape[1:]), np.uint16)
+
+    def _note_dropped(self, frame: Frame) -> None:
+        """An old one is forgotten only if a later one of its acquisition implies it."""
+        self._dropped.append(frame)
+        if len(self._dropped) > _MOST_DROPPED:
+            old = self._dropped.popleft()
+            implied = any(
+                (it.position[0], it.first_number) == (old.position[0], old.first_number)
+                and it.position > old.position
+                for it in self._dropped
+            )
+            if implied and old.position not in self._held:
+                self._waiting.pop(old.position, None)

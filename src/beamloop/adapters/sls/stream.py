@@ -119,6 +119,8 @@ class Streams:
             while not self._hung_up:
                 with suppress(zmq.Again):
                     self.receive(port, socket)
+                with self._lock:
+                    self._joiner.watch(self._host.now())
 
     def _receive(self, port: int, socket: "zmq.Socket[bytes]") -> None:
         if (part := parse_header(socket.recv(), self._n_ports, self._shape)) is None:

@@ -1,0 +1,123 @@
+"""The joiner and the acquisitions alone, with tiny parts at 50 Hz."""
+
+import math
+from random import Random
+
+import pytest
+
+from beamloop.adapters.dectris.messages import Image
+from beamloop.adapters.sls.acquisitions import Acquisitions
+from beamloop.adapters.sls.header import TICKS_HZ, Part
+from beamloop.adapters.sls.joiner import Joiner
+
+PERIOD_S = 0.02
+
+
+class Bench:
+    def __init__(self, n_ports=2, buffer_frames=1000):
+        self.ports, self.now, self.images, self.fetching = range(n_ports), 0.0, [], True
+        self.joiner = Joiner(n_ports, (4 * n_ports, 1), 8 * n_ports * buffer_frames)
+        self.acquisitions = Acquisitions(Random(0), n_ports, None)
+        self.wait(1)
+
+    def send(self, port, index, first=1):
+        ticks = round((index + 1) * PERIOD_S * TICKS_HZ)
+        part = Part(1, 3, 16, (1, len(self.ports)), (1, 4), port, 0, first + index, index, 1, ticks, 0)
+        if frame := self.joiner.open(port, part, self.now):
+            self.joiner.close(frame, part, written=True)
+
+    def shots(self, indices, first=1, ports=None):
+        for index in indices:
+            for port in ports or self.ports:
+                self.send(port, index, first)
+            self.wait(PERIOD_S)
+
+    def end(self, *ports):
+        for port in ports or self.ports:
+            self.joiner.end(port)
+
+    def wait(self, seconds):
+        for _ in range(round(seconds / PERIOD_S)):
+            self.now += PERIOD_S
+            if not self.fetching:
+                self.joiner.watch(self.now)
+                continue
+            for frame in self.joiner.take(self.now, math.inf):
+                messages = self.acquisitions.messages(frame, self.now, self.now)
+                self.images += [it for it in messages if isinstance(it, Image)]
+
+    def captured(self):
+        self.wait(3)
+        keys = dict.fromkeys(it.key for it in self.images)
+        return [1 + max(it.number for it in self.images if it.key == key) for key in keys]
+
+
+@pytest.mark.parametrize("fetch_comes_first", [False, True])
+def test_a_backlog_is_not_prompt_after_the_gateway_was_paused(fetch_comes_first):
+    it = Bench()
+    it.now += 5
+    it.wait(PERIOD_S * fetch_comes_first)
+    it.shots([0])
+    assert it.images[0].queued_s >= 5
+
+
+def test_an_acquisition_that_begins_while_nothing_is_fetched_is_fresh_once_caught_up():
+    it = Bench()
+    it.fetching = False
+    it.shots(range(10))
+    it.wait(1)
+    it.shots(range(100), first=11)
+    it.fetching = True
+    it.shots(range(100, 110), first=11)
+    assert it.images[-1].queued_s < 2 * PERIOD_S
+
+
+def test_shots_count_once_though_one_of_two_modules_counts_from_1_again():
+    it = Bench()
+    it.shots(range(200), first=5000)
+    for index in range(200):
+        it.send(1, index)
+        it.shots([200 + index], first=5000, ports=[0])
+    it.end()
+    assert it.captured() == [400]
+
+
+def test_the_queue_of_a_receiver_that_wakes_long_after_the_end_is_no_new_acquisition():
+    it = Bench()
+    it.shots(range(100))
+    it.shots(range(100, 200), ports=[0])
+    it.end(0)
+    it.wait(12)
+    it.shots(range(100, 200), ports=[1])
+    it.end(1)
+    assert it.captured() == [200]
+    it.shots(range(30))
+    assert it.captured() == [200, 30]
+    assert not it.images[-1].warnings
+
+
+@pytest.mark.parametrize(("resumes_at", "captured"), [(150, [100, 200]), (400, [450])])
+def test_timestamps_tell_whether_an_outage_hid_the_start_of_another_acquisition(resumes_at, captured):
+    it = Bench()
+    it.shots(range(100))
+    it.wait(6)
+    it.shots(range(resumes_at, resumes_at + 50))
+    assert it.captured() == captured
+
+
+def test_a_full_buffer_hides_no_acquisition():
+    it = Bench(buffer_frames=2)
+    for first in range(1, 2400, 600):
+        for index in range(600):
+            it.send(0, index, first)
+            it.send(1, index, first)
+        it.end()
+    assert it.captured() == [600] * 4
+
+
+def test_frames_that_only_one_port_of_four_sends_are_captured():
+    it = Bench(4)
+    it.shots(range(100))
+    it.shots(range(100, 200), ports=[0])
+    it.end(0)
+    assert it.captured() == [200]
