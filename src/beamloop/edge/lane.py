@@ -46,6 +46,7 @@ from beamloop.edge.sending.reducing import CallSharing, Overwritten, Reduced, re
 from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
+from beamloop.edge.settings.doubts import Doubts
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within
@@ -117,6 +118,7 @@ class Lane:
         self._threads = min(home.threads if threads is None else threads, host.cores)
         self._sharing = CallSharing(self._threads, window_s)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
+        self._outbox.in_doubt_from = self._reducer.in_doubt_from
         self._offered = asyncio.Event()
         self._connections: dict[Channel, Connection] = {}
         self._alarms: tuple[str, ...] = ()
@@ -147,6 +149,11 @@ class Lane:
     def reducer(self) -> Any:
         """The edge nodes' reducer, or None while the lane lacks it."""
         return self._reducer.reducer
+
+    @property
+    def doubts(self) -> Doubts:
+        """Where a gateway says which frames came late."""
+        return self._reducer.doubts
 
     def reducer_at(self, run: int, frame: int) -> Any:
         """The one that was in force when this frame was captured, or None if the lane lacks it."""

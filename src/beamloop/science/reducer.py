@@ -5,6 +5,7 @@ looks at each frame alone; `reduce` also learns from earlier frames (see `reduct
 """
 
 import threading
+from collections.abc import Sequence
 from copy import copy
 from dataclasses import replace
 from itertools import accumulate, pairwise
@@ -79,6 +80,13 @@ class Reducer:
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
         self._knob_energies: KnobEnergies = ()
+        self._others: Sequence[Reducer | None] = ()
+
+    def doubting(self, others: "Sequence[Reducer | None]") -> "Reducer":
+        """A reducer that also keeps the pixels of what any of these takes for a hit. None may take anything for one."""
+        reducer = copy(self)
+        reducer._others = others
+        return reducer
 
     def following(self, energies: KnobEnergies) -> "Reducer":
         """A reducer whose calibration counts frames without an energy at these. It shares all else with this one."""
@@ -156,11 +164,7 @@ class Reducer:
         if not len(rows):
             return rows, np.empty(0, PEAK), []
         rows.view(_ROW_HEAD)["info"] = info
-        rows["photon_ev"] = stored_ev = possible_energies(rows["photon_ev"])
-        if self._knob_energies:
-            knob_ev = knob_energies_at(self._knob_energies, run, rows["frame"].tolist())
-            stored_ev = np.where(np.isnan(stored_ev) & (knob_ev > 0), -knob_ev, stored_ev)
-            rows["photon_ev"] = abs(stored_ev)
+        rows["photon_ev"] = abs(stored_ev := self._stored_energies(run, rows))
         rows["reduction"] = reduction_version(self.digest)
         if len(self._packets):
             rows["reduction"][incomplete(np.asarray(images) if in_planes else images, self._packets)] ^= (
@@ -170,7 +174,13 @@ class Reducer:
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         found, drifts = self._finder.find(raw, dtype, rows)
         details, kept = self._judge(run, found, raw, conversion, rows)
-        kept = np.arange(len(rows)) if keep_pixels else kept
+        for other in (None,) if keep_pixels else self._others:
+            if other is None or other.geometry.shape != self.geometry.shape:
+                kept = np.arange(len(rows))
+                break
+            other_ev = other._stored_energies(run, info)
+            if other.digest != self.digest or not np.array_equal(other_ev, stored_ev, equal_nan=True):
+                kept = np.union1d(kept, other._possible_hits(images, dtype, abs(other_ev)))
         blobs = self._compressor().compress_each(raw, self._converter.conversion(dtype), rows, drifts, kept)
         rows["photon_ev"] = stored_ev
         _seal(rows, details)
@@ -179,6 +189,26 @@ class Reducer:
     def reduce_keeping_pixels(self, run: int, frames: npt.ArrayLike, info: Table) -> Records:
         """For frames that may have been captured under other settings. Every blank keeps its pixels too."""
         return self.reduce(run, frames, info, keep_pixels=True)
+
+    def _stored_energies(self, run: int, info: Table) -> Array:
+        """Each frame's own energy in eV, or minus the knob's, or NaN."""
+        own_ev = possible_energies(info["photon_ev"])
+        if not self._knob_energies:
+            return own_ev
+        knob_ev = knob_energies_at(self._knob_energies, run, info["frame"].tolist())
+        return np.where(np.isnan(own_ev) & (knob_ev > 0), -knob_ev, own_ev)
+
+    def _possible_hits(self, images: Any, dtype: np.dtype[Any], photon_ev: Array) -> Array:
+        """The places of the frames that have enough peaks, hot ones included. Nothing is learnt from them."""
+        rows = np.zeros(len(photon_ev), ROW)
+        rows["photon_ev"] = photon_ev
+        try:
+            found, _ = self._finder.find(self._converter.raw(images), dtype, rows)
+        except InputError:  # Its calibration is for another type of pixel, so these were not taken under it.
+            return np.empty(0, np.int64)
+        found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
+        n_peaks = np.bincount(found["frame"].astype(np.int64), minlength=len(rows))
+        return np.flatnonzero(n_peaks >= self.thresholds.min_peaks)
 
     def _judge(
         self, run: int, found: Table, raw: Raw, conversion: Conversion, rows: Table

@@ -26,6 +26,7 @@ from beamloop.edge.lane import SHED, Lane
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
 from beamloop.edge.reduce_block import misfit_of
 from beamloop.edge.sending.losses import KEPT_ONCE
+from beamloop.edge.settings.doubts import Settings
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
@@ -62,6 +63,7 @@ class _Held:
     images: list[Image]
     series_id: str = ""  # Empty until a book has named it.
     book: int = 0
+    possible: set[Settings] | None = None  # The settings of their capture, if they may have come late.
 
 
 class _Offered(NamedTuple):
@@ -179,21 +181,26 @@ class Receiver:
                 self._number, sightings, drained, self._counted, named, oldest, hung_up=self._hung_up
             )
         )
+        possible = None
         if any(it.images for it in sightings):
+            possible = self._lane.doubts.on_arrival(punctual=known.punctual)
             self.backlog.on_judged(self._host.now(), punctual=known.punctual)
         for it, series_id in zip(unnamed, known.ids, strict=True):
-            it.series_id, it.book = series_id, known.book
+            it.series_id, it.book, it.possible = series_id, known.book, it.possible or possible
             if it.sighting.images:
                 self._counted = {series_id: it.sighting.numbers[1] + 1}
         held, self._held = self._held, []
         for it in held:
             if it.book != known.book:
-                self._held.append(_Held(replace(it.sighting, retold=True), it.images))
+                self._held.append(_Held(replace(it.sighting, retold=True), it.images, possible=it.possible))
             elif it.series_id in known.ready:
                 if self._lane.reducer is None and any(image.jungfrau_settings for image in it.images):
                     self._held.append(it)  # The cluster file's calibration may have been steered away.
                     continue
                 run, saturation = known.ready[it.series_id]
+                if it.possible is not None and it.images:
+                    first, last = it.sighting.numbers
+                    self._lane.doubts.mark((run, first), (run, last), it.possible)
                 for block in _blocks(self._fitting(run, it.images)):
                     self._offer(run, _Offered(it.series_id, block[0].number, block, saturation))
             elif it.series_id in known.waiting:

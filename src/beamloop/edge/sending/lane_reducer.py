@@ -14,8 +14,9 @@ from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.protocol import SetupNews
-from beamloop.edge.reduce_block import HUNG_AFTER_S, following, succeeding
+from beamloop.edge.reduce_block import HUNG_AFTER_S, doubting, following, succeeding
 from beamloop.edge.sending.block import Block
+from beamloop.edge.settings.doubts import Doubts, Settings
 from beamloop.edge.settings.setup_transfer import Described, fetch_setup
 from beamloop.edge.settings.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
@@ -39,6 +40,7 @@ class LaneReducer:
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self.generation = 0  # Of the settings that it follows. It never falls.
         self._succession = Succession()
+        self.doubts = Doubts()
         self._energies: KnobEnergies = ()
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
@@ -61,8 +63,18 @@ class LaneReducer:
         groups = []
         for (_, digest), alike in groupby(blocks, lambda it: (it.run, self._digest_for(it))):
             reducer = self._reducers.get(digest) if digest else None
-            groups.append((reducer and following(reducer, self._energies), list(alike)))
+            group = list(alike)
+            groups.append((reducer and self._suited(reducer, group), group))
         return groups
+
+    def in_doubt_from(self, block: Block) -> bool:
+        """Whether this block or a later one came late across a change. Only the lane knows that, so it must reduce it."""
+        return self.doubts.any_from((block.run, int(block.info["frame"].min())))
+
+    def _suited(self, reducer: Any, blocks: list[Block]) -> Any:
+        run, frames = blocks[0].run, [frame for it in blocks for frame in it.info["frame"].tolist()]
+        possible = self.doubts.between((run, min(frames)), (run, max(frames)))
+        return doubting(following(reducer, self._energies), possible, self._reducers)
 
     def _digest_for(self, block: Block) -> int | None:
         frames = block.info["frame"].tolist()
@@ -100,6 +112,10 @@ class LaneReducer:
             if (latest := max(heard, key=lambda news: news.generation)).generation >= self.generation:
                 self.generation, self._using = latest.generation, latest.digest
                 self._energies = latest.energies
+                if latest.digest:
+                    self.doubts.follow(
+                        Settings(latest.digest, latest.energies[-1][1] if latest.energies else 0.0)
+                    )
                 self._succession.begin(latest.order, latest.replaces, latest.since, latest.digest)
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()

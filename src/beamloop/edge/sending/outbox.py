@@ -9,7 +9,7 @@ Raw blocks wait for the lane's reducer. They go to a node if the lane has none, 
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import chain, islice
 from operator import attrgetter
 
@@ -44,6 +44,8 @@ class Outbox:
         self.channels: list[Channel] = []
         self.routes: defaultdict[int, Route] = defaultdict(Route)  # By node.
         self.reducing = False  # Whether raw blocks wait for the lane's reducer.
+        # Whether this block or a later one may be from other settings than a node would give it.
+        self.in_doubt_from: Callable[[Block], bool] = lambda _: False
         self.resent_blocks = 0
         self.frame_bytes = 0  # What one of the latest frames takes to send raw.
         self._frame_record_bytes = 0.0  # And as a record, smoothed.
@@ -329,7 +331,7 @@ class Outbox:
 
         One of small frames goes all the same if it might be lost, while the lane lacks only threads and not CPU.
         """
-        if channel.troubled or not self.reducer_behind(now):
+        if channel.troubled or not self.reducer_behind(now) or self.in_doubt_from(self.held.raw.oldest):
             return False
         if not channel.same_machine:
             return True
