@@ -121,3 +121,13 @@ def test_frames_that_only_one_port_of_four_sends_are_captured():
     it.shots(range(100, 200), ports=[0])
     it.end(0)
     assert it.captured() == [200]
+
+
+@pytest.mark.xfail(strict=True, reason="N701: a port that missed a short acquisition looks like a late one.")
+def test_ports_of_two_acquisitions_with_the_same_numbers_are_not_joined():
+    it = Bench()
+    it.shots(range(5), ports=[0])
+    it.end(0)
+    it.shots(range(5))
+    it.wait(3)
+    assert "port 1" in " ".join(it.images[0].warnings)

@@ -304,7 +304,7 @@ def test_a_turn_by_hand_during_a_load_does_not_keep_the_loaded_settings_from_the
     it.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Frames are reduced before any readback shows the jump.")
+@pytest.mark.xfail(strict=True, reason="N609: frames are reduced before any readback shows the jump.")
 def test_a_jump_of_the_energy_by_hand_loses_no_weak_hit(it):
     async def story():
         await it.connect()

@@ -97,7 +97,7 @@ class Acquisitions:
         yield self._image(frame, time_s, self._masked(frame, warnings), warnings, now)
 
     def _stray(self, frame: Frame, now: float) -> Image | InputError:
-        """Too few ports sent it, so it is lost. It is captured if a trusted one carries on the acquisition's numbers."""
+        """Too few ports sent it, so it is lost. It is captured if a trusted one carries on the numbers."""
         (falls, number), first = frame.position, self.latest.first_number
         stamps = {place: it.timestamp for place, it in frame.parts.items() if it.first_number == first}
         ticks = self._numbering.time_of(stamps)

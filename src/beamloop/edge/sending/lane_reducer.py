@@ -68,7 +68,7 @@ class LaneReducer:
         return groups
 
     def in_doubt_from(self, block: Block) -> bool:
-        """Whether this block or a later one came late across a change. Only the lane knows that, so it must reduce it."""
+        """Whether this block or a later one came late across a change. No node would know that."""
         return self.doubts.any_from((block.run, int(block.info["frame"].min())))
 
     def _suited(self, reducer: Any, blocks: list[Block]) -> Any:
