@@ -1,13 +1,14 @@
 """A real RunEngine moves two knobs together, through a client whose first move lasts until it is stopped."""
 
 import threading
+from types import SimpleNamespace
 
 import pytest
 from bluesky import RunEngine
 from bluesky.plan_stubs import mv
 from bluesky.utils import FailedStatus, RunEngineInterrupted
 
-from beamloop.adapters.scans import Verdicts
+from beamloop.adapters.scans import Verdicts, tune
 from beamloop.api.documents import Instrument
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
@@ -33,7 +34,10 @@ class SlowClient:
     def withdraw_stop(self):
         """Its stops are answered at once."""
 
-    def prepare_move(self, targets, epoch):
+    def count_decisions(self):
+        return len(self.sent)
+
+    def prepare_move(self, targets, epoch, decisions=None):
         return lambda: self.steer(targets)
 
     def steer(self, targets=None, stop=False, timeout_s=10):
@@ -151,3 +155,35 @@ def test_a_move_that_is_rejected_after_an_abort_stops_nobody_elses(verdicts):
     assert sending.wait(10)
     verdicts.knobs["a"].stop()
     assert drain(verdicts) == [{"a": 1}]
+
+
+def test_a_waiting_move_is_dated_before_a_stop_that_comes_meanwhile(verdicts):
+    client, dates = verdicts.client, []
+    client.prepare_move = lambda targets, _, dated=None: (
+        dates.append(dated) or (lambda: client.steer(targets))
+    )
+    client.wait_for_move = lambda _: (client.moving.set(), client.stopped.wait(60))
+    verdicts.knobs["a"].set(1)
+    assert client.moving.wait(60)
+    verdicts.knobs["b"].set(2)
+    client.steer(stop=True)
+    drain(verdicts)
+    assert dates[1] == 1
+
+
+def test_an_abort_ends_a_tune_before_the_plans_cleanup(verdicts):
+    engine, client, ended, seen = RunEngine(context_managers=[]), verdicts.client, threading.Event(), []
+    running, aborting = SimpleNamespace(state="running", tuning=None), threading.Thread(target=engine.abort)
+    client.tune = lambda *_, **__: aborting.start() or running
+    client.tune_state, client.end_tune = lambda state: state, lambda _: ended.set()
+
+    def plan():
+        try:
+            yield from tune(verdicts, {"a": (0, 9)})
+        finally:
+            seen.append(ended.wait(10))
+
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan())
+    aborting.join()
+    assert seen == [True]

@@ -1,5 +1,7 @@
 """A command that is withdrawn never moves anything, and nor does a trial's after anybody else's, or after its end."""
 
+import asyncio
+
 import pytest
 
 from tests.control.bench import Bench
@@ -43,5 +45,40 @@ def test_a_trial_moves_nothing_after_its_end_or_a_rejected_command_whichever_age
         await bench.send(id="try-t-begin", epoch=0)
         assert "is not running" in (await bench.send(id="try-t-back", set={"jet_um": 0.0})).reason
         assert len(bench.instrument.actuations) == 1
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("ending", [{"id": "try-t-end"}, {"set": {"jet_um": 9.0}}])
+def test_a_move_that_waits_for_the_gateway_ends_with_its_trial(ending):
+    bench = Bench()
+
+    async def story():
+        await bench.send(id="try-t-begin")
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.2)
+        assert (await bench.send(id="try-t-1", set={"jet_um": 5.0})).status == "accepted"
+        await bench.send(**ending)
+        await asyncio.sleep(5)
+        bench.world.start("instrument")
+        await asyncio.sleep(3)
+        assert not bench.instrument.motions
+        assert (await bench.decision("try-t-1")).failure_code == "given_up"
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="N658: a stop is committed before it is sent")
+def test_a_stop_halts_a_motor_without_the_store():
+    bench = Bench()
+
+    async def story():
+        bench.instrument.move_s = 30
+        await bench.send(set={"jet_um": 50.0})
+        await asyncio.sleep(1)
+        bench.world.kill("store0")
+        await bench.send(stop=True)
+        await asyncio.sleep(1)
+        assert not bench.instrument.read().moving
 
     bench.run(story)

@@ -158,7 +158,10 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         else:
             # The log is all of one experiment, and a retry that does not name it is still the same command.
             command = msgspec.structs.replace(command, experiment="")
+            tune = services.trial_store.newest
             reply = await services.steering.submit(command, f"{sender} via {services.host.name}")
+            if command.stop and not command.only and reply.status == "unknown":
+                await services.trial_store.cancel_tune(f"{command.by[:100] or 'Somebody'} sent Stop.", tune)
         log.info("%s sent %.1000r: %r", sender, command, reply)
         return as_json(reply, STATUS_OF_REPLY[reply.status])
 

@@ -4,6 +4,8 @@ from typing import Literal
 
 from beamloop.model.results import Snapshot
 
+DARK_PHOTONS = 0.002  # A pixel. That is 8,000 photons on 4 megapixels.
+
 State = Literal["no_frames", "no_beam", "dark", "no_jet", "jet_unknown", "threshold", "no_crystals", "hits"]
 
 

@@ -122,6 +122,7 @@ class Ring(Snapshot, frozen=True):
     height: float  # The mean, in photons a pixel.
     error: float  # The standard error of that mean.
     monitor: float  # The beam monitor's mean, or 1 if the frames have none.
+    dark: bool = False  # The frames have next to no photons, and no monitor shows that they had beam.
 
 
 class Stay(Snapshot, frozen=True):

@@ -6,6 +6,7 @@ tell a device which engine drives it, so the engine is found among the callers o
 """
 
 import logging
+import threading
 import traceback
 from typing import Any
 
@@ -23,6 +24,7 @@ class AbortWatch:
     def __init__(self, moves: Moves) -> None:
         self._moves = moves
         self._moved: dict[object, set[str]] = {}  # By engine: the knobs that its present plan has moved.
+        self._tunes: dict[object, threading.Event] = {}  # By engine: what ends its plan's newest tune.
 
     def note_move(self, knob: str) -> None:
         """If a RunEngine is asking for this knob's move, an abort of its plan will stop the knob."""
@@ -31,14 +33,24 @@ class AbortWatch:
                 self._hook_into(engine)
             self._moved[engine].add(knob)
 
+    def note_tune(self, unwanted: threading.Event) -> None:
+        """If a RunEngine is asking for a tune, an abort of its plan will set this event."""
+        if (engine := _calling_engine()) is not None:
+            if engine not in self._moved:
+                self._hook_into(engine)
+            self._tunes[engine] = unwanted
+
     def _hook_into(self, engine: Any) -> None:
         own_hook, self._moved[engine] = engine.state_hook, set()
 
         def hook(state: str, former_state: str) -> None:
             if state in _ENDING_EARLY:
+                if unwanted := self._tunes.get(engine):
+                    unwanted.set()
                 self._stop(self._moved.get(engine, set()))
             elif state == "idle":
                 self._moved.pop(engine, None)
+                self._tunes.pop(engine, None)
                 if engine.state_hook is hook:
                     engine.state_hook = own_hook
             if own_hook:

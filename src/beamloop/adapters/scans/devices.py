@@ -80,13 +80,20 @@ class Verdicts:
         self.hints = {"fields": [f"{name}_{metric}", f"{name}_{metric}_verdict"]}
         # One thread, since a second move would be rejected while the first is under way.
         self._worker = ThreadPoolExecutor(1, name)
+        self._newest: Status | None = None
         knobs: Instrument = client.get("instrument", Instrument)
         self.moves = Moves(client)
         self.aborts = AbortWatch(self.moves)
         self.knobs = {knob: Knob(self, knob, limits) for knob, limits in knobs.knobs.items() if limits}
 
     def begin(self, work: Callable[[], None]) -> Status:
-        return Status(self._worker.submit(work))
+        self._newest = status = Status(self._worker.submit(work))
+        return status
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether work that begins now has to wait for its turn."""
+        return self._newest is not None and not self._newest.done
 
     def trigger(self) -> Status:
         return self.begin(self._measure)
@@ -213,7 +220,10 @@ class Knob:
         look, self._look, basis = self._look, None, None
         if look and time.monotonic() < look.at_s + RELATIVE_WITHIN_S:
             basis = look.setting if look.last_command is self._verdicts.client.last_command else None
-        return self._verdicts.begin(partial(moves.carry_out, moves.add(self.name, value, basis)))
+        move = moves.add(self.name, value, basis)
+        if self._verdicts.is_busy:
+            move.decisions = self._verdicts.client.count_decisions()
+        return self._verdicts.begin(partial(moves.carry_out, move))
 
     def stop(self, success: bool = True) -> None:
         """Bluesky calls this at the end of every plan, and to pause it.

@@ -25,6 +25,7 @@ class Move:
     knob: str
     value: float
     basis: float | str | None  # The knob's setting, if the value may have been worked out from its position.
+    decisions: int | None = None  # As in a command, if it had to wait. So a stop meanwhile holds against it.
     issued: bool = False
     sent: Reply | None = None  # To its command, while the motor may still be moving.
     halted: bool = False
@@ -141,7 +142,7 @@ class Moves:
             if move.halted:
                 return
             # Both in one step, or a stop in between would find nothing to withdraw.
-            move.issued, send = True, client.prepare_move({move.knob: move.value}, epoch)
+            move.issued, send = True, client.prepare_move({move.knob: move.value}, epoch, move.decisions)
         try:
             reply = send()
             move.sent = None if reply.status == "rejected" else reply

@@ -42,6 +42,7 @@ class _Tuner:
 
     def set(self, ranges: Mapping[str, tuple[float, float]]) -> Status:
         self._unwanted.clear()
+        self._verdicts.aborts.note_tune(self._unwanted)
         self._status = self._verdicts.begin(lambda: self._tune(ranges))
         return self._status
 

@@ -226,9 +226,15 @@ class Client:
         }
         return self._sender.prepare(fields, epoch, id)(timeout_s)
 
-    def prepare_move(self, targets: Mapping[str, float | str], epoch: int | None) -> Callable[[], Reply]:
+    def count_decisions(self) -> int:
+        """Dates a move that `prepare_move` is given later: anybody's stop from now on holds against it."""
+        return self._sender.count_decisions()
+
+    def prepare_move(
+        self, targets: Mapping[str, float | str], epoch: int | None, decisions: int | None = None
+    ) -> Callable[[], Reply]:
         """Returns at once. Calling the result is like `steer`, but the move counts as undecided from now on."""
-        send = self._sender.prepare({"set": dict(targets), "by": self._name}, epoch, None)
+        send = self._sender.prepare({"set": dict(targets), "by": self._name}, epoch, None, decisions)
         return partial(send, DECIDED_WITHIN_S)
 
     def stop_move(self, move: Reply, timeout_s: float = DECIDED_WITHIN_S) -> Reply:

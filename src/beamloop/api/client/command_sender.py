@@ -125,8 +125,13 @@ class CommandSender:
         self._decisions, held_up_s = answer.count, self._transport.take_hold_up_s()
         return 0 if held_up_s and answer.stop_age_s < held_up_s else answer.count
 
-    def prepare(self, fields: dict[str, Any], epoch: int | None, id: str | None) -> Callable[[float], Reply]:
-        """`fields` is what the command is to do, and who sends it. The result sends it, within so many seconds."""
+    def prepare(
+        self, fields: dict[str, Any], epoch: int | None, id: str | None, dated: int | None = None
+    ) -> Callable[[float], Reply]:
+        """`fields` is what the command is to do, and who sends it. The result sends it, within so many seconds.
+
+        `dated` is what `count_decisions` gave when the move was asked for, if that was earlier.
+        """
         command = checked(
             fields | {"id": id or secrets.token_hex(8), "epoch": epoch or 0}, Command, "command"
         )
@@ -137,7 +142,7 @@ class CommandSender:
         def send(timeout_s: float) -> Reply:
             deadline_s, moves = time.monotonic() + timeout_s, bool(command.set or command.step)
             with self._transport.until(deadline_s if moves else math.inf):
-                decisions = self.count_decisions() if moves else None
+                decisions = self.count_decisions() if moves and dated is None else dated
                 return self._issue(replace(command, decisions=decisions), epoch, id, stops, deadline_s)
 
         return send

@@ -7,8 +7,9 @@ pace its turns: where the knobs are, it learns from the agent's record.
 
 import asyncio
 import itertools
-from collections.abc import Callable
-from contextlib import suppress
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple, NoReturn, Protocol
 
 from msgspec.structs import replace
@@ -33,6 +34,8 @@ from beamloop.model.trials import (
     command_id,
 )
 
+log = logging.getLogger(__name__)
+
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
 ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
@@ -49,6 +52,18 @@ class Ended(Exception):
 
     def __init__(self, ending: Ending, reason: str) -> None:
         self.ending, self.reason = ending, reason
+
+
+@contextmanager
+def _errors_end_it() -> Iterator[None]:
+    """An error must not end the process: the next one would take the trial over, and meet it too."""
+    try:
+        yield
+    except Ended:
+        raise
+    except Exception as error:
+        log.exception("A trial has met an error.")
+        raise Ended("failed", f"It met an error: {error!r:.200}.") from error
 
 
 class LastMove(NamedTuple):
@@ -88,19 +103,20 @@ class TrialRunner:
         self._owner, self.trial, self._request = owner, trial, trial.request
         instrument = services.cluster.instrument
         self.course = Course(services.store, trial, instrument.knobs)
-        self._longest_move_s = instrument.move_timeout_s + max(it.lag_s for it in instrument.knobs.values())
+        self._longest_move_s = instrument.move_timeout_s + max(
+            (it.lag_s for it in instrument.knobs.values()), default=0
+        )
         self._here = trial.request.epoch  # The steady epoch that the trial last knew for its own.
         self._began_s, self._busy_s = self._host.now() - trial.seconds, busy_s
         self._undecided = False  # One of its moves.
         self._failed_read_s = self._began_s
         self._saving = asyncio.Lock()
+        self._observing_failed: Ended | None = None
         self._policy = policy(services, self)
 
     async def run(self) -> None:
         """Returns once the report is stored, or another process has taken the trial over."""
-        working = [
-            asyncio.create_task(work()) for work in (self._conduct, self._policy.observe, self._keep_saving)
-        ]
+        working = [asyncio.create_task(work()) for work in (self._conduct, self._observe, self._keep_saving)]
         try:
             done, _ = await asyncio.wait(working, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -109,15 +125,25 @@ class TrialRunner:
             for task in working:
                 task.cancel()
 
+    async def _observe(self) -> None:
+        try:
+            with _errors_end_it():
+                await self._policy.observe()
+        except Ended as ended:
+            self._observing_failed = ended
+        await asyncio.Event().wait()
+
     async def _conduct(self) -> None:
         if self.trial.ending is None:
             try:
-                await self._policy.steer()
+                with _errors_end_it():
+                    await self._policy.steer()
             except Ended as ended:
                 self.trial = replace(self.trial, ending=ended.ending, reason=ended.reason)
         try:
             if self.trial.ending != "interrupted":
-                await self._make_last_move()
+                with _errors_end_it():
+                    await self._make_last_move()
         except Ended as ended:
             first = "" if self.trial.reason in (ended.reason, UNVOUCHED) else f"{self.trial.reason} Then: "
             self.trial = replace(self.trial, ending=ended.ending, reason=first + ended.reason)
@@ -133,10 +159,17 @@ class TrialRunner:
     async def check(self) -> None:
         """Returns if the trial is to go on, and otherwise raises `Ended`."""
         await self._look()
+        self._heed_end_request()
+        if self._observing_failed:
+            raise self._observing_failed
+        self._policy.check()
+        # A tune may rest for ever, but only while an agent vouches for the knobs, and so would hear a stop.
+        if not self._request.tune or (self.course.is_live and self.course.resting):
+            self._busy_s = self._host.now()
+
+    def _heed_end_request(self) -> None:
         if asked := self._store.end_request(self._request.id):
             raise Ended(asked.ending, asked.reason)
-        self._policy.check()
-        self._busy_s = self._host.now()
 
     async def _look(self) -> None:
         """Reads the agent's record. Returns unless the knobs are to be left alone."""
@@ -193,7 +226,9 @@ class TrialRunner:
             here = await self.at_rest()
             if self.course.has_won or not self.course.may_move:
                 return
-            if last.name != BACK and (asked := self._store.end_request(self._request.id)):
+            if (self._request.tune or last.name != BACK) and (
+                asked := self._store.end_request(self._request.id)
+            ):
                 self.trial = replace(self.trial, ending=asked.ending, reason=asked.reason)
                 if (last := self._policy.last_move()) is None:
                     return
@@ -245,6 +280,8 @@ class TrialRunner:
             if here := self.course.resting:
                 self._here = here.number
                 return here
+            if self._request.tune:  # The agent halts its move once it gives the permit back.
+                self._heed_end_request()
             if self.course.is_moving and self.course.is_live and self._host.now() < overdue_s:
                 self._busy_s = self._host.now()
             await asyncio.sleep(POLL_S)

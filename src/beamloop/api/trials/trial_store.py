@@ -26,6 +26,7 @@ BUSY_ROUNDING_S = 0.15
 RECALL_AGAIN_S = 5.0
 TURN_S = 5.0  # A process whose turn to begin a trial lasts longer is taken for dead.
 ASK_FOR_TURN_S = 0.1
+CANCEL_WITHIN_S = 0.3
 
 _NOW = "trial/now/"
 _OWNER, _NEWEST, _HELD, _TURN = (_NOW + name for name in ("owner", "newest", "held", "turn"))
@@ -183,6 +184,13 @@ class TrialStore:
 
     async def ask_to_end(self, request: EndRequest) -> None:
         await self._store.commit({}, {_END + request.trial_id: msgspec.json.encode(request)})
+
+    async def cancel_tune(self, reason: str, trial: Trial | None) -> None:
+        """For a stop that no agent has heard: asks this trial to end, if it is a running tune and the store answers."""
+        if trial and trial.request.tune and trial.state == "running":
+            with suppress(Unreachable, TimeoutError):
+                async with asyncio.timeout(CANCEL_WITHIN_S):
+                    await self.ask_to_end(EndRequest(trial.request.id, "cancelled", reason))
 
     def _new_word(self) -> bytes:
         return self._host.random.randbytes(8).hex().encode()

@@ -1,6 +1,7 @@
 """The policy of `beamloop tune`: it reads the newest frames, and moves as a `Tracker` says.
 
-A move follows only on a fresh reading with beam, so a tune rests without one. Whatever the tracker asks for, targets
+A move follows only on a fresh reading with beam, so a tune rests without one. It only takes back a move of its own
+with which the beam went. Whatever the tracker asks for, targets
 are cut to the ranges here, and the moves of the last minute are counted in the trial's record, which a successor has.
 """
 
@@ -12,15 +13,17 @@ from typing import Any, NoReturn
 
 import numpy as np
 from msgspec.structs import replace
+from scipy.optimize import nnls
 
 from beamloop.api.services import Services
 from beamloop.api.trials.trial_runner import POLL_S, Ended, LastMove, TrialRunner
+from beamloop.control.readable import GEOMETRY_KNOBS
 from beamloop.errors import BeamloopError
 from beamloop.ledger.queries.messages import StayAnswer, StayQuery
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.trials import BACK, MAX_MOVES_A_MINUTE, TO_WHAT_GAVE_MORE, Stay, TuneMove, Tuning
-from beamloop.verdicts.tune.peak import Reading
+from beamloop.verdicts.tune.peak import Count, Reading
 from beamloop.verdicts.tune.ranges import Ranges
 from beamloop.verdicts.tune.readings import crystals_of, index_rate, is_readable, ring_of
 from beamloop.verdicts.tune.tracker import Tracker
@@ -28,6 +31,8 @@ from beamloop.verdicts.tune.tracker import Tracker
 LONGEST_READING_S = 1.0  # Frames that are older than this when their turn comes are passed over.
 NO_FRAMES_AFTER_S = 2.0
 CURVES_EVERY_S = 1.0
+LIT_PLACES = 12
+NO_BEAM = "There is no beam."
 MOST_UNMADE_MOVES = 2  # In a row. The death of an agent may cost one.
 
 
@@ -40,6 +45,9 @@ class Tuner:
         self._ranges = Ranges(self._request.tune)
         self._grid = Grid.at(services.cluster.detector.rate_hz)
         self._at: dict[str, float] = {}
+        self._lit = deque[dict[str, float]]([], LIT_PLACES)  # Where it last had beam.
+        # In vacuum, a beam that misses the jet looks like a closed shutter. Then dark frames are no reason to rest.
+        self._may_miss_in_the_dark = False
         self._next = -1, 0  # An epoch, and a slice of it.
         self._index_rate = 0.5
         self._since_move_s = math.inf
@@ -51,6 +59,8 @@ class Tuner:
     async def steer(self) -> NoReturn:
         runner, ranges = self._runner, self._ranges
         await runner.check()
+        if gone := self._request.tune.keys() - self._services.cluster.instrument.knobs.keys():
+            raise Ended("failed", f"The cluster file no longer has {' and '.join(sorted(gone))}.")
         await runner.settle_earlier_move()
         start = (await runner.at_rest()).setting
         self._at = {knob: float(start[knob]) for knob in self._request.tune}
@@ -98,9 +108,11 @@ class Tuner:
         """A successor's starts from what the record says of the peak."""
         instrument, ranges, known = self._services.cluster.instrument, self._ranges, self._tuning
         upset_s = max(instrument.knobs[knob].upset_s or 0.0 for knob in start)
+        # Distance and energy change the ring's height by themselves, whatever the crystals give.
+        heeds_ring = GEOMETRY_KNOBS.isdisjoint(start)
         return Tracker(
             ranges.place(start),
-            tuple(knob in instrument.alignment_knobs for knob in start),
+            tuple(heeds_ring and knob in instrument.alignment_knobs for knob in start),
             np.random.default_rng(self._host.random.getrandbits(64)),
             hold=self._request.hold,
             upset_s=max(upset_s / 3, 1.0),
@@ -108,13 +120,28 @@ class Tuner:
         )
 
     async def _reading(self, span_s: float) -> Reading:
-        """Waits for so many seconds of fresh frames with beam."""
+        """Waits for so many seconds of fresh frames with beam.
+
+        If the beam went with a move, that is taken back. If the beam is there again at once, the place gives nothing.
+        """
+        dark_place = None
         while isinstance(found := await self._stay(span_s), str):
+            if found == NO_BEAM:
+                here, dark_place = self._at, None
+                if self._has_left_the_light and self._has_a_spare_move and await self._move(self._lit[-1]):
+                    dark_place = here
+                    continue
             if found and found != self._tuning.resting:  # The jet may move while no frame shows it.
                 self._note(resting=found, curves=self._ranges.unconfirmed(self._tuning.curves))
             await self._services.feed.news(POLL_S)
         stay, seconds, has_cell = found
+        if not self._lit or self._lit[-1] != self._at:
+            self._lit.append(self._at)
         self._index_rate = index_rate(stay, self._index_rate) if has_cell else 1.0
+        if dark_place:
+            self._may_miss_in_the_dark = True
+            nothing = Count(0.0, crystals_of(stay, self._index_rate).exposure * LONGEST_READING_S / seconds)
+            return Reading(tuple(self._ranges.place(dark_place)), LONGEST_READING_S, math.inf, nothing)
         place, since_s = tuple(self._ranges.place(self._at)), self._since_move_s - seconds / 2
         return Reading(place, seconds, since_s, crystals_of(stay, self._index_rate), ring_of(stay.ring))
 
@@ -152,16 +179,33 @@ class Tuner:
         self._next = here.number, end
         self._since_move_s += (end - first) * slice_s
         if stay.usable + stay.no_jet <= 0.05 * stay.captured:
-            return "There is no beam." if stay.included > stay.captured / 2 else "Most frames are missing."
+            return NO_BEAM if stay.included > stay.captured / 2 else "Most frames are missing."
+        if stay.ring and stay.ring.dark and not stay.hits + stay.no_jet_hits:
+            self._may_miss_in_the_dark |= not (self._lit or self._tuning.best)  # It has begun in the dark.
+            if not self._may_miss_in_the_dark:
+                return NO_BEAM
         return stay, (end - oldest) * slice_s, here.has_cell
+
+    @property
+    def _has_left_the_light(self) -> bool:
+        """Whether a move may be what lost the beam. There is one peak, so a place between lit ones is lit too."""
+        if not self._lit:
+            return False
+        *lit, here = (
+            [*(it[knob] / (high - low) for knob, (low, high) in self._request.tune.items()), 1.0]
+            for it in (*self._lit, self._at)
+        )
+        return bool(nnls(np.transpose(lit), np.array(here))[1] > 1e-6)
 
     @property
     def _may_move(self) -> bool:
         """One move of each minute is kept for the last. A reading that a pause has made old is no reason to move."""
+        return self._has_a_spare_move and self._host.now() < self._read_s + NO_FRAMES_AFTER_S
+
+    @property
+    def _has_a_spare_move(self) -> bool:
         recent = sum(move.seconds > self._runner.elapsed_s - 60 for move in self._tuning.moves)
-        return (
-            recent + 1 < self._request.moves_a_minute and self._host.now() < self._read_s + NO_FRAMES_AFTER_S
-        )
+        return recent + 1 < self._request.moves_a_minute
 
     async def _move(self, targets: dict[str, float]) -> bool:
         """Returns whether the knobs are at the targets afterwards."""

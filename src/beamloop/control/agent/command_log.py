@@ -101,9 +101,10 @@ class CommandLog:
         except InputError as error:
             current = rules.epoch_to_name(command, turn)
             reply = Reply("rejected", stored.id, reason=str(error), epoch=current, code=code_of(error))
+            if stored.id == command.id and self._head.permit.is_interrupted_by(stored):
+                reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
+                self._head.permit = self._head.permit.after(stored, self._head.decisions)
             if earlier is None and stored.id == command.id:
-                if self._head.permit.is_interrupted_by(stored):
-                    reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
                 self._log(stored, sender, reply, "rejected", {})
             return reply
         head, self._timed_from, self._first_rest_at = self._head, now, None
@@ -130,12 +131,16 @@ class CommandLog:
         head.recent_changes = with_change(head.recent_changes, ended.number, words)
         return reply
 
-    def order_due(self, now: float, *, at_rest: bool) -> Order | None:
+    def order_due(self, now: float, *, at_rest: bool, separate_stops: bool) -> Order | None:
         """What must be done, once all changes are committed. The same until `on_ordered`."""
         if (move := self._head.move) is None or move.reply.order is None or self.waits_for_person:
             return None
         moving = not at_rest and not self._head.retuning  # Loading has a limit of its own.
         unsent = move.state == "accepted"
+        if self._head.permit.calls_off(move) and (unsent or (moving and not move.failure_code)):
+            knobs = tuple(move.targets)
+            only = knobs if separate_stops or not rules.share_a_gateway(self._config, knobs) else ()
+            return Order(move.reply.order, move.command.id, {}, self._head.move_stamp, only)
         limit_s = rules.send_within_s(self._config, move) if unsent else self._config.move_timeout_s
         overdue = moving and now - self._timed_from > limit_s
         if unsent or (overdue and move.failure_code != "timed_out"):
@@ -171,6 +176,10 @@ class CommandLog:
             outcome = f"could not be stopped. {refusal}" if refusal else "was stopped."
             too_long = f"It took more than {self._config.move_timeout_s:g} s, and {outcome}"
             failure = rules.given_up(self._config, move) if is_early else Failure("timed_out", too_long)
+            if self._head.permit.calls_off(move) and not move.failure_code:
+                failure = Failure(
+                    "given_up" if is_early else "stopped", f"It outlasted its trial, and {outcome}"
+                )
         self._start(failure)
 
     def conclude(self, failure: Failure | None) -> None:

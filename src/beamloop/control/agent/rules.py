@@ -127,13 +127,17 @@ def knobs_to_stop(command: Command, turn: Turn, config: InstrumentConfig) -> tup
             "nothing_moves", f"No move {command.only!r} is under way, so there is nothing to stop."
         )
     knobs = tuple(turn.move.targets)
-    shares_a_gateway = "gateway" in kinds(config, knobs) & kinds(config, config.knobs.keys() - knobs)
-    if shares_a_gateway and not turn.separate_stops:
+    if share_a_gateway(config, knobs) and not turn.separate_stops:
         raise Rejected(
             "no_separate_stop",
             "The gateway can stop its knobs only all together. Leave out `only`, or give the gateway `stop_knobs`.",
         )
     return knobs
+
+
+def share_a_gateway(config: InstrumentConfig, knobs: tuple[str, ...]) -> bool:
+    """Whether one gateway drives some of these knobs, and others too."""
+    return "gateway" in kinds(config, knobs) & kinds(config, config.knobs.keys() - knobs)
 
 
 def send_within_s(config: InstrumentConfig, move: Decision) -> float:

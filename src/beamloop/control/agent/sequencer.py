@@ -87,6 +87,7 @@ class Sequencer:
         self._tried_order = head.order  # Moves up to this one may have been sent, unless they are withheld.
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
+        self._departed: set[str] = set()  # The knobs that this transition has seen away from where they were.
         self._separate_stops = False  # As the gateway last said.
         self._rests = SettleDetector(config, head.stamp)
         self._settled_order = 0  # Its transition may stay open, but what moves from then on is not its doing.
@@ -148,6 +149,8 @@ class Sequencer:
             self.interrupt("hand")
             self.write(span.received)
         self._check_distance(reading.values, span.received)
+        if span.sent >= self._trusted_from:
+            self._departed.update(differing(self._config, reading.values, self.head.readback))
         move = self.head.move
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")
@@ -208,6 +211,7 @@ class Sequencer:
             self.write(now)  # So that the catalogue knows how far the open epoch has come.
             return self.catalogue.exclude(command, self._cluster.detector.rate_hz)
 
+        permit = self.head.permit
         reply = self._log.decide(command, sender, turn, earlier, now, plan, exclude)
         if planned:
             self._correct(planned[0], command.id, now)
@@ -217,7 +221,7 @@ class Sequencer:
             self._rests.expect(move.targets)
             if not self.steady or command.confirm:
                 self._begin_move(move)
-        if self._log.changed:
+        if self._log.changed or self.head.permit != permit:
             self.write(now)
         return reply
 
@@ -239,7 +243,7 @@ class Sequencer:
         if self.changes.committed < self._accepted_in:
             return None
         at_rest = self._rests.current is not None or self._settled_order == self.head.order
-        order = self._log.order_due(now, at_rest=at_rest)
+        order = self._log.order_due(now, at_rest=at_rest, separate_stops=self._separate_stops)
         if order and moves_motors(self._config, order.targets) and not self._is_cleared(order, now):
             return None
         if order and "photon_ev" in order.targets and not self.steady:
@@ -413,7 +417,11 @@ class Sequencer:
         return self.energy.is_low_enough(self._readback) and self.energy.is_counted_at(setting)
 
     def _settle(self, reading: KnobReading) -> None:
-        head, settlement = self.head, settle(self._config, self.head, reading, self.catalogue.cells)
+        head, settlement = (
+            self.head,
+            settle(self._config, self.head, reading, self.catalogue.cells, self._departed),
+        )
+        self._departed = set()
         by_hand = {knob: settlement.setting[knob] for knob in settlement.by_hand}
         if by_hand and self.timeline.epoch:
             words = f"Somebody moved {moves_words(head.setting, by_hand)} by hand"

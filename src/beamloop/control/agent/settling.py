@@ -1,6 +1,6 @@
 """What the knobs have settled at, and how that differs from what was asked for."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD, InstrumentConfig
@@ -23,9 +23,16 @@ class Settlement(NamedTuple):
 
 
 def settle(
-    config: InstrumentConfig, head: AgentState, reading: KnobReading, cells: Mapping[float | str, str]
+    config: InstrumentConfig,
+    head: AgentState,
+    reading: KnobReading,
+    cells: Mapping[float | str, str],
+    departed: Collection[str],
 ) -> Settlement:
-    """`cells` has the cell that each sample had when it was last in the beam."""
+    """`cells` has the cell that each sample had when it was last in the beam.
+
+    `departed` are the knobs that were seen to move. One that is back, and not at its target, was turned back by hand.
+    """
     move, values = head.move, reading.values
     targets = move.targets if move else {}
     notes = _misses(config, targets, values)
@@ -42,6 +49,8 @@ def settle(
     by_hand = [
         name for name in differing(config, head.readback, values) if name in values and name not in commanded
     ]
+    missed, moved = differing(config, targets, values), differing(config, head.readback, values)
+    by_hand += [name for name in missed if name in departed and name in config.knobs and name not in moved]
     warnings = [f"{subject}: {note}" for note in notes] + [
         f"readback: {name} was changed to {show(values[name])} by hand." for name in by_hand
     ]

@@ -8,8 +8,8 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.control.reasons import Rejected
-from beamloop.model.commands import Command
-from beamloop.model.trials import BEGIN, END, command_id, trial_behind
+from beamloop.model.commands import Command, Decision
+from beamloop.model.trials import BEGIN, END, command_id, trial_behind, tune_behind
 
 ENDS_A_TRIAL = "This has ended the trial that was running, which leaves the knobs where they are."
 
@@ -35,6 +35,12 @@ class Permit(msgspec.Struct, frozen=True):
 
     def allows(self, trial_id: str) -> bool:
         return self.valid and self.trial_id == trial_id
+
+    def calls_off(self, move: Decision) -> bool:
+        """A trial's unsent move ends with its permit. A tune that gives the permit back also halts a running one."""
+        if (trial_id := trial_behind(move.command.id)) is None or self.allows(trial_id):
+            return False
+        return move.state == "accepted" or bool(tune_behind(move.command.id) and not self.interruption)
 
     def is_interrupted_by(self, command: Command) -> bool:
         return self.valid and not command.edits_data_sets and trial_behind(command.id) is None

@@ -4,11 +4,12 @@ import math
 
 import numpy as np
 
+from beamloop.model.live import DARK_PHOTONS
 from beamloop.model.records import Records
 from beamloop.model.trials import Ring
 
 KEPT_S = 8.0
-_KEPT = np.dtype([("run", "i8"), ("frame", "i8"), ("solvent", "f4"), ("monitor", "f4")])
+_KEPT = np.dtype([("run", "i8"), ("frame", "i8"), ("solvent", "f4"), ("monitor", "f4"), ("background", "f4")])
 
 
 class RecentRings:
@@ -20,7 +21,7 @@ class RecentRings:
     def note(self, records: Records) -> None:
         places = records.rows["frame"] % len(self._kept)
         self._kept["run"][places] = records.run
-        for name in "frame", "solvent", "monitor":
+        for name in "frame", "solvent", "monitor", "background":
             self._kept[name][places] = records.rows[name]
 
     def of(self, run: int, first_frame: int, end_frame: int) -> Ring | None:
@@ -33,4 +34,7 @@ class RecentRings:
             return None
         heights, monitor = kept["solvent"].astype(float), float(kept["monitor"].mean(dtype=float))
         error = float(heights.std(ddof=1)) / math.sqrt(len(kept))
-        return Ring(float(heights.mean()), error, monitor if math.isfinite(monitor) else 1.0)
+        dark = not math.isfinite(monitor) and bool(
+            max(kept["background"].mean(), heights.mean()) < DARK_PHOTONS
+        )
+        return Ring(float(heights.mean()), error, monitor if math.isfinite(monitor) else 1.0, dark)

@@ -2,10 +2,9 @@
 
 import numpy as np
 
-from beamloop.model.live import State
+from beamloop.model.live import DARK_PHOTONS, State
 from beamloop.model.records import RowFlag, Table
 
-DARK_PHOTONS = 0.002  # A pixel. That is 8,000 photons on 4 megapixels.
 MOST = 0.9  # Of the frames. A pulse pattern may leave many without beam, and droplets many without a ring.
 LEAST_SPOTS = 4  # Above five times `false_peaks`. Noise gives that many in under one frame in a million.
 LEAST_NEAR_MISSES = 3

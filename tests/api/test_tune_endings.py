@@ -1,0 +1,141 @@
+"""What the motors do once a tune has been ended or has lost the beam, in virtual time."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.api.trials.trial_store import EndRequest
+from beamloop.api.trials.tuner import Tuner
+from beamloop.config.instrument import KnobConfig
+from beamloop.model.trials import Ring
+from tests.api.test_tuner import TuneBench
+from tests.control.bench import START
+
+CANCEL = EndRequest("tune-t", "cancelled", "It was cancelled.")
+
+
+@pytest.fixture
+def bench():
+    return TuneBench()
+
+
+def jet_um(bench):
+    return bench.instrument.read().values["jet_um"]
+
+
+def test_a_turn_back_by_hand_ends_it(bench):
+    async def story():
+        await bench.begin((20, 60), hold=True)
+        await bench.until(lambda: jet_um(bench) > 12)
+        bench.instrument.turn("jet_um", 0.0)
+        assert await bench.ended() == ("interrupted", "old")
+        assert "by hand" in bench.trial.reason and jet_um(bench) == 0
+
+    bench.run(story)
+
+
+def test_a_cancel_halts_its_motor(bench):
+    async def story():
+        bench.instrument.move_s = 8
+        await bench.begin((20, 60), hold=True)
+        await bench.until(lambda: jet_um(bench) > 1)
+        await bench.seen.ask_to_end(CANCEL)
+        assert await bench.ended() == ("cancelled", "other")
+        assert jet_um(bench) < 10
+
+    bench.run(story)
+
+
+def test_a_long_outage_of_the_agents_ends_a_resting_hold(bench):
+    async def story():
+        await bench.holding()
+        bench.ledger.is_stale = True
+        await asyncio.sleep(2)
+        agents = [node.name for node in bench.cluster.nodes("agent")]
+        for name in agents:
+            bench.world.kill(name)
+        await asyncio.sleep(75)
+        bench.world.start(agents[0])
+        assert (await bench.ended())[0] == "failed"
+
+    bench.run(story)
+
+
+def test_a_stop_with_a_used_id_ends_it(bench):
+    async def story():
+        await bench.send(id="used", set={"dilution": 1e6})
+        await bench.holding()
+        assert (await bench.send(id="used", stop=True)).code == "id_reused"
+        assert (await bench.ended())[0] == "interrupted"
+
+    bench.run(story)
+
+
+def test_it_leaves_a_place_where_its_own_move_lost_the_beam(bench):
+    ask, dark = bench.ledger.ask, []
+
+    async def behind_a_pinhole(query, kind):
+        bench.ledger.has_beam = abs(bench.map.epochs[query.epoch].setting["jet_um"] - 12) < 13
+        dark.append(not bench.ledger.has_beam)
+        return await ask(query, kind)
+
+    bench.ledger.ask = behind_a_pinhole
+
+    async def story():
+        await bench.begin((-60, 60))
+        assert await bench.ended(130) == ("found", "new")
+        assert any(dark) and jet_um(bench) == pytest.approx(12, abs=1)
+
+    bench.run(story)
+
+
+def test_an_error_ends_the_tune_and_not_its_process(bench, monkeypatch):
+    monkeypatch.setattr(Tuner, "_tracker", lambda *_: {}["jet_um"])
+
+    async def story():
+        await bench.begin(hold=True)
+        assert await bench.ended() == ("failed", "old")
+
+    bench.run(story)
+
+
+def test_without_a_monitor_a_hold_rests_while_the_frames_are_dark(bench):
+    ask = bench.ledger.ask
+
+    async def without_a_monitor(query, kind):
+        answer = await ask(query, kind)
+        dark = replace(answer.stay, ring=Ring(0.0, 0.0, 1.0, dark=True))
+        return answer if bench.ledger.has_jet else replace(answer, stay=dark)
+
+    bench.ledger.ask = without_a_monitor
+
+    async def story():
+        await bench.holding()
+        bench.ledger.has_jet = False
+        await asyncio.sleep(2)
+        positions = bench.positions
+        await asyncio.sleep(20)
+        assert bench.positions == positions and "no beam" in bench.trial.report[-1]
+        bench.ledger.has_jet = True
+        await bench.follows_to(6)
+
+    bench.run(story)
+
+
+def test_a_ring_that_fades_with_distance_is_no_peak(bench, monkeypatch):
+    monkeypatch.setitem(START, "distance_mm", 100.0)
+    bench.cluster.instrument.knobs["distance_mm"] = KnobConfig((50.0, 300.0))
+    ask, bench.ledger.at_um = bench.ledger.ask, 0
+
+    async def fading(query, kind):
+        answer, distance_mm = await ask(query, kind), bench.map.epochs[query.epoch].setting["distance_mm"]
+        return replace(answer, stay=replace(answer.stay, ring=Ring(2e4 / distance_mm**2, 0.01, 1.0)))
+
+    bench.ledger.ask = fading
+
+    async def story():
+        await bench.begin(tune={"distance_mm": (50, 150)})
+        assert await bench.ended(130) == ("no_peak", "old")
+
+    bench.run(story)
