@@ -12,3 +12,15 @@ def unix_time_of(times: Sequence[tuple[int, float]], frame: int, rate_hz: float)
         return None
     known_frame, unix_s = max((pair for pair in times if pair[0] <= frame), default=times[0])
     return unix_s + (frame - known_frame) / rate_hz
+
+
+def frames_within(
+    times: Sequence[tuple[int, float]], first_frame: int, seconds: float, rate_hz: float
+) -> int:
+    """How many frames were captured in so many seconds from `first_frame` on. A pause adds none."""
+    began_s = unix_time_of(times, first_frame, rate_hz) or 0.0
+    reached = first_frame + round(seconds * rate_hz)
+    for frame, unix_s in times:
+        if first_frame < frame <= reached:
+            reached = frame + max(round((seconds - (unix_s - began_s)) * rate_hz), 0)
+    return reached - first_frame

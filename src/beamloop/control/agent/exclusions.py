@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from beamloop.control.epoch_map import EpochMap
 from beamloop.errors import InputError
+from beamloop.model.clock_time import frames_within
 from beamloop.model.commands import Command
 from beamloop.model.entries import Grid
 from beamloop.model.exclusions import Exclusion
@@ -32,7 +33,10 @@ def exclusion_for(command: Command, known: EpochMap, rate_hz: float) -> Exclusio
     for epoch in (known.epochs[number] for number in sorted(request.epochs)):
         first, end = 0, known.final_end(epoch) - epoch.first_frame
         if request.seconds:
-            first, asked_end = (round(it * (epoch.rate_hz or rate_hz)) for it in request.seconds)
+            first, asked_end = (
+                frames_within(epoch.frame_times, epoch.first_frame, it, epoch.rate_hz or rate_hz)
+                for it in request.seconds
+            )
             end = min(end, asked_end)
         if epoch.kind == "steady" and first < end:
             frames[epoch.number] = (
