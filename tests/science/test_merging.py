@@ -50,8 +50,11 @@ def test_the_indexing_ambiguity_is_resolved_and_each_scale_and_b_found(group):
 def test_the_real_cpv_stream_is_resolved(shared):
     stills = stream_intensities(shared / "data/streams/cpv_cspad.stream.gz")
     cell, choices = read_cell(shared / "data/cell/cpv.cell"), []
-    for run in 1, 2:  # Other halves, so other references.
-        stills.crystals["run"] = run
+    for turn in (
+        (1, 1, 1),
+        (-1, -1, 1),
+    ):  # Half a turn about the beam gives other halves, so another reference.
+        stills.crystals["basis"] *= turn
         merge, fits = merged(stills, cell, "I23")
         assert merge.reference.ambiguity == "resolved" and not quality(merge).is_enough
         choices.append(fits["labelling"])

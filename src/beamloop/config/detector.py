@@ -1,5 +1,9 @@
 """`[detector]`: what the frames are, and how they are reduced."""
 
+from typing import Annotated
+
+import msgspec
+
 from beamloop.config.section import Positive, Section
 from beamloop.errors import InputError
 
@@ -37,6 +41,8 @@ class DetectorConfig(Section, frozen=True):
     # With it, such a stream gives fresh results. It is off because it makes the gateway ignore all dates, so that a
     # backlog can go unseen. Set it only if the dates are absent or wrong. See journal/detector-clock.md.
     stream_delay_s: Positive | None = None
+    # The share of the beam whose electric field lies along the geometry's x: 1 horizontal, 0 vertical, 0.5 unpolarised.
+    polarisation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
 
     @property
     def thresholds(self) -> Thresholds:

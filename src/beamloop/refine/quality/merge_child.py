@@ -17,8 +17,8 @@ if TYPE_CHECKING:
 class MergeChild:
     """The methods are those of `RunningMerge`. Once the child has ended, every call raises `BackgroundFailed`."""
 
-    def __init__(self, child: Background, folder: Path) -> None:
-        self._child, self._folder = child, folder
+    def __init__(self, child: Background, folder: Path, polarisation: float = 1.0) -> None:
+        self._child, self._folder, self._polarisation = child, folder, polarisation
         self._turn = asyncio.Lock()
         self._has_ended = False
 
@@ -42,22 +42,22 @@ class MergeChild:
             if self._has_ended or self._child.has_ended:
                 raise BackgroundFailed("The merge's process has ended.")
             self._has_ended = True
-            answer = await self._child.run(_call, self._folder, method, *arguments)
+            answer = await self._child.run(_call, self._folder, self._polarisation, method, *arguments)
             self._has_ended = False
         if isinstance(answer, BeamloopError):
             raise answer
         return answer
 
 
-def _call(folder: Path, method: str, *arguments: object) -> object:
+def _call(folder: Path, polarisation: float, method: str, *arguments: object) -> object:
     try:
-        return getattr(_merge_in(folder), method)(*arguments)
+        return getattr(_merge_in(folder, polarisation), method)(*arguments)
     except BeamloopError as error:
         return error
 
 
 @cache
-def _merge_in(folder: Path) -> "RunningMerge":
+def _merge_in(folder: Path, polarisation: float) -> "RunningMerge":
     from beamloop.refine.quality.running_merge import RunningMerge
 
-    return RunningMerge(folder)
+    return RunningMerge(folder, polarisation)

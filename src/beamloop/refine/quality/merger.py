@@ -87,7 +87,8 @@ class Merger:
             try:
                 async with Background() as child:
                     archive = ArchiveIndex(self._host, self._cluster.nodes("archive"))
-                    await _DataSet(self._host, order, MergeChild(child, folder), archive, self.workers).run()
+                    merge = MergeChild(child, folder, self._cluster.detector.polarisation)
+                    await _DataSet(self._host, order, merge, archive, self.workers).run()
             except* BackgroundFailed as errors:
                 log.warning("a merge failed, and begins again: %s", errors.exceptions[0])
             except* Exception:

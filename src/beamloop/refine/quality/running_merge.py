@@ -17,7 +17,7 @@ from beamloop.refine.quality.protocol import IDENTITY, MAX_MTZ_BYTES, EpochVersi
 from beamloop.science.cell import parse_cell
 from beamloop.science.integration import Intensities
 from beamloop.science.merging import Merge, choose_seed, mtz_bytes, quality, reference_from
-from beamloop.science.merging.seed import seed_span
+from beamloop.science.merging.seed import reach_of
 
 MAX_SPACE_GROUPS = 3  # Each has a merge of its own. The one that was asked about longest ago is given up.
 # The file stops growing when less than both is free, since the disk may be an archive node's too.
@@ -26,7 +26,8 @@ THREADS = 4  # Each has sums of its own. A further one is used only when a step 
 STEP_BYTES = 16 << 20  # Of intensities, for each thread and merge. So no call takes long.
 _BYTES_AN_ADD = 4 << 20
 
-_HELD = np.dtype([*IDENTITY.descr, ("run", "<u8"), ("offset", "<i8"), ("size", "<i8")])  # Size 0: broken.
+# Size 0: broken.
+_HELD = np.dtype([*IDENTITY.descr, ("run", "<u8"), ("offset", "<i8"), ("size", "<i8"), ("reach", "<f4")])
 
 
 @dataclass
@@ -53,14 +54,14 @@ class RunningMerge:
     """
 
     folder: Path
+    polarisation: float = 1.0
     _windows: dict[tuple[EpochVersion, int], Table] = field(default_factory=dict)  # _HELD.
     _parts: list[Table] = field(default_factory=list)  # The same frames, but for broken ones, as they came.
     _frames: int = 0  # In `_parts`.
     _merges: dict[str, list[_Kept]] = field(
         default_factory=dict
     )  # By space group: the one that answers, the newest.
-    # The seed's _HELD, the number of frames that it was chosen among, and the run and frame of the last of those.
-    _seed: tuple[Table, int, tuple[int, int]] | None = None
+    _seed: Table | None = None  # _HELD. None if frames have come or gone since it was chosen.
 
     def __post_init__(self) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -97,10 +98,11 @@ class RunningMerge:
         except msgspec.DecodeError as error:
             raise Corrupt(f"A worker's intensities are damaged: {error}") from None
         for part in parts:
-            frames = set(Intensities.from_bytes(part).crystals["frame"].tolist())
+            frames = set((intensities := Intensities.from_bytes(part)).crystals["frame"].tolist())
             if len(frames) != 1 or (place := places.pop(min(frames), None)) is None:
                 raise Corrupt("A worker answered for other frames than it was given.")
             held["offset"][place], held["size"][place] = self._file.tell(), len(part)
+            held["reach"][place] = reach_of(intensities)
             self._file.write(part)
         self._file.flush()
         self._windows[epoch, window] = _joined([self._windows.get((epoch, window), held[:0]), held])
@@ -110,7 +112,7 @@ class RunningMerge:
         held = held[held["size"] > 0]
         self._frames += len(held)
         self._parts += [held[first : first + 64] for first in range(0, len(held), 64)]
-        if len(held) and self._seed and (int(held["run"][0]), int(held["frame"].min())) < self._seed[2]:
+        if len(held):
             self._seed = None
 
     def _begin_again(self) -> None:
@@ -159,14 +161,12 @@ class RunningMerge:
         return f"No more is merged, since the disk of {self.folder} is nearly full. Make room there."
 
     def _merges_of(self, cell: str, space_group: str) -> list[_Kept]:
-        if self._seed is None or self._seed[1] != seed_span(self._frames):
-            held, span = _joined(self._parts), seed_span(self._frames)
-            held = held.take(np.lexsort((held["frame"], held["run"]))[:span])
-            last = int(held["run"][-1]), int(held["frame"][-1])
-            self._seed = held[choose_seed(held["run"], held["frame"])], span, last
-        seed, merges = self._seed[0], [it for it in self._merges.pop(space_group, []) if it.cell == cell]
+        if self._seed is None:
+            held = _joined(self._parts)
+            self._seed = held[choose_seed(held["run"], held["frame"], held["reach"])]
+        seed, merges = self._seed, [it for it in self._merges.pop(space_group, []) if it.cell == cell]
         if not merges or merges[-1].seed != seed.tobytes():
-            reference = reference_from(self._read(seed), parse_cell(cell), space_group)
+            reference = reference_from(self._read(seed), parse_cell(cell), space_group, self.polarisation)
             merges[1:] = [_Kept(seed.tobytes(), cell, [Merge(reference) for _ in range(THREADS)])]
         for kept in merges:
             self._step(kept)

@@ -59,6 +59,42 @@ def settle(
     return _compared(expected, numbers)
 
 
+def anchored(
+    expected: Floats, uniques: Uniques, rotations: Integers, anchors: list[tuple[Integers, Table]]
+) -> Floats:
+    """`expected` in that one of its equally good indexings which gives the first of `anchors` the lowest labelling.
+
+    Each anchor is a crystal's indices and its scaled OBSERVATIONs. The later ones only break ties. So references with
+    the same first anchor have the same indexing, whichever `settle` fell into.
+    """
+
+    def labellings_of_anchors(turned: Floats) -> list[int]:
+        means, labellings = turned.mean(axis=0), []
+        for hkl, own in anchors:
+            labellings.append(int(np.argmax(_scores(uniques.numbers(hkl), own, means))))
+        return labellings
+
+    choices = [
+        np.where(numbers >= 0, expected[:, numbers], 1.0)
+        for turn, numbers in zip(uniques.lookup.labellings, uniques.numbers(uniques.hkl).T, strict=True)
+        # Any other would part reflections that are equivalent.
+        if {it.tobytes() for it in turn @ rotations} == {it.tobytes() for it in rotations @ turn}
+    ]
+    return min(choices, key=labellings_of_anchors)
+
+
+@kernel()
+def _scores(numbers: Table, observations: Table, expected: Floats) -> Floats:
+    """How well one crystal agrees with `expected` in each labelling."""
+    scores = np.zeros(numbers.shape[1])
+    for labelling in range(len(scores)):
+        for i in range(len(numbers)):
+            own, number = observations[i], numbers[i, labelling]
+            if number >= 0 and own.weight > 0:
+                scores[labelling] += agreement(own.relative, own.weight, expected[number])
+    return scores
+
+
 def _compared(expected: Floats, numbers: Table) -> Settled:
     first, second = (centred(half, (half != 1).astype(float)) for half in expected)
     products = first[:, None] * np.where(numbers >= 0, second[numbers], 0.0)

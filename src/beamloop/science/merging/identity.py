@@ -1,15 +1,11 @@
-"""What follows from a frame's run and number: its group, and whether a merge has it."""
+"""What follows from a frame's run and number: its hash, and whether a merge has it."""
 
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 import numpy.typing as npt
 
-GROUPS = 4  # `group % 2` is the half. Each half is split again, to shuffle tags.
-_BLOCK_BITS = 4  # Neighbouring frames stay together, since they may show one crystal.
 _PAGE_BITS = 12
-
-Integers = npt.NDArray[np.int64]
 
 
 def hashes(runs: npt.ArrayLike, numbers: npt.ArrayLike) -> npt.NDArray[np.uint64]:
@@ -21,12 +17,6 @@ def hashes(runs: npt.ArrayLike, numbers: npt.ArrayLike) -> npt.NDArray[np.uint64
         bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
         bits ^= bits >> np.uint64(31)
     return bits
-
-
-def groups_of(runs: npt.ArrayLike, frames: Integers) -> Integers:
-    """Each four blocks of frames go to the four groups, in an order that follows no pattern of tags."""
-    blocks = frames >> _BLOCK_BITS
-    return np.asarray((hashes(runs, blocks >> 2) >> np.uint64(62)).astype(np.int64) ^ (blocks & 3))
 
 
 class FrameSet:

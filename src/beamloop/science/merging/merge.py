@@ -10,7 +10,8 @@ from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
 from beamloop.science.integration.intensities import Intensities
-from beamloop.science.merging.identity import GROUPS, FrameSet, groups_of
+from beamloop.science.merging.groups import GROUPS, groups_of
+from beamloop.science.merging.identity import FrameSet
 from beamloop.science.merging.reference import Reference
 from beamloop.science.merging.scaling import OBSERVATION, Curves, Floats, agreement, observe, scale
 from beamloop.science.merging.unique import Integers, Lookup, number_of
@@ -75,7 +76,10 @@ class Merge:
         new = np.array(
             [place for identity, place in firsts.items() if identity[:2] not in self.frames], np.int64
         )
-        fits, groups = np.zeros(len(crystals), FIT), groups_of(crystals["run"], crystals["frame"])
+        fits, groups = (
+            np.zeros(len(crystals), FIT),
+            groups_of(crystals, reference.symmetry, reference.uniques),
+        )
         fits["scale"], tags = np.nan, crystals["tag"][new]
         batch = crystals, intensities.reflections, intensities.starts, groups
         for tag in np.unique(tags).tolist():

@@ -30,8 +30,8 @@ def mtz_bytes(merge: Merge, tag: int | None = None, title: str = "beamloop") -> 
         columns[f"IHALF{half + 1}", "J"] = np.where(merged.counts > 0, merged.relative * means, np.nan)
     mtz = gemmi.Mtz(with_base=True)
     mtz.title, mtz.spacegroup = title, group
-    mtz.add_dataset("merged")
-    mtz.set_cell_for_all(gemmi.UnitCell(*reference.cell.parameters))
+    mtz.add_dataset("merged").wavelength = reference.wavelength_a
+    mtz.set_cell_for_all(gemmi.UnitCell(*reference.measured_cell))
     for label, kind in columns:
         mtz.add_column(label, kind)
     mtz.set_data(np.column_stack([uniques.hkl, *columns.values()])[both.counts > 0].astype(np.float32))

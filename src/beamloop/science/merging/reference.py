@@ -35,6 +35,9 @@ class Reference(msgspec.Struct, frozen=True, dict=True):
     tail: float
     error: float
     intensities: bytes  # As `expected`.
+    # The medians of the seed's crystals. The cell has the symmetry of its lattice.
+    measured_cell: tuple[float, ...]
+    wavelength_a: float
 
     @cached_property
     def digest(self) -> int:

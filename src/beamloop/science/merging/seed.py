@@ -8,12 +8,14 @@ import numpy.typing as npt
 from beamloop.errors import InputError
 from beamloop.model.quality import Ambiguity
 from beamloop.model.records import Table
-from beamloop.science.cell import Cell, parse_cell
+from beamloop.science.cell import Cell, cell_parameters, parse_cell
 from beamloop.science.compile.jit import kernel
 from beamloop.science.completeness.reflections import Symmetry, symmetry_of
+from beamloop.science.geometry import EV_ANGSTROM
 from beamloop.science.integration.intensities import Intensities
-from beamloop.science.merging.ambiguity import Settled, joined, settle
-from beamloop.science.merging.identity import groups_of, hashes
+from beamloop.science.merging.ambiguity import Settled, anchored, joined, settle
+from beamloop.science.merging.groups import groups_of, reciprocal_bases
+from beamloop.science.merging.identity import hashes
 from beamloop.science.merging.reference import Reference
 from beamloop.science.merging.scaling import ERROR_OF_WHOLE, OBSERVATION, Curves, Floats, observe, scale
 from beamloop.science.merging.unique import DEN, Integers, Uniques, finest_limit_a, plain_group
@@ -21,6 +23,9 @@ from beamloop.science.merging.unique import DEN, Integers, Uniques, finest_limit
 SEED_FRAMES = 2000
 SEED_GROWTH = 8
 MOST_OBSERVATIONS = 2_000_000  # Of a seed. They bound the time and the memory that a reference takes.
+_ANCHORS = 32  # The strongest of so many earliest crystals decides the indexing.
+_FURTHER = 1.05  # A frame that reaches so many times as far as nearly all of a seed is beyond it.
+_LEAST_FURTHER = 30  # Fewer such frames add nothing to the seed.
 _NODES = 40  # Of the curve.
 _LEAST_AT_A_NODE = 10  # Observations.
 _ROUNDS = 4
@@ -30,23 +35,45 @@ _OFFSET_STEP, _OFFSET_STEPS = 0.1, 40
 _LEAST_ERROR = 0.15
 
 
-def seed_span(frames: int) -> int:
-    """Among how many of the earliest of so many frames the seed is chosen."""
-    earliest = SEED_FRAMES
-    while earliest * SEED_GROWTH <= frames:
-        earliest *= SEED_GROWTH
-    return min(earliest, frames)
+def reach_of(intensities: Intensities) -> float:
+    """The highest 1/d at which these crystals were measured."""
+    hkl, first, most = intensities.reflections["hkl"].astype(np.float64), 0, 0.0
+    for star, size in zip(
+        reciprocal_bases(intensities.crystals), intensities.crystals["n_reflections"].tolist(), strict=True
+    ):
+        points, first = hkl[first : first + size] @ star, first + size
+        most = max(most, np.einsum("ij,ij->i", points, points).max(initial=0))
+    return float(np.sqrt(most))
 
 
-def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike) -> Integers:
+def _in_steps(frames: int, least: int) -> int:
+    """The most of so many frames that is `least` times a power of `SEED_GROWTH`, or all if they are fewer."""
+    while least * SEED_GROWTH <= frames:
+        least *= SEED_GROWTH
+    return min(least, frames)
+
+
+def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike, reaches: npt.ArrayLike = 0.0) -> Integers:
     """The places of the seed among all indexed frames of a data set, which may be given in any order.
 
-    It is the `SEED_FRAMES` with the lowest hash among the earliest 2,000, or 16,000, or 128,000 and so on: as many as
-    there are. So it stays the same while the data set grows eightfold, and always stands for an eighth or more.
+    It is `SEED_FRAMES` among the earliest 2,000, or 16,000, or 128,000 and so on: the anchors, and those with the
+    lowest hash. So it stays the same while the data set grows eightfold, and always stands for an eighth or more.
+
+    A merge ends where its seed does. So later frames whose `reach_of` is beyond it, as after the detector has moved
+    closer, add a seed of their own in the same way.
     """
     runs, frames = np.asarray(runs), np.asarray(frames)
-    places = np.lexsort((frames, runs))[: seed_span(len(frames))]
-    return np.sort(places[np.argsort(hashes(runs[places], frames[places]), kind="stable")[:SEED_FRAMES]])
+    reaches, rest = np.broadcast_to(reaches, frames.shape), np.lexsort((frames, runs))
+    chosen, span = rest[:0], _in_steps(len(rest), SEED_FRAMES)
+    while span:
+        earliest, rest = rest[:span], rest[span:]
+        ranks = hashes(runs[earliest], frames[earliest])
+        ranks[:_ANCHORS] = 0
+        places = earliest[np.argsort(ranks, kind="stable")[:SEED_FRAMES]]
+        chosen = np.append(chosen, places)
+        rest = rest[reaches[rest] > _FURTHER * np.quantile(reaches[places], 0.99)]
+        span = _in_steps(len(rest), _LEAST_FURTHER) if len(rest) >= _LEAST_FURTHER else 0
+    return np.sort(chosen)
 
 
 def reference_from(
@@ -66,7 +93,9 @@ def reference_from(
     identities = seed.crystals[["run", "frame", "lattice"]]
     places = np.unique(identities, return_index=True)[1]
     runs, frames, sizes = (seed.crystals[name][places] for name in ("run", "frame", "n_reflections"))
-    order = np.argsort(hashes(runs, frames), kind="stable")
+    earliest = seed.take(places[:_ANCHORS])
+    # Not the hash that chose them, which is lower in a part of the seed that was chosen among more.
+    order = np.argsort(hashes(runs + 1, frames), kind="stable")
     seed = seed.take(
         places[np.sort(order[(np.cumsum(sizes[order]) <= MOST_OBSERVATIONS) & (sizes[order] > 0)])]
     )
@@ -81,8 +110,8 @@ def reference_from(
     flat = Curves(float(polarisation), resolution_a, limit_a, np.zeros(_NODES), 1.0, 0.0, 0.0, _LEAST_ERROR)
     curves, observations = _fitted_curves(seed, owners, flat)
 
-    halves = groups_of(seed.crystals["run"], seed.crystals["frame"]) % 2
     uniques, lowest = Uniques(cell, symmetry, limit_a), symmetry_of(cell)
+    halves = groups_of(seed.crystals, symmetry, uniques) % 2
     settled = settle(uniques, hkl, observations, owners, halves)
     is_resolved = settled.has_signal and settled.unlike[1:].all()
     ambiguity: Ambiguity = (
@@ -104,6 +133,7 @@ def reference_from(
             f"No space group was given, so the merge has the lowest symmetry that the lattice allows, "
             f"{symmetry.name}. Give one with --space-group{_such_as(cell, symmetry.rotations)}."
         )
+    expected = anchored(settled.expected, uniques, symmetry.rotations, _anchors(earliest, curves))
     return Reference(
         cell_text,
         space_group,
@@ -119,8 +149,26 @@ def reference_from(
         curves.growth,
         curves.tail,
         curves.error,
-        settled.expected.astype("<f4").tobytes(),
+        expected.astype("<f4").tobytes(),
+        _measured_cell(seed.crystals, symmetry),
+        round(EV_ANGSTROM / float(np.nanmedian(seed.crystals["photon_ev"])), 5),
     )
+
+
+def _anchors(earliest: Intensities, curves: Curves) -> list[tuple[Integers, Table]]:
+    """As `anchored` takes them. The strongest comes first, by a measure that no reference has a part in."""
+    reflections, starts = earliest.reflections, earliest.starts
+    observations, scales = np.zeros(len(reflections), OBSERVATION), np.zeros((len(earliest.crystals), 2))
+    _scale_all(earliest.crystals, reflections, starts, curves, observations, scales)
+    is_strong = reflections["intensity"] > 3 * reflections["sigma"]
+    spans = sorted(map(slice, starts[:-1], starts[1:]), key=lambda span: -is_strong[span].sum())
+    return [(reflections["hkl"][span], observations[span]) for span in spans]
+
+
+def _measured_cell(crystals: Table, symmetry: Symmetry) -> tuple[float, ...]:
+    bases = symmetry.of_lattice.mT @ crystals["basis"].astype(np.float64)[:, None]
+    values, vectors = np.linalg.eigh(np.nanmedian((bases @ bases.mT).mean(axis=1), axis=0))
+    return tuple(cell_parameters(vectors * np.sqrt(abs(values))).round(3).tolist())
 
 
 def _advice_if_higher(cell: Cell, symmetry: Symmetry, uniques: Uniques, settled: Settled) -> str:

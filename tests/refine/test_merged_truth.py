@@ -1,0 +1,82 @@
+"""A running merge says what was measured, however the crystals came."""
+
+from contextlib import closing
+from dataclasses import replace
+
+import gemmi
+import numpy as np
+import pytest
+from scipy.spatial.transform import Rotation
+
+from beamloop.model.completeness import Aim
+from beamloop.refine.quality.protocol import Question
+from beamloop.refine.quality.running_merge import RunningMerge
+from beamloop.science.integration import Intensities
+from beamloop.science.merging import reference_from
+from tests.refine.test_live_merging import EPOCH, at_once, give
+from tests.science.stills import WAVELENGTH_A, Sample
+
+
+def settled(folder, stills, cell, **options):
+    with closing(RunningMerge(folder, **options)) as merge:
+        give(merge, stills)
+        while not (figures := merge.figures([EPOCH], cell.text(), Question(Aim(), None, True))).is_settled:
+            pass
+    (path := folder / "merged.mtz").write_bytes(figures.mtz)
+    return figures.quality, gemmi.read_mtz_file(str(path))
+
+
+def test_the_mtz_has_the_measured_cell_and_the_wavelength(tmp_path):
+    sample = Sample("P422")
+    _, mtz = settled(tmp_path, sample.stills(60)[0], replace(sample.cell, a=59.5, b=60.2, c=44.6, alpha=90.3))
+    assert mtz.cell.parameters == pytest.approx(sample.cell.parameters)
+    assert mtz.datasets[-1].wavelength == pytest.approx(WAVELENGTH_A)
+
+
+def test_the_polarisation_reaches_the_merge(tmp_path):
+    stills = (sample := Sample("P422")).stills(300, noise=1.0)[0]
+    stills.crystals["basis"] = stills.crystals["basis"] @ [[0, 1, 0], [-1, 0, 0], [0, 0, 1]]
+    right, wrong = (settled(tmp_path, stills, sample.cell, polarisation=it)[0] for it in (0.0, 1.0))
+    assert right.shells[-1].r_split < wrong.shells[-1].r_split
+
+
+def test_the_merge_reaches_further_once_the_detector_has_moved_closer(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 200)
+    stills = (sample := Sample("P4")).stills(700)[0]
+    owners = np.repeat(np.arange(700), stills.crystals["n_reflections"])
+    lengths = np.linalg.norm(stills.reflections["hkl"] @ np.linalg.inv(sample.cell.basis).T, axis=1)
+    seen = (owners >= 300) | (lengths < 1 / 4)
+    stills.crystals["n_reflections"] = np.bincount(owners[seen])
+    figures, mtz = settled(tmp_path, Intensities(stills.crystals, stills.reflections[seen]), sample.cell)
+    assert mtz.resolution_high() < 2.55 and figures.resolution_a < 2.55
+
+
+@pytest.mark.parametrize(("crystals", "stay"), [(300, 10), (60, 100)])
+def test_a_crystal_that_stays_in_the_beam_does_not_agree_with_itself(crystals, stay):
+    sample, random, count = Sample("P422"), np.random.default_rng(0), crystals * stay
+    stills = sample.stills(crystals, unrelated=True)[0].take(np.arange(count) // stay)
+    errors = Rotation.from_rotvec(random.normal(0, 0.05, (count, 3)), degrees=True).as_matrix()
+    stills.crystals["frame"], stills.crystals["basis"] = np.arange(count), stills.crystals["basis"] @ errors
+    stills.crystals["basis"][::2, 1:] *= -1  # Every other frame is indexed in an equivalent way.
+    stills.reflections["hkl"][
+        np.repeat(np.arange(count) % 2 == 0, stills.crystals["n_reflections"]), 1:
+    ] *= -1
+    figures = at_once(stills, sample.cell)
+    assert abs(figures.overall.cc_half) < 0.1 and not figures.is_enough
+
+
+def have_one_indexing(group, spans):
+    stills = (sample := Sample(group)).stills(600)[0]
+    references = [reference_from(stills.take(np.arange(*span)), sample.cell) for span in spans]
+    return np.corrcoef([it.expected.mean(axis=0)[:1000] for it in references]).min() > 0.6
+
+
+@pytest.mark.parametrize("group", ["P6", "P3"])
+def test_a_data_set_keeps_its_indexing_while_it_grows(group, monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed.MOST_OBSERVATIONS", 50_000)
+    assert have_one_indexing(group, [(0, end) for end in range(200, 601, 50)])
+
+
+@pytest.mark.xfail(strict=True, reason="N851: the indexing goes by the earliest crystals of each data set")
+def test_a_sample_keeps_its_indexing_without_its_earliest_crystals():
+    assert have_one_indexing("P6", [(first, first + 200) for first in range(0, 401, 40)])
