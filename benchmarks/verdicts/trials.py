@@ -23,8 +23,7 @@ import numpy as np
 from beamloop.config.instrument import KnobConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.trials import DEFAULT_SECONDS, Stay, TrialRequest
-from beamloop.verdicts.jet.onset import LEAST_RATIO, ONSET_S
-from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S, Caution, KnobMemory, Move
+from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S, KnobMemory, Move
 from beamloop.verdicts.trial.alternation import Alternation
 from benchmarks.verdicts.cases import REAL_JETS
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
@@ -70,7 +69,7 @@ def running_share(setting: Setting) -> float:
 class Beam:
     """The counts that either setting would give at any time of one trial."""
 
-    def __init__(self, row: Row, number: int, seed: int, seconds: float = DEFAULT_SECONDS) -> None:
+    def __init__(self, row: Row, number: int, seed: int) -> None:
         self._row, self._random = row, np.random.default_rng([seed, number, 1])
         old = replace(row.jet, hit_prob=row.hit_probs[number // 2 % len(row.hit_probs)])
         self.factor = row.factor ** (1 if number % 2 else -1)
@@ -81,7 +80,7 @@ class Beam:
             for it, is_lower in ((old, self.factor > 1), (new, self.factor < 1))
         ]
         self.factor *= row.richer * running_share(new) / running_share(old)
-        steps = int((seconds + 20) / STEP_S)
+        steps = int((DEFAULT_SECONDS + 20) / STEP_S)
         decline = 0.5 ** (np.arange(steps) * STEP_S / row.halves_in_s)
         self._paths = []
         for setting in self._settings:
@@ -92,7 +91,7 @@ class Beam:
         self._trace = np.load(old.trace)["hit"] if old.trace else None
         self._trace_start = int(self._random.integers(1 << 30))
         self._upsets = Jet(np.random.default_rng([seed, number, 2]), row.rate_hz)
-        self._upset, self._moved_at = np.ones(int((DEFAULT_SECONDS + 20) / STEP_S)), 0
+        self._upset, self._moved_at = np.ones(steps), 0
         self._are_alike = not row.new and self.factor == 1
 
     def gave_more(self, until_s: float) -> str | None:
@@ -146,33 +145,17 @@ class Outcome(NamedTuple):
     untrue: bool  # It ever said that a setting gave more, which had not up to then.
 
 
-def caution_of(row: Row, seed: int, number: int) -> Caution:
-    """From the onsets of the earlier moves. This is the worst case, in which no single move has shown its upset."""
-    memory, stay_s = KnobMemory({"knob": KnobConfig(upset_s=row.declared_s)}), 2 * PRESUMED_UPSET_S + 1
-    if row.earlier_moves:
-        beam = Beam(row, number, seed + (1 << 40), row.earlier_moves * stay_s)
-    for move in range(row.earlier_moves):
-        upward, from_s = bool(move % 2), move * stay_s
-        early = beam.stay(upward, from_s, ONSET_S, moved=True)
-        rest = beam.stay(upward, from_s + ONSET_S, PRESUMED_UPSET_S - ONSET_S, moved=False)
-        late = beam.stay(upward, from_s + PRESUMED_UPSET_S, PRESUMED_UPSET_S, moved=False)
-        if late.indexed:
-            onset = (1.0,)
-            for part in early, rest:
-                ratio = max(part.indexed / late.indexed * late.captured / part.captured, LEAST_RATIO)
-                blur = (part.resolution_a or late.resolution_a) / late.resolution_a
-                onset += math.log(ratio), math.log(blur)
-            memory.learn({"knob": {move: Move(stay_s, onset=onset, upward=upward)}})
-    return memory.caution(["knob"])
+def wait_s_of(row: Row) -> float:
+    """This is the worst case, in which none of the earlier moves has shown its upset."""
+    memory = KnobMemory({"knob": KnobConfig(upset_s=row.declared_s)})
+    memory.learn({"knob": dict.fromkeys(range(row.earlier_moves), Move(2 * PRESUMED_UPSET_S + 1))})
+    return memory.trial_wait_s(["knob"])
 
 
 def run_trial(design: Callable, row: Row, seed: int, number: int, *, quick: bool = False) -> Outcome:
     beam, move_s = Beam(row, number, seed), row.jet.move_s + COMMAND_S
-    request, caution = TrialRequest("benchmark", 0, quick=quick), caution_of(row, seed, number)
-    trial, wait_s = (
-        design(request, VerdictConfig(), Random(seed * 1_000_003 + number), caution),
-        caution.wait_s,
-    )
+    request, wait_s = TrialRequest("benchmark", 0, quick=quick), wait_s_of(row)
+    trial = design(request, VerdictConfig(), Random(seed * 1_000_003 + number))
     truth = "same" if beam.factor == 1 else "better" if beam.factor > 1 else "worse"
     untrue = {"better", "worse"} - {truth}
     unread = deque()
@@ -218,6 +201,8 @@ def rows(traces: list[Path]) -> list[Row]:
         "halved for 3 s": replace(usual, upset=-0.69, upset_s=(3, 3), upset_shape="holds"),
         "down 20%, back over 2 s": replace(usual, upset=-0.22, upset_s=(2, 2)),
         "down 20%, back over 6 s": replace(usual, upset=-0.22, upset_s=(6, 6)),
+        "down 20%, back over 15 s": replace(usual, upset=-0.22, upset_s=(15, 15)),
+        "down 30%, back over 30 s": replace(usual, upset=-0.36, upset_s=(30, 30)),
         "down 10%, back over 2 s": replace(usual, upset=-0.105, upset_s=(2, 2)),
         "down 5%, back over 2 s": replace(usual, upset=-0.05, upset_s=(2, 2)),
         "down 20% for 3 s": replace(usual, upset=-0.22, upset_s=(3, 3), upset_shape="holds"),

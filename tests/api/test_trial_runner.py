@@ -588,11 +588,12 @@ def test_a_change_behind_an_undeclared_upset_is_found(early, late):
     assert (trial.kept, trial.measured_ratio) == ("new", pytest.approx(late / 100))
 
 
-def test_a_knob_whose_moves_have_shown_no_upset_is_not_waited_for():
+@pytest.mark.parametrize("quick", [True, False])
+def test_an_upset_that_earlier_moves_did_not_show_decides_nothing(quick):
     calm = [Move(15, onset=(0.0,) * 5, upward=it) for it in (True, False) * 5]
-    known, unknown = (trial_with_an_upset(None, 0, 5.0, 0, 200, it, quick=True) for it in (calm, []))
-    assert (known.kept, unknown.kept) == ("new", "new")
-    assert known.seconds < unknown.seconds / 3
+    trial = trial_with_an_upset(None, 3.0, 0.0, 50, 100, calm, quick=quick, max_seconds=90)
+    assert (trial.ending, trial.kept) == ("limit", "old")
+    assert (trial.gave_more, trial.verdict.yield_, trial.measured_ratio) == (None, "undecided", 1)
 
 
 def test_an_upset_too_long_for_the_time_limit_ends_the_trial_before_it_moves():

@@ -1,11 +1,12 @@
 """A verdict waits for the longest upset that its knob may make. In virtual time, with fixed seeds."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.verdicts.shift.knob_memory import MOVES_TO_TRUST, KnobMemory
+from beamloop.verdicts.shift.knob_memory import MOVES_TO_TRUST, KnobMemory, Moves
 from tests.ledger.books import GRID, Hand
 from tests.verdicts.test_drift import go_on, level
 
@@ -192,24 +193,21 @@ def test_a_step_during_the_wait_is_put_down_to_neither_the_move_nor_a_jet_that_o
     assert "may be the move's doing or the jet's" in verdicts[-1].detail
 
 
-@pytest.mark.parametrize(
-    ("up", "down", "upset_s", "wait_s"),
-    [(1, 1, 1, 0), (0.85, 0.85, 1, 0), (0.8, 1, 1, 3.2), (1, 0.5, 0.2, 3.2)],
-)
-def test_a_trial_waits_for_an_upset_that_no_one_move_shows_if_it_has_a_direction(up, down, upset_s, wait_s):
+@pytest.mark.parametrize(("up", "down", "upset_s"), [(1, 1, 1), (0.85, 0.85, 1), (0.8, 1, 1), (1, 0.5, 0.2)])
+def test_a_trial_waits_though_no_one_move_has_shown_an_upset(up, down, upset_s):
     shift = Shift()
     for factor, step in [(up, 0), (down, -2)] * 6:
         shift.setting = shift.setting | {"jet_um": shift.setting["jet_um"] + step}
         shift.move("jet_um", np.r_[level(factor * 0.4, upset_s), level(0.4, 6)])
-    assert shift.review.memory.caution(["jet_um"]).wait_s == wait_s
-    assert shift.review.memory.caution(["jet_um", "valve"]).wait_s == 3.2
+    assert shift.review.memory.trial_wait_s(["jet_um"]) == 3.2
+    assert shift.review.memory.trial_wait_s(["jet_um", "valve"]) == 3.2
 
 
 def test_a_trial_waits_for_a_knob_that_has_only_moved_one_way():
     shift = Shift()
     for _ in range(MOVES_TO_TRUST):
         shift.move("jet_um", level(USUAL, 6))
-    assert (shift.review.memory.upset_s(["jet_um"], 99), shift.review.memory.caution(["jet_um"]).wait_s) == (
+    assert (shift.review.memory.upset_s(["jet_um"], 99), shift.review.memory.trial_wait_s(["jet_um"])) == (
         0,
         3.2,
     )
@@ -221,22 +219,18 @@ def test_a_trial_waits_if_the_two_directions_differ_only_after_their_first_momen
     for factor, step in [(0.8, 0), (1, -2)] * 6:
         shift.setting = shift.setting | {"jet_um": shift.setting["jet_um"] + step}
         shift.move("jet_um", np.r_[level(at_first * 0.4, 0.5), level(factor * 0.4, 1.5), level(0.4, 5)])
-    assert shift.review.memory.caution(["jet_um"]).wait_s == 3.2
+    assert shift.review.memory.trial_wait_s(["jet_um"]) == 3.2
 
 
-def test_the_indexer_with_the_thinner_sample_does_not_spoil_the_onsets():
-    full, thin = Shift(), Shift()
-    for step in (0, -2) * 6:
-        full.setting = full.setting | {"jet_um": full.setting["jet_um"] + step}
-        full.move("jet_um", level(0.4, 7))
-        number = full.review.newest
-        hand, random = (
-            Hand(thin.review, number, number * 10_000_000, setting=full.setting),
-            np.random.default_rng(number),
-        )
-        hits = hand.capture(random.random(70_000) < 0.4)[::400]
-        hand.answer(hits, random.random(len(hits)) < 0.6, np.full(len(hits), 2.0))
-        hand.report()
-    alone = full.review.memory.caution(["jet_um"])
-    full.review.memory.learn(thin.review.memory.newest())
-    assert alone.wait_s == 0 and full.review.memory.caution(["jet_um"]) == alone
+@pytest.mark.parametrize(("declared_s", "wait_s"), [(0, 0), (1.2, 3.2), (8, 8)])
+def test_only_a_declared_0_spares_a_trial_its_waits(declared_s, wait_s):
+    memory = Shift(jet_um=declared_s).review.memory
+    assert memory.trial_wait_s(["jet_um"]) == wait_s
+    assert memory.trial_wait_s(["jet_um", "valve"]) == max(wait_s, 3.2)
+
+
+def test_moves_that_were_stored_with_their_onsets_are_read():
+    memory = KnobMemory()
+    stored = b'{"jet_um": {"3": [15, true, 6.5, true, false, 0, [9, 0.1, 0, 0.1, 0], true]}}'
+    memory.learn(msgspec.json.decode(stored, type=Moves))
+    assert memory.trial_wait_s(["jet_um"]) == 6.5

@@ -17,6 +17,7 @@ from beamloop.verdicts.trial.randomisation import RatioTest, Reading
 from benchmarks.verdicts.trials import rows, run_trial
 
 ROWS = {row.name: row for row in rows([])}
+SLOW_UPSET = "to old only, down 30%, back over 30 s"
 
 
 def stay(indexed, resolution_a=2.0, usable=3000):
@@ -65,9 +66,8 @@ def test_equal_settings_are_seldom_told_apart(name):
     assert np.mean([run_trial(Alternation, ROWS[name], 7, n, quick=True).untrue for n in range(100)]) <= 0.05
 
 
-@pytest.mark.parametrize("knob", ["", "after 50 moves, "])
-def test_a_change_of_a_fifth_takes_seconds(knob):
-    row = ROWS[f"{knob}calm, moves of 0.1 s: 20%"]
+def test_a_change_of_a_fifth_takes_seconds():
+    row = ROWS["calm, moves of 0.1 s: 20%"]
     assert np.median([run_trial(Alternation, row, 7, n, quick=True).seconds for n in range(96)]) <= 14
 
 
@@ -137,10 +137,17 @@ def test_an_upset_that_outlasts_its_declaration_is_seldom_taken_for_a_change(dec
     assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(100)]) <= 0.05
 
 
-@pytest.mark.parametrize(("ratio", "direction"), [(1.08, 0), (1 / 1.08, 0), (1.2, 1)])
-def test_a_change_must_be_larger_than_any_upset_that_the_knobs_moves_have_not_ruled_out(ratio, direction):
-    test = RatioTest(0.035, 0.1, doubt=0.1)
-    for _ in range(40):
-        test.add(*exactly(1.0, ratio))
-    assert test.direction(GAVE_MORE_RISK) == direction
-    assert (test.interval().low < 1 < test.interval().high) == (direction == 0)
+def test_earlier_moves_add_no_false_verdicts_after_a_slow_upset():
+    fresh, moved = (
+        sum(run_trial(Alternation, ROWS[f"{knob}, {SLOW_UPSET}"], 7, n).false for n in range(60))
+        for knob in ("undeclared", "after 50 moves")
+    )
+    assert moved <= fresh
+
+
+@pytest.mark.xfail(strict=True, reason="N650: within a wait and a stay, a slow upset hardly fades.")
+@pytest.mark.parametrize("quick", [False, True])
+def test_a_slow_upset_is_seldom_taken_for_a_change(quick):
+    row = ROWS[f"undeclared, {SLOW_UPSET}"]
+    trials = [run_trial(Alternation, row, 7, n, quick=quick) for n in range(100)]
+    assert np.mean([it.untrue if quick else it.false for it in trials]) <= 0.05

@@ -23,7 +23,6 @@ from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
 from beamloop.verdicts.jet.moves import Memory, priors, remember
-from beamloop.verdicts.jet.onset import onset_of
 from beamloop.verdicts.jet.reversals import JUMP_DEVIATIONS, SETTLED_S, Jump, find_jumps
 from beamloop.verdicts.jet.steps import PRIOR_STEPS, PRIOR_WATCHED_S
 from beamloop.verdicts.jet.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
@@ -91,7 +90,6 @@ class Evidence:
     wait_s: float = UNSETTLED_S  # How long the stay must last to say anything of its level.
     left_out_s: float = 0.0  # The middle of a very long stay, which `mean.seconds` does not count.
     hidden_s: float = 0.0  # For this long an upset hid the level that `start` gives.
-    onset: tuple[float, ...] = ()  # As `onset_of` gives it.
 
     @property
     def seconds(self) -> float:
@@ -223,7 +221,7 @@ def weigh(
         # The stay may end while it is still upset, so the next call must also hold against the level before it.
         last = _reaching_to(last, earlier.log_values)
     kept = (*found[:1], *found[1:][1 - KEPT_STEPS :])
-    return Evidence(lessons, mean, start, last, kept, jumps, wait_s, hidden_s=hidden_s, onset=onset_of(whole))
+    return Evidence(lessons, mean, start, last, kept, jumps, wait_s, hidden_s=hidden_s)
 
 
 def _once_settled(

@@ -18,7 +18,6 @@ from beamloop.ledger.queries.messages import StayAnswer, StayQuery
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch
 from beamloop.model.trials import BACK, TO_THE_WINNER, TO_WHAT_GAVE_MORE, Stay
-from beamloop.verdicts.shift.knob_memory import Caution
 from beamloop.verdicts.trial.alternation import Alternation, Turn, is_ready, least_time_s, winner_of
 
 CLIENT_SILENCE_S = 3.0
@@ -47,11 +46,7 @@ class Turns:
 
     async def steer(self) -> NoReturn:
         runner, grid, at_new = self._runner, self._grid, False
-        caution = await self._caution()
-        self._wait_s = caution.wait_s
-        self._alternation = Alternation(
-            self._request, self._services.cluster.verdicts, self._host.random, caution
-        )
+        self._wait_s = await self._read_wait_s()
         await runner.check()
         here = runner.course.epochs[0]
         end_slice = runner.counted_frames // grid.slice_frames + 1
@@ -126,12 +121,12 @@ class Turns:
             return LastMove(TO_THE_WINNER, winner)
         return LastMove(BACK, "old")
 
-    async def _caution(self) -> Caution:
+    async def _read_wait_s(self) -> float:
         services = self._services
         while True:
             with suppress(Unreachable):
                 memory = await stored_memory(services.store, services.cluster.instrument.knobs)
-                return memory.caution([*self._runner.trial.new])
+                return memory.trial_wait_s([*self._runner.trial.new])
             await asyncio.sleep(POLL_S)
             await self._runner.check()
 

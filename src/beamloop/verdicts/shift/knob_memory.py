@@ -4,15 +4,13 @@ Until it ends, an upset looks just like a real change. So a verdict waits for th
 made. A knob without a declaration is presumed to make upsets until enough of its moves have made none.
 
 A trial adds up many moves, so it is misled by upsets that are too small or too brief for a verdict to notice, if they
-differ between the two directions. It takes a knob for calm only if the onsets of its moves bound that difference too.
-A short declared length does not bound it, since a smooth upset has a tail that nobody sees in one move. Only 0, which
-says that the knob cannot upset the jet at all, is taken on trust.
+differ between the two directions. Earlier moves cannot rule those out, since one that fades slowly hardly shows within
+a stay. Nor does a short declared length, since a smooth upset has a tail that nobody sees in one move. So a trial always
+waits, unless the knob declares 0, which says that it cannot upset the jet at all.
 
 journal/upsets-by-knob.md and journal/upsets-in-trials.md give the reasons for the constants.
 """
 
-import math
-import statistics
 import sys
 from bisect import bisect_left, insort
 from collections.abc import Mapping, Sequence
@@ -32,10 +30,6 @@ ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 EXCESS_RETURNS = (
     0.75  # Returns are the knob's doing if they are this many more than the jet alone would make.
 )
-# The onsets of the two directions may differ by this many standard errors more than they did. A trial waits if that
-# comes to over `MOST_DOUBT` in log yield, or if a direction has fewer than `FEWEST_ONSETS`.
-ONSET_ERRORS, MOST_DOUBT, FEWEST_ONSETS = 2.5, 0.15, 5
-UNSEEN_ONSET = 1.5  # An upset is up to this much larger than its onset, which misses its peak and its tail.
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -50,17 +44,9 @@ class Move(NamedTuple):
     sudden: bool = False  # It went back in a step that has lasted. No later look takes that back.
     rose: bool = False  # The direction of the jump that went back.
     chance: float = 0.0  # That the jet alone undoes such a jump as soon.
-    onset: tuple[float, ...] = ()  # As `jet.onset.onset_of` gives it.
-    upward: bool = False  # The direction of the knob's move.
-
-
-class Caution(NamedTuple):
-    """How a trial allows for the upsets that its moves may make."""
-
-    wait_s: float = 0.0  # No frame counts that comes sooner after a move.
-    # The log ratios between two settings that an upset may make in the frames that count.
-    yield_doubt: float = 0.0
-    resolution_doubt: float = 0.0
+    # Unused. Moves are stored as arrays, and those of release 0.5.0 have these two places.
+    onset: tuple[float, ...] = ()
+    upward: bool = False
 
 
 Moves = dict[str, dict[int, Move]]
@@ -70,8 +56,7 @@ Moves = dict[str, dict[int, Move]]
 class KnobMemory:
     """The moves of every knob, from which `upset_s` follows.
 
-    Of two accounts of one move it keeps the one that saw the jump go back in a step, or else the longer,
-    with the onset that has more weight.
+    Of two accounts of one move it keeps the one that saw the jump go back in a step, or else the longer.
     So accounts from both indexers, from a checkpoint and from another ledger can be given in any order, and again.
     """
 
@@ -105,15 +90,10 @@ class KnobMemory:
         is_calm = not shown_s and (declared_s is not None or len(moves) >= MOVES_TO_TRUST)
         return max(declared_s or 0.0, shown_s, 0.0 if is_calm else PRESUMED_UPSET_S)
 
-    def caution(self, knobs: Sequence[str]) -> Caution:
-        """How a trial that moves these knobs to and fro must allow for upsets, by all the moves so far."""
-        wait_s = self.upset_s(knobs, sys.maxsize)
-        newest = self.newest()
-        doubts = [_doubts([*newest.get(it, {}).values()]) for it in knobs if self._declared_s(it) != 0]
-        caution = Caution(0.0, *map(sum, zip(*doubts, strict=True)))
-        if wait_s >= PRESUMED_UPSET_S or caution.yield_doubt > MOST_DOUBT:
-            return Caution(max(wait_s, PRESUMED_UPSET_S))
-        return caution
+    def trial_wait_s(self, knobs: Sequence[str]) -> float:
+        """In a trial that moves these knobs to and fro, no frame counts that comes sooner after a move."""
+        may_upset = any(self._declared_s(knob) != 0 for knob in knobs)
+        return max(self.upset_s(knobs, sys.maxsize), PRESUMED_UPSET_S if may_upset else 0.0)
 
     def is_declared(self, knob: str) -> bool:
         """Whether it has an `upset_s`. `NO_KNOB` has one if all knobs do."""
@@ -129,8 +109,7 @@ class KnobMemory:
             for epoch, move in of_knob.items():
                 if epoch not in known:
                     insort(self._epochs.setdefault(knob, []), epoch)
-                other = known.get(epoch, move)
-                known[epoch] = max(other, move, key=_rank)._replace(onset=max(other.onset, move.onset))
+                known[epoch] = max(known.get(epoch, move), move, key=_rank)
 
     def of_epoch(self, epoch: int) -> Moves:
         return {knob: {epoch: known[epoch]} for knob, known in self._moves.items() if epoch in known}
@@ -149,19 +128,6 @@ def for_next_experiment(moves: Moves) -> Moves:
         knob: dict(enumerate((known[epoch] for epoch in sorted(known)), -len(known)))
         for knob, known in moves.items()
     }
-
-
-def _doubts(moves: Sequence[Move]) -> list[float]:
-    """For yield and for resolution, the most by which the onsets of upward and downward moves may differ."""
-    ups, downs = ([it.onset[1:] for it in moves if it.onset and it.upward == up] for up in (True, False))
-    if min(len(ups), len(downs)) < FEWEST_ONSETS:
-        return [math.inf, math.inf]
-    doubts = [
-        UNSEEN_ONSET * abs(statistics.fmean(up) - statistics.fmean(down))
-        + ONSET_ERRORS * math.sqrt(sum(statistics.variance(it) / len(it) for it in (up, down)))
-        for up, down in zip(zip(*ups, strict=True), zip(*downs, strict=True), strict=True)
-    ]
-    return [max(doubts[::2]), max(doubts[1::2])]  # A trial's stays may lie in either part of the onset.
 
 
 def _rank(move: Move) -> tuple[bool, float, bool, Move]:

@@ -195,16 +195,7 @@ class ShiftEvidence:
         is_sure_step = last.sudden and evidence.seconds - last.held_s >= CONFIRM_S
         move = Move(watched_s, bool(evidence.jumps), last.held_s, is_sure_step, last.rose, last.chance)
         for knob in knobs:
-            account = move._replace(onset=evidence.onset, upward=self._went_up(knob, number))
-            self.memory.learn({knob: {number: account}})
-
-    def _went_up(self, knob: str, number: int) -> bool:
-        """The direction in which a knob moved before this epoch. Names are in the order of the alphabet."""
-        reference = self.reference_of(number)
-        old, new = (self.spans[number if it is None else it].setting.get(knob) for it in (reference, number))
-        if isinstance(old, int | float) and isinstance(new, int | float):
-            return new > old
-        return str(new) > str(old)
+            self.memory.learn({knob: {number: move}})
 
     def _moved(self, number: int) -> tuple[str, ...]:
         """The knobs whose move led to this epoch. None for a transition, or for the first epoch with frames."""

@@ -26,7 +26,6 @@ from beamloop.model.results import Call, Interval, Verdict
 from beamloop.model.trials import Side, Stay, TrialRequest
 from beamloop.verdicts.counts import dropouts
 from beamloop.verdicts.headline import headline
-from beamloop.verdicts.shift.knob_memory import Caution
 from beamloop.verdicts.trial.randomisation import RatioTest, Reading
 
 YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005  # Together, `risk.ALLOWED`.
@@ -46,7 +45,6 @@ READ_WITHIN_S = 8.0  # After this, a stay is taken as it is, and what is unknown
 _WITHHELD = (
     "The difference may be only an upset from the moves. If it is, declare a longer upset_s for the knob."
 )
-_NO_UPSETS = Caution()
 _SIDES: dict[int, Side | None] = {-1: "old", 0: None, 1: "new"}
 
 
@@ -66,13 +64,11 @@ class _Readings(NamedTuple):
 class Alternation:
     """Plans the turns of one trial, in pairs, and judges the stays that they give."""
 
-    def __init__(
-        self, request: TrialRequest, config: VerdictConfig, random: Random, caution: Caution = _NO_UPSETS
-    ) -> None:
+    def __init__(self, request: TrialRequest, config: VerdictConfig, random: Random) -> None:
         self._request, self._config, self._random = request, config, random
-        self._yields = RatioTest(YIELD_RISK, 0.1, caution.yield_doubt)
-        self._yields_with_dropouts = RatioTest(WITH_DROPOUTS_RISK, 0.1, caution.yield_doubt)
-        self._resolutions = RatioTest(RESOLUTION_RISK, 0.02, caution.resolution_doubt)
+        self._yields = RatioTest(YIELD_RISK, 0.1)
+        self._yields_with_dropouts = RatioTest(WITH_DROPOUTS_RISK, 0.1)
+        self._resolutions = RatioTest(RESOLUTION_RISK, 0.02)
         self._second: Turn | None = None
         self._waits: dict[bool, Stay] = {}  # Before each setting's newest stay.
         self._indexed, self._seconds, self._move_s = 1.0, 0.0, 0.0

@@ -43,14 +43,11 @@ class Reading(NamedTuple):
 
 
 class RatioTest:
-    """The ratio of a value at the new setting to that at the old. Its interval ever misses with at most `risk`.
+    """The ratio of a value at the new setting to that at the old. Its interval ever misses with at most `risk`."""
 
-    `doubt` is the log ratio that an upset may add to every pair without showing in any.
-    """
-
-    def __init__(self, risk: float, usual_error: float, doubt: float = 0.0) -> None:
+    def __init__(self, risk: float, usual_error: float) -> None:
         self._bar = 2 / risk * len(BOLDNESS)
-        self._usual_error, self._doubt = usual_error, doubt
+        self._usual_error = usual_error
         # Of those who bet that the ratio is higher, and of those who bet that it is lower.
         self._log_wealth = np.zeros((2, len(BOLDNESS), len(LOG_RATIOS)))
         self._pairs = np.zeros((0, 2))  # Old, new.
@@ -114,7 +111,7 @@ class RatioTest:
         """Log ratios that span those which the measured one may come to once an upset is over."""
         measured = _log_ratio(self._pairs.sum(axis=0))
         faded = measured - _log_ratio(self._waits) if self._waits.all() else 0.0
-        return np.asarray(measured + np.array([-self._doubt, self._doubt, FURTHER_FADING * faded]))
+        return np.asarray(measured + np.array([0.0, FURTHER_FADING * faded]))
 
     def _bet(self, leads: np.ndarray) -> None:
         self._log_wealth += np.log1p(MOST_STAKED * np.tanh(BOLDNESS * leads[:, None]))
