@@ -1,5 +1,7 @@
 # A trial waits for its knob's upset time
 
+The trust that trials learnt from onsets has since been [deleted](bugs/N650-trials-trusted-a-knob-that-seemed-calm.md).
+
 ## The problem
 
 An upset that follows the moves in one direction belongs to a setting, so a trial's coins prove it as they would a change. [Late pairs](quick-trials.md#an-upset-in-one-direction) cured that in part.
