@@ -19,15 +19,19 @@ from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.nxmx import Sensor
 from beamloop.adapters.export.pixel_flags import DEAD, SATURATED
 from beamloop.adapters.export.render import Subject
+from beamloop.adapters.export.run import _write_newest_data_sets
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
 from beamloop.adapters.export.source import Hits
 from beamloop.adapters.files import open_frames
+from beamloop.adapters.snapshot import Snapshot
 from beamloop.cli.main import main
 from beamloop.config.file import read_cluster
+from beamloop.control.epoch_map import EpochMap, map_writes
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Exclusion
 from beamloop.model.records import FRAME_INFO
 from beamloop.model.tags import Tagging
+from beamloop.net.real import RealHost
 from beamloop.science.cell import Cell
 from beamloop.science.formats.crystfel_stream import read_stream
 from beamloop.science.geometry import read_geometry
@@ -237,3 +241,15 @@ def test_indexamajig_is_given_the_orientations_by_their_full_path(exported):
 def test_dials_is_told_of_rhombohedral_axes():
     assert "symmetry=R3:R\n" in dials_script(Cell.from_space_group((45, 45, 45, 102, 102, 102), "R 3"))
     assert "symmetry=R3\n" in dials_script(Cell.from_space_group((70, 70, 60, 90, 90, 120), "H 3"))
+
+
+def test_a_slow_export_writes_the_data_sets_by_the_map_of_its_end(exported, tmp_path, monkeypatch):
+    async def scan(*_):
+        return map_writes(EPOCHS, None)
+
+    monkeypatch.setattr("beamloop.adapters.snapshot._scan", scan)
+    (early := EpochMap()).apply(map_writes(EPOCHS[:1], None), None)
+    at_start = Snapshot(RealHost("export"), exported.cluster, early, {}, due=True)
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    folder = asyncio.run(_write_newest_data_sets(at_start, export, None))[0]
+    assert json.loads((folder / "data_set.json").read_text())["epochs"] == [0, 1, 2]

@@ -577,3 +577,10 @@ def test_a_failed_export_names_the_addresses_that_it_found_silent_and_calls_noth
     ):
         run(folder, "export")
     assert "they are lost" not in str(failure.value)
+
+
+def test_the_first_export_for_dials_gives_earlier_epochs_their_masters(folder):
+    run(folder, "export", "--epoch", "0")
+    run(folder, "export", "--epoch", "2", "--format", "nxmx")
+    masters = {it.name for it in folder.glob("export/data_sets/*/masters/*/*")}
+    assert masters == {"epoch_0000_master.h5", "epoch_0002_master.h5"}

@@ -91,6 +91,14 @@ async def caught_up(snapshot: Snapshot, met: Callable[[Snapshot], bool]) -> Snap
     return snapshot
 
 
+async def newest(snapshot: Snapshot) -> Snapshot:
+    """A snapshot of this moment. That of a stopped cluster cannot have changed."""
+    if not snapshot.due:
+        return snapshot
+    with closing(open_store(snapshot.host, snapshot.cluster)) as store:
+        return _decoded(snapshot.host, snapshot.cluster, await _scan(snapshot.host, store))
+
+
 def unreached(
     epoch: Epoch, known: epoch_map.EpochMap, result: Result | None, due: Watermark | None
 ) -> range | None:

@@ -186,7 +186,8 @@ def _write_one(
     texts[_FACTS] = msgspec.json.format(msgspec.json.encode(facts)).decode() + "\n"
     if cell and stems:
         texts |= {"sample.cell": cell.text(), "crystfel.sh": crystfel_script(cell, [*stems.values()], tagged)}
-        texts |= {"dials.sh": dials_script(cell)} if masters else {}
+        if sum(len(its) for _, its, _ in masters.values()) == len(lines["hits.lst"]):
+            texts["dials.sh"] = dials_script(cell)
     _make_way(folder, [*texts, *masters])
     folder.mkdir(parents=True, exist_ok=True)
     if sensor:

@@ -34,7 +34,7 @@ from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
 from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, write_report, write_tags_csv
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
-from beamloop.adapters.snapshot import open_cluster
+from beamloop.adapters.snapshot import Snapshot, newest, open_cluster
 from beamloop.adapters.unplaced import Stretch
 from beamloop.errors import BeamloopError, InputError, require
 from beamloop.ledger.publishing.published_high_water import after_disputes
@@ -43,6 +43,7 @@ from beamloop.model.results import Result
 
 PART_FRAMES = 1_000_000
 _WAIT_S = 0.1
+_SENSOR = "nxmx.json"
 
 
 class Exported(NamedTuple):
@@ -99,7 +100,8 @@ async def export(
             unplaced = [
                 unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers
             ]
-            wanted = {it.number for it in chosen} | _indexed_anew(epochs, earlier)
+            flags = pixels and (nxmx or (folder / receipts.FOLDER / _SENSOR).exists())
+            wanted = {it.number for it in chosen} | _outdated(epochs, earlier, flags)
             listed = [it for it in epochs if it.number in wanted]
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             try:
@@ -117,9 +119,7 @@ async def export(
                 exporter.drop_placed()
                 progress("Writing the data sets")
                 data_sets = (
-                    write_data_sets(
-                        folder, epochs, source.cluster.instrument, sensor, [*source.map.exclusions.values()]
-                    )
+                    await _write_newest_data_sets(snapshot, folder, sensor)
                     if pixels or (folder / DATA_SETS).exists()
                     else []
                 )
@@ -154,9 +154,20 @@ async def export(
     )
 
 
+async def _write_newest_data_sets(snapshot: Snapshot, folder: Path, sensor: Sensor | None) -> list[Path]:
+    """Exports take turns to read the map and write by it, so a slow one never undoes what a later one wrote."""
+    while True:
+        with locked(folder / receipts.FOLDER / "turn.lock") as taken:
+            if taken:
+                now = await newest(snapshot)
+                epochs, exclusions = ended_epochs(now.map, now.results), [*now.map.exclusions.values()]
+                return write_data_sets(folder, epochs, now.cluster.instrument, sensor, exclusions)
+        await asyncio.sleep(_WAIT_S)
+
+
 def _sensor_of(folder: Path, nxmx: bool, given: Sensor | None) -> Sensor | None:
     """The sensor of the folder's NXmx masters, which it remembers. None if it is to have none."""
-    path = folder / receipts.FOLDER / "nxmx.json"
+    path = folder / receipts.FOLDER / _SENSOR
     if nxmx and (given or not path.exists()):
         put(path, msgspec.json.encode(given or Sensor()))
     return msgspec.json.decode(path.read_bytes(), type=Sensor) if path.exists() else None
@@ -288,13 +299,18 @@ def _may_join(stretch: Stretch, epochs: list[Epoch]) -> int | None:
     return max(before, default=None)
 
 
-def _indexed_anew(epochs: list[Epoch], earlier: list[tuple[str, Receipt]]) -> set[int]:
-    """The epochs whose files in the folder are of an older indexing. The tables and data sets cover them too."""
+def _outdated(epochs: list[Epoch], earlier: list[tuple[str, Receipt]], flags: bool) -> set[int]:
+    """The folder's epochs that are of an older indexing, or lack the `flags` for NXmx. Data sets cover them too."""
     by_name = {f"{it.number:04d}": it for it in epochs}
     return {
         epoch.number
         for name, receipt in earlier
-        if (epoch := by_name.get(name)) and receipt.written and receipt.basis.version < epoch.indexing.version
+        if (epoch := by_name.get(name))
+        and receipt.written
+        and (
+            receipt.basis.version < epoch.indexing.version
+            or (flags and receipt.basis.pixels and not receipt.basis.flags)
+        )
     }
 
 
