@@ -112,7 +112,7 @@ def test_a_pause_as_long_as_the_rest_of_the_wait_costs_only_time(bench, paused):
     bench.run(story)
 
 
-@pytest.mark.parametrize("pause_s", [2, 2.5, 4])
+@pytest.mark.parametrize("pause_s", [1.8, 1.9, 2, 2.5, 4])
 def test_a_pause_of_the_store_is_not_taken_for_the_loss_of_its_client(bench, pause_s):
     async def story():
         await bench.waiting()
@@ -125,12 +125,15 @@ def test_a_pause_of_the_store_is_not_taken_for_the_loss_of_its_client(bench, pau
     bench.run(story)
 
 
-def test_it_takes_no_further_turn_if_its_client_has_gone_during_a_pause_of_the_store(bench):
+@pytest.mark.parametrize("gone_after_s", [0, 0.3], ids=["at once", "with a sign of life on its way"])
+def test_it_takes_no_further_turn_if_its_client_has_gone_during_a_pause_of_the_store(bench, gone_after_s):
     async def story():
         await bench.waiting()
         before = len(bench.positions)
-        bench.world.pause("holder")
         bench.world.pause("store0")
+        if gone_after_s:
+            await asyncio.sleep(gone_after_s)
+        bench.world.pause("holder")
         await asyncio.sleep(12)
         bench.world.resume("store0")
         assert await bench.ended(6) == ("client_lost", "old")

@@ -38,6 +38,7 @@ log = logging.getLogger(__name__)
 
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
+DEAF_AFTER_S = 1.0  # Without a read of the store. The client's signs of life pass through it.
 ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
 CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take.
 STOP_AGAIN_WITHIN_S = 5.0  # It opens an epoch, which the report is to name.
@@ -109,7 +110,7 @@ class TrialRunner:
         self._here = trial.request.epoch  # The steady epoch that the trial last knew for its own.
         self._began_s, self._busy_s = self._host.now() - trial.seconds, busy_s
         self._undecided = False  # One of its moves.
-        self._failed_read_s = self._began_s
+        self._read_s = self._listening_since_s = self._began_s
         self._saving = asyncio.Lock()
         self._observing_failed: Ended | None = None
         self._policy = policy(services, self)
@@ -185,8 +186,10 @@ class TrialRunner:
         with suppress(Unreachable):
             await self.course.read()
             self.trial = replace(self.trial, moves=self.course.move_count)
+            if self._host.now() > self._read_s + DEAF_AFTER_S:
+                self._listening_since_s = self._host.now()
+            self._read_s = self._host.now()
             return True
-        self._failed_read_s = self._host.now()
         return False
 
     async def move_to(self, targets: Setting) -> tuple[Command, Epoch]:
@@ -360,12 +363,13 @@ class TrialRunner:
 
     @property
     def client_silent_s(self) -> float:
-        return self._host.now() - max(self._store.held_s, self._began_s)
+        called_s = min(self._store.held_s, self._began_s + self._store.held_at_s + SAVE_EVERY_S)
+        return self._host.now() - max(called_s, self._began_s)
 
     @property
     def listened_s(self) -> float:
-        """For how long no read of the store has failed. The client's signs of life pass through the store."""
-        return self._host.now() - self._failed_read_s
+        """For how long neither the store nor this process has stalled."""
+        return self._host.now() - self._listening_since_s
 
     @property
     def _is_late(self) -> bool:

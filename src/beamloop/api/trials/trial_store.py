@@ -83,6 +83,12 @@ class TrialStore:
         return self._changed_s.get(_HELD, 0.0)
 
     @property
+    def held_at_s(self) -> float:
+        """The trial's `seconds` that were known when its client last called. That word may have waited since."""
+        _, _, seconds = (self._copy.get(_HELD) or b"").partition(b" ")
+        return float(seconds or 0)
+
+    @property
     def saved_s(self) -> float:
         """When this process last learned that the trial's owner was still there."""
         return max(self._changed_s.get(key, 0.0) for key in (_NEWEST, _OWNER))
@@ -180,7 +186,8 @@ class TrialStore:
         )
 
     async def hold(self) -> None:
-        await self._store.commit({}, {_HELD: self._new_word()})
+        seconds = trial.seconds if (trial := await self.running()) else 0.0
+        await self._store.commit({}, {_HELD: b"%s %f" % (self._new_word(), seconds)})
 
     async def ask_to_end(self, request: EndRequest) -> None:
         await self._store.commit({}, {_END + request.trial_id: msgspec.json.encode(request)})
