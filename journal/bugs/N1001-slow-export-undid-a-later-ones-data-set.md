@@ -1,5 +1,7 @@
 # N1001: slow export undid a later one's data set
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** Of two exports into one folder, the slower put back hits that were left out, and dropped the later epoch.

@@ -1,5 +1,7 @@
 # N1002: dials script lacked earlier epochs
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** After `export --epoch 0` and `export --epoch 2 --format nxmx`, `dials.sh` covered epoch 2 only.

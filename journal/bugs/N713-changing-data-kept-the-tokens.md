@@ -1,5 +1,7 @@
 # N713: changing data kept the tokens
 
+**State.** Fixed.
+
 **Found by.** A model that gathered the known bugs by reading.
 
 **How it shows.** After `data` was changed, the last team could still steer.

@@ -1,5 +1,7 @@
 # N849: the MTZ had the typed cell and no wavelength
 
+**State.** Fixed.
+
 **Found by.** A model that tested the release.
 
 **How it showed.** Crystals of 79 79 38 gave 78.2 79.4 37.4 90.3 89.8 90.1 in P43212, and a wavelength of 0.

@@ -1,5 +1,7 @@
 # N850: the merge ended where the first distance did
 
+**State.** Fixed.
+
 **Found by.** A model that tested the release.
 
 **How it showed.** After 260 mm and then 100 mm, the MTZ ended at 3.83 Å, with signal to 2.1 Å.

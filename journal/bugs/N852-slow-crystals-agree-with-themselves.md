@@ -1,5 +1,7 @@
 # N852: a crystal that stayed made noise "Enough"
 
+**State.** Fixed.
+
 **Found by.** A model that tested the release.
 
 **How it showed.** Unrelated intensities had a CC1/2 of 0.46 when crystals stayed for ten frames.

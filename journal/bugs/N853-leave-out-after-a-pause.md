@@ -1,5 +1,7 @@
 # N853: `leave-out --seconds` missed after a pause
 
+**State.** Fixed.
+
 **Found by.** A model that tested the release.
 
 **How it showed.** After a pause of 10 s, seconds 15 to 20 took out seconds 25 to 30.

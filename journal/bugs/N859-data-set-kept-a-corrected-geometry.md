@@ -1,5 +1,7 @@
 # N859: data set kept a corrected geometry
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** After `export --epoch 0`, `reindex` and `export --epoch 2`, the data set had epoch 0's old beam centre.

@@ -1,5 +1,7 @@
 # N860: one error left a gateway deaf
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** After one `OSError` in `move`, a user's gateway ran on and answered nobody.

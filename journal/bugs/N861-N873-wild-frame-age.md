@@ -1,5 +1,7 @@
 # N861-N873: wild frame age
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** A `frame_age` from a nanosecond clock stopped every later export. NaN ended both agents at each start.

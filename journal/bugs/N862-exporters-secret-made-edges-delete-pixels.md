@@ -1,5 +1,7 @@
 # N862: exporter's secret made edges delete pixels
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** With only the centre's secret, a process made both edge nodes trim though no archive existed.

@@ -1,5 +1,7 @@
 # N863: export of an epoch lacked unplaced hits
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** With the agent away, `export --epoch N` exited with 0 and lacked 160 of 225 hits.

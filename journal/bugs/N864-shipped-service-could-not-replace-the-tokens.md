@@ -1,5 +1,7 @@
 # N864: shipped service could not replace the tokens
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** A control machine that got a copy of the next experiment's file never started.

@@ -1,5 +1,7 @@
 # N865: export deleted the user's files
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** A second export deleted `geometry_1_refined.geom` from a data set's folder.

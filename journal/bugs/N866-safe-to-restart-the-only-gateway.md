@@ -1,5 +1,7 @@
 # N866: safe to restart the only gateway
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** `status` called a restart safe, and that of the gateway's machine cost over 1,200 frames.

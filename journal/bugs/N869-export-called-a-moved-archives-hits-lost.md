@@ -1,5 +1,7 @@
 # N869: export called a moved archive's hits lost
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** `status` called all nodes well, and the export said that hits are lost if none is silent.

@@ -1,5 +1,7 @@
 # N870-N871: scripts failed on the real programs
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** CrystFEL 0.12 could not find `orientations.sol`. DIALS refused R 3 on rhombohedral axes.

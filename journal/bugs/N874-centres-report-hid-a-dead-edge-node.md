@@ -1,5 +1,7 @@
 # N874: centre's report hid a dead edge node
 
+**State.** Fixed.
+
 **Found by.** A model that had not written the code, and tested 0.5.0 on real processes.
 
 **How it shows.** A report from the centre showed a killed edge node as ready.

@@ -253,3 +253,10 @@ def test_a_slow_export_writes_the_data_sets_by_the_map_of_its_end(exported, tmp_
     export = shutil.copytree(exported.folder, tmp_path / "export")
     folder = asyncio.run(_write_newest_data_sets(at_start, export, None))[0]
     assert json.loads((folder / "data_set.json").read_text())["epochs"] == [0, 1, 2]
+
+
+def test_both_scripts_pass_the_polarisation_on(exported, tmp_path):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    folder = write_data_sets(export, EPOCHS, exported.cluster.instrument, Sensor(), polarisation=0.05)[0]
+    assert "polarization_fraction=0.05\n" in (folder / "dials.sh").read_text()
+    assert "--polarisation=horiz5" in (folder / "crystfel.sh").read_text().split()

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from beamloop.api.recent import Recent
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import Refused
 from beamloop.ledger.counting.epoch_join import EpochJoin
@@ -13,16 +14,19 @@ from beamloop.ledger.quality.service import QualityService
 from beamloop.model.completeness import Aim
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
-from beamloop.refine.quality.protocol import AskMergePlans
+from beamloop.refine.quality.merger import Merger, _Order
+from beamloop.refine.quality.protocol import AskMergePlans, Figures, MergePlans
 from tests.ledger.hutch import RATE_HZ, READER
 
 
 class Ledger:
     """One that has been asked about a data set. The brokers are `a` and `b`."""
 
-    def __init__(self):
+    def __init__(self, delays=1):
         self.now, self.is_active, tally = 0.0, True, EpochJoin(Grid.at(RATE_HZ), READER)
-        tally.apply_map([Epoch(0, "steady", 1, 0, 10, {})], None)
+        tally.apply_map(
+            [Epoch(n, "steady", 1, 10 * n, 10 * n + 10, {"delay": n}) for n in range(delays)], None
+        )
         members = SimpleNamespace(members=SimpleNamespace(known=SimpleNamespace(read=list)))
         self._service = QualityService(
             SimpleNamespace(now=lambda: self.now, unix_time=lambda: 0, membership=members),
@@ -30,11 +34,28 @@ class Ledger:
             SimpleNamespace(tally=tally, instrument=InstrumentConfig("")),
             lambda: self.is_active,
         )
-        asyncio.run(self._service._answer(QualityQuery(0, Aim()), None))
+        self.ask(0)
 
-    def plans(self, broker, held=(), after_s=0.5):
+    def ask(self, epoch, mtz=False):
+        answer, [payload] = asyncio.run(self._service._answer(QualityQuery(epoch, Aim(), mtz), None))
+        return answer.report, answer.mtz or payload
+
+    def merge_all(self, mtz=b""):
+        """As broker `a`, which answers every question of its plans."""
+
+        async def exchange(answer, payload, timeout_s):
+            assert len(answer.figures.mtz) < 16 << 20
+            return SimpleNamespace(message=await self._service._take(answer, memoryview(payload)))
+
+        for plan in asyncio.run(self._service._plans(AskMergePlans("a", {}), None)).plans:
+            order = _Order(plan, SimpleNamespace(exchange=exchange), "a")
+            for question in plan.questions:
+                asyncio.run(order.report(plan, question, Figures(5, mtz=mtz), True))
+        return order
+
+    def plans(self, broker, held=(), after_s=0.5, has_workers=True):
         self.now += after_s
-        ask = AskMergePlans(broker, dict.fromkeys(held, 0))
+        ask = AskMergePlans(broker, dict.fromkeys(held, 0), has_workers)
         return [plan.key for plan in asyncio.run(self._service._plans(ask, None)).plans]
 
     def first_plans(self, broker):
@@ -59,3 +80,72 @@ def test_a_new_ledger_waits_for_a_slow_broker_that_holds_the_merge():
 def test_a_merge_begins_as_soon_as_every_broker_has_said_that_it_holds_none():
     ledger = Ledger()
     assert not ledger.plans("a") and ledger.plans("b") and not ledger.plans("a")
+
+
+def test_a_merge_leaves_a_broker_without_workers_for_one_that_has_some():
+    keys = (ledger := Ledger()).first_plans("a")
+    for has_workers in False, True:
+        for _ in range(12):
+            given = ledger.plans("a", keys, has_workers=False), ledger.plans("b", has_workers=has_workers)
+        assert given == (([], keys) if has_workers else (keys, []))
+
+
+@pytest.fixture
+def crystals(monkeypatch):
+    monkeypatch.setattr("beamloop.ledger.quality.service.progress", lambda _: (0, 5))
+
+
+def test_more_data_sets_than_are_merged_at_once_take_turns(crystals):
+    (ledger := Ledger(delays=20)).first_plans("a")
+    for _ in range(4):
+        states = [ledger.ask(epoch)[0].state for epoch in range(20)]
+        assert len(ledger.plans("a")) == 8
+        ledger.merge_all()
+    assert states == ["current"] * 20
+
+
+def test_a_large_mtz_file_gets_through(crystals):
+    (ledger := Ledger()).first_plans("a")
+    ledger.ask(0, mtz=True)
+    ledger.merge_all(mtz := bytes(40 << 20))
+    assert len(ledger.ask(0, mtz=True)[1]) == len(mtz)
+
+
+def test_a_merge_that_keeps_failing_says_why_until_it_succeeds(crystals):
+    (ledger := Ledger()).first_plans("a")
+    ledger.ask(0)
+    order = ledger.merge_all()
+    for state in "current", "failed":
+        asyncio.run(order.report_failure(ExceptionGroup("", [OSError("No space left")])))
+        assert (report := ledger.ask(0)[0]).state == state
+    ledger.merge_all()
+    assert "No space left" in report.reason and ledger.ask(0)[0].state == "current"
+
+
+def test_a_broker_that_holds_an_unknown_epoch_still_gets_its_other_plans():
+    keys = (ledger := Ledger()).first_plans("a")
+    answer = asyncio.run(ledger._service._plans(AskMergePlans("a", {"other": 7}), None))
+    assert [plan.key for plan in answer.plans] == keys
+
+
+def test_a_broker_learns_the_members_from_its_plans():
+    async def call(*_, **__):
+        return MergePlans([], "the members")
+
+    learnt = []
+    host = SimpleNamespace(name="a", membership=SimpleNamespace(members=SimpleNamespace(learn=learnt.append)))
+    asyncio.run(Merger(host, None)._take_plans(SimpleNamespace(call=call), None))
+    assert learnt == ["the members"]
+
+
+def test_an_answer_is_shared_only_by_those_who_asked_before_it_was_made():
+    async def story():
+        async def make():
+            made.append(len(made))
+            await asyncio.sleep(0)
+            return made[-1]
+
+        recent, made = Recent(), []
+        return [await asyncio.gather(*(recent.fresh("key", make) for _ in range(3))) for _ in range(2)]
+
+    assert asyncio.run(story()) == [[0, 0, 0], [1, 1, 1]]

@@ -2,14 +2,18 @@
 
 from contextlib import closing
 from dataclasses import replace
+from functools import partial
+from types import SimpleNamespace
 
 import gemmi
+import msgspec
 import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from beamloop.api.wording.completeness_wording import _merged_answer
 from beamloop.model.completeness import Aim
-from beamloop.refine.quality.protocol import Question
+from beamloop.refine.quality.protocol import LISTED, EpochVersion, Question
 from beamloop.refine.quality.running_merge import RunningMerge
 from beamloop.science.integration import Intensities
 from beamloop.science.merging import reference_from
@@ -77,6 +81,28 @@ def test_a_data_set_keeps_its_indexing_while_it_grows(group, monkeypatch):
     assert have_one_indexing(group, [(0, end) for end in range(200, 601, 50)])
 
 
-@pytest.mark.xfail(strict=True, reason="N851: the indexing goes by the earliest crystals of each data set")
-def test_a_sample_keeps_its_indexing_without_its_earliest_crystals():
-    assert have_one_indexing("P6", [(first, first + 200) for first in range(0, 401, 40)])
+@pytest.mark.parametrize("group", ["P6", "P3"])
+def test_all_data_sets_of_a_sample_have_the_indexing_of_its_anchors(tmp_path, group):
+    stills, listed, columns = (sample := Sample(group)).stills(640)[0], np.zeros(32, LISTED), []
+    listed["frame"] = stills.crystals["frame"][:32]
+    anchors = msgspec.msgpack.encode([stills.take(np.array([n])).to_bytes() for n in range(32)])
+    for first in range(0, 441, 40):
+        with closing(RunningMerge(tmp_path)) as merge:
+            give(merge, stills.take(np.arange(first, first + 200)), later := EpochVersion(2, 1, 0, (0,)))
+            ask = partial(merge.figures, [later], sample.cell.text(), Question(Aim(), None, True))
+            ask()
+            merge.add(EPOCH, -1, listed, anchors)
+            merge.anchor([(EPOCH, -1)])
+            figures = ask()
+        assert (figures.integrated, figures.broken) == (200, 0)
+        (path := tmp_path / "merged.mtz").write_bytes(figures.mtz)
+        columns.append({tuple(row[:3]): row[3] for row in np.array(gemmi.read_mtz_file(str(path)))})
+    shared = set.intersection(*map(set, columns))
+    assert np.corrcoef([[it[hkl] for hkl in shared] for it in columns]).min() > 0.75
+
+
+def test_a_doubt_about_the_symmetry_is_not_blamed_on_the_aim():
+    sample = Sample("P422")
+    figures = at_once(sample.stills(1500)[0], replace(sample.cell, space_group=""))
+    answer = _merged_answer("Enough.", SimpleNamespace(figures=figures, reason=""))
+    assert not figures.is_enough and "symmetry is in doubt" in answer and "--space-group" in answer

@@ -60,4 +60,4 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
         aim = Aim(tag, space_group, resolution_a, completeness, multiplicity, half_width)
         check_aim(aim)
         await known_epoch(services, n)
-        return as_json(msgspec.Raw(await recent.get((n, aim), partial(encoded, n, aim))))
+        return as_json(msgspec.Raw(await recent.fresh((n, aim), partial(encoded, n, aim))))

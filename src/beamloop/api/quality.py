@@ -1,4 +1,4 @@
-"""The routes of the question "Are the data good?", whose answer the viewers of one second share."""
+"""The routes of the question "Are the data good?", whose answer those who ask at the same time share."""
 
 from functools import partial
 
@@ -14,6 +14,7 @@ from beamloop.api.wording.quality_wording import WordedMerge, worded_merge
 from beamloop.errors import InputError
 from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery
 from beamloop.model.completeness import Aim
+from beamloop.net.calls import expect
 
 MTZ_TYPE = "application/octet-stream"
 
@@ -42,16 +43,17 @@ def add_quality_routes(routes: Routes, services: Services) -> None:
         check_aim(aim := Aim(tag, space_group, resolution_a, completeness, multiplicity))
         await known_epoch(services, n)
         query = QualityQuery(n, aim, mtz)
-        return as_json(msgspec.Raw(await recent.get(query, partial(encoded, query))))
+        return as_json(msgspec.Raw(await recent.fresh(query, partial(encoded, query))))
 
     @routes.get("/epochs/{n}/merged.mtz", bytes, MTZ_TYPE)
     async def merged_mtz(n: Number, tag: str = "", space_group: str = "") -> Response:
         """The merged intensities as an MTZ file. Status 202 means that it is being made, so ask again."""
         check_aim(aim := Aim(tag, space_group))
         await known_epoch(services, n)
-        answer = await services.ask_ledger(QualityQuery(n, aim, mtz=True), QualityAnswer)
-        if answer.report.reason and not answer.mtz:
+        packet = await services.exchange_with_ledger(QualityQuery(n, aim, mtz=True))
+        mtz = (answer := expect(packet, QualityAnswer)).mtz or bytes(packet.payload)
+        if answer.report.state == "failed" and not mtz:
             raise InputError(answer.report.reason)
-        if not answer.mtz:
+        if not mtz:
             return as_json(worded_merge(answer.report), 202)
-        return Response(answer.mtz, media_type=MTZ_TYPE)
+        return Response(mtz, media_type=MTZ_TYPE)

@@ -15,10 +15,10 @@ from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.model.glimpse import Glimpse
-from beamloop.net.calls import Caller
+from beamloop.net.calls import Caller, expect
 from beamloop.net.health import Health
 from beamloop.net.host import Host
-from beamloop.net.wire import Message
+from beamloop.net.wire import Message, Packet
 from beamloop.storage.hedge import first_success
 
 M = TypeVar("M", bound=Message)
@@ -63,10 +63,13 @@ class Services:
         return Health(ready=self.feed.held() is not None, gauges={"viewers": self.broadcast.viewers})
 
     async def ask_ledger(self, query: Message, answer: type[M]) -> M:
+        return expect(await self.exchange_with_ledger(query), answer)
+
+    async def exchange_with_ledger(self, query: Message) -> Packet:
         ledger = self._ledger_at(self.feed.ledger_address)
         try:
             async with asyncio.timeout(LEDGER_ANSWERS_WITHIN_S), self._ledger_room:
-                return await ledger.call(query, answer, timeout_s=LEDGER_ANSWERS_WITHIN_S)
+                return await ledger.exchange(query, timeout_s=LEDGER_ANSWERS_WITHIN_S)
         except (TimeoutError, Unreachable):
             raise Unreachable("The ledger is busy or not answering. Try again.") from None
 

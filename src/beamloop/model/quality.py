@@ -6,6 +6,7 @@ from beamloop.model.completeness import Aim
 from beamloop.model.results import Snapshot
 
 USEFUL_CC_HALF = 0.3
+ANCHOR_FRAMES = 32  # The strongest crystal in so many of a sample's earliest frames decides its indexing.
 
 # `none`: the crystals can be indexed in only one way. `unresolved`: the merge may be twinned.
 Ambiguity = Literal["none", "resolved", "unresolved"]
@@ -51,6 +52,7 @@ class Quality(Snapshot, frozen=True):
     aimed_resolution_a: float
     is_enough: bool  # Up to there, every shell has a useful CC1/2 and meets the aim, and the symmetry holds.
     differences: list[Difference]  # For each pair of tags.
+    meets_aim: bool = False  # As `is_enough`, whatever the symmetry.
 
 
 # `working`: indexed frames are still to be merged. `centre_silent`: some are, and no broker answers.

@@ -59,6 +59,7 @@ def write_data_sets(
     instrument: InstrumentConfig,
     sensor: Sensor | None,
     exclusions: Sequence[Exclusion] = (),
+    polarisation: float = 1.0,
 ) -> list[Path]:
     """Write them, and return their folders. With a `sensor`, the files with flagged pixels get masters."""
     with locked(folder / receipts.FOLDER / _LOCK, wait=True):
@@ -72,7 +73,7 @@ def write_data_sets(
                     events = range(len(frames_in(cxi)))
                     _master(path.with_suffix(".nxs"), cxi, events, epochs[int(match[1])], sensor)
         written = [
-            _write_one(folder, members, streams, instrument, sensor, exclusions)
+            _write_one(folder, members, streams, instrument, sensor, exclusions, polarisation)
             for members in divided_into_data_sets(epochs, instrument)
             if any(streams[epoch.number] for epoch in members)
         ]
@@ -135,6 +136,7 @@ def _write_one(
     instrument: InstrumentConfig,
     sensor: Sensor | None,
     exclusions: Sequence[Exclusion],
+    polarisation: float,
 ) -> Path:
     """Write one data set, and return its folder."""
     folder = _folder_of(export, epochs[0])
@@ -185,9 +187,12 @@ def _write_one(
     }
     texts[_FACTS] = msgspec.json.format(msgspec.json.encode(facts)).decode() + "\n"
     if cell and stems:
-        texts |= {"sample.cell": cell.text(), "crystfel.sh": crystfel_script(cell, [*stems.values()], tagged)}
+        texts |= {
+            "sample.cell": cell.text(),
+            "crystfel.sh": crystfel_script(cell, [*stems.values()], tagged, polarisation),
+        }
         if sum(len(its) for _, its, _ in masters.values()) == len(lines["hits.lst"]):
-            texts["dials.sh"] = dials_script(cell)
+            texts["dials.sh"] = dials_script(cell, polarisation)
     _make_way(folder, [*texts, *masters])
     folder.mkdir(parents=True, exist_ok=True)
     if sensor:

@@ -161,7 +161,14 @@ async def _write_newest_data_sets(snapshot: Snapshot, folder: Path, sensor: Sens
             if taken:
                 now = await newest(snapshot)
                 epochs, exclusions = ended_epochs(now.map, now.results), [*now.map.exclusions.values()]
-                return write_data_sets(folder, epochs, now.cluster.instrument, sensor, exclusions)
+                return write_data_sets(
+                    folder,
+                    epochs,
+                    now.cluster.instrument,
+                    sensor,
+                    exclusions,
+                    now.cluster.detector.polarisation,
+                )
         await asyncio.sleep(_WAIT_S)
 
 

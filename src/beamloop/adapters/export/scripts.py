@@ -23,7 +23,7 @@ cores=${{CORES:-$(nproc)}}
 _DIALS = """mkdir -p dials
 cd dials
 rm -f integrated_* tag_*.expt tag_*.refl
-dials.import ../masters/*/*.h5
+dials.import ../masters/*/*.h5 polarization_normal=0,1,0 polarization_fraction={polarisation:g}
 dials.find_spots imported.expt nproc="$cores"
 dials.ssx_index imported.expt strong.refl unit_cell={cell} space_group="$symmetry" nproc="$cores"
 dials.ssx_integrate indexed.expt indexed.refl nproc="$cores"
@@ -55,7 +55,7 @@ done
 """
 
 
-def dials_script(cell: Cell) -> str:
+def dials_script(cell: Cell, polarisation: float = 1.0) -> str:
     """The script for DIALS, which finds and indexes the spots itself."""
     # To DIALS, a plain R3 has hexagonal axes.
     axes = ":R" if cell.space_group and cell.lattice_type == "rhombohedral" else ""
@@ -64,10 +64,12 @@ def dials_script(cell: Cell) -> str:
         symmetry=shlex.quote(cell.space_group.replace(" ", "") + axes),
         example="dials.sh P43212",
     )
-    return start + _DIALS.format(cell=",".join(f"{it:g}" for it in cell.parameters))
+    return start + _DIALS.format(
+        cell=",".join(f"{it:g}" for it in cell.parameters), polarisation=polarisation
+    )
 
 
-def crystfel_script(cell: Cell, geometries: Sequence[str], tagged: bool) -> str:
+def crystfel_script(cell: Cell, geometries: Sequence[str], tagged: bool, polarisation: float = 1.0) -> str:
     """The script for CrystFEL, which integrates at our orientations. `geometries` are the stems of their files."""
     own, lattice = _point_groups(cell)
     merged = "merged-TAG.hkl" if tagged else "merged.hkl"
@@ -95,6 +97,7 @@ def crystfel_script(cell: Cell, geometries: Sequence[str], tagged: bool) -> str:
         ),
         f'{"elif" if lattice == "622" else "if"} [ "$symmetry" != {lattice} ]; then resolve "$symmetry" {lattice}; fi',
         'partialator -i all.stream -o merged.hkl -y "$symmetry" --model=unity --iterations=1 -j "$cores"'
+        + f" --polarisation=horiz{100 * polarisation:.0f}"
         + " --custom-split=../split.lst" * tagged,
         *(["rm merged.hkl merged.hkl1 merged.hkl2  # These mix the tags."] if tagged else []),
     ]

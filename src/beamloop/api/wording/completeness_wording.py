@@ -70,6 +70,9 @@ def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
         return "Enough."
     if not report or report.reason == NO_ARCHIVE or not by_orientations.startswith("Enough"):
         return by_orientations
+    if report.figures and report.figures.meets_aim:
+        advice = report.figures.symmetry_advice
+        return f"Not known yet: the merged intensities meet the aim, but their symmetry is in doubt. {advice}"
     if report.figures:
         return "Not enough: the orientations would do, but the merged intensities do not meet the aim yet."
     return "Not known yet: the orientations would do, but no intensities are merged."

@@ -8,10 +8,12 @@ from beamloop.errors import Refused
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
-from beamloop.ledger.data_sets import are_kept, mergeable_by_slice
+from beamloop.ledger.data_sets import are_kept, mergeable, mergeable_by_slice
+from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.guard import guarded
-from beamloop.model.records import Status
+from beamloop.model.quality import ANCHOR_FRAMES
+from beamloop.model.records import Status, Table
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.refine.quality import protocol
 
@@ -41,14 +43,34 @@ class Listing:
         )
 
     async def _counts(self, ask: protocol.AskIndexedCounts, _: memoryview) -> Answer:
-        book = self._book_of(ask.epoch)
+        return Done(), [self._windows(self._book_of(ask.epoch))]
+
+    def anchors(self, sample: tuple[object, str]) -> tuple[protocol.Anchor, ...]:
+        """The earliest frames of this sample that can be merged, in whichever of its data sets."""
+        anchors, lacking = [], ANCHOR_FRAMES
+        for book in self._accounts.tally.books:
+            epoch = book.epoch
+            if book.sparse or epoch.kind != "steady" or sample_of(book) != sample or not mergeable(book):
+                continue
+            version = protocol.EpochVersion(
+                epoch.number, epoch.run, epoch.indexing.version, (0,), book.left_out
+            )
+            windows = self._windows(book)
+            for window in np.flatnonzero(windows["count"]).tolist():
+                count, stamp = windows[window].item()
+                anchors.append(protocol.Anchor(version, window, min(count, lacking), stamp))
+                if (lacking := lacking - count) <= 0:
+                    return tuple(anchors)
+        return tuple(anchors)
+
+    def _windows(self, book: EpochEntries) -> Table:
         counts = mergeable_by_slice(book)
         firsts = np.arange(0, len(counts), book.grid.window_slices)
         windows = np.empty(len(firsts), protocol.WINDOW)
         windows["count"] = np.add.reduceat(counts, firsts)
         windows["stamp"] = [book.window_stamps.get(it, book.first_stamp) for it in range(len(windows))]
         windows["stamp"] += self._origin
-        return Done(), [windows]
+        return windows
 
     async def _frames(self, ask: protocol.AskIndexedFrames, _: memoryview) -> Answer:
         if ask.window not in (book := self._book_of(ask.epoch)).windows:

@@ -20,4 +20,4 @@ class QualityQuery(Message, frozen=True):
 
 class QualityAnswer(Message, frozen=True):
     report: MergeReport
-    mtz: bytes = b""  # Of the same merge as the report's figures.
+    mtz: bytes = b""  # Of the same merge as the report's figures. A large one is the payload.

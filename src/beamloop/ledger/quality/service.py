@@ -19,12 +19,13 @@ from beamloop.ledger.quality.listing import Listing
 from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
 from beamloop.ledger.queries.guard import guarded
 from beamloop.model.quality import MergeReport, MergeState
-from beamloop.net.calls import Done, Router
+from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Host
 from beamloop.refine.quality import protocol
 from beamloop.refine.quality.protocol import MAX_DATA_SETS, EpochVersion, Figures, MergedFigures, Question
 
 MAX_QUESTIONS = 16  # Of one data set. The one that was asked longest ago is forgotten.
+MAX_REMEMBERED = 256  # Data sets whose last figures are kept.
 WANTED_FOR_S = 10.0  # After a question was last asked.
 CENTRE_SILENT_AFTER_S = 3.0
 # A data set then goes to another broker, which must integrate it all again. So this outlasts a short break of the link.
@@ -35,6 +36,7 @@ BROKER_GONE_AFTER_S = 10.0
 class _Asked:
     at_s: float
     answer: MergedFigures | None = None
+    is_met: bool = False  # When it was last asked, there was nothing left to merge.
 
 
 @dataclass
@@ -42,10 +44,22 @@ class _Wanted:
     epoch: int  # Any of the data set.
     broker: str = ""
     questions: dict[Question, _Asked] = field(default_factory=dict)
+    turn_s: float | None = None  # Since when it has been one of those that are merged.
+
+    def open_questions(self, now: float) -> list[_Asked]:
+        return [it for it in self.questions.values() if not it.is_met and now < it.at_s + WANTED_FOR_S]
+
+    def has_had_its_turn(self, now: float) -> bool:
+        return all(
+            it.answer
+            and it.answer.at_s >= (self.turn_s or 0)
+            and (it.answer.is_whole or it.answer.figures.reason)
+            for it in self.open_questions(now)
+        )
 
 
 class QualityService:
-    """One broker merges a data set. It keeps it until it is silent while another one is heard.
+    """One broker merges a data set. It keeps it until it is silent or without workers, and another one is not.
 
     A move costs all integration so far. So after any time in which another ledger may have named a broker, this one
     goes by what the brokers say that they hold.
@@ -58,15 +72,17 @@ class QualityService:
         self._archives, self._brokers = cluster.nodes("archive"), {it.name for it in cluster.nodes("broker")}
         self._wanted: dict[str, _Wanted] = {}  # By key. The one that was asked about longest ago comes first.
         self._heard_at: dict[str, float] = {}  # By broker, since `_centre_back_at`.
+        self._had_workers_at: dict[str, float] = {}  # By broker.
         self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
         self._began_at = host.now()  # Before it, no merge was wanted or this was a standby.
         self._origin = int(host.unix_time() * 1e9)  # So that no other ledger has given the same stamps.
+        self._listing = Listing(accounts, self._book, self._origin)
 
     def register(self, router: Router) -> None:
         router.call(QualityQuery, guarded(self._answer))
         router.call(protocol.AskMergePlans, guarded(self._plans))
         router.call(MergedFigures, self._take)
-        Listing(self._accounts, self._book, self._origin).register(router)
+        self._listing.register(router)
 
     def is_wanted(self) -> bool:
         """Whether brokers should ask for plans."""
@@ -86,7 +102,7 @@ class QualityService:
         books = [each for each in self._accounts.tally.books if not each.sparse]
         return data_set_of(self._book(epoch), books, self._accounts.instrument)
 
-    async def _answer(self, query: QualityQuery, _: memoryview) -> QualityAnswer:
+    async def _answer(self, query: QualityQuery, _: memoryview) -> Answer:
         data_set, aim, now = self._data_set(query.epoch), query.aim, self._host.now()
         books, book = data_set.books, self._book(query.epoch)
         tags = _tags_of(books or [book])
@@ -102,7 +118,7 @@ class QualityService:
         asked = wanted.questions.pop(question, None) or _Asked(now)
         wanted.epoch, asked.at_s = query.epoch, now
         wanted.questions = dict([*wanted.questions.items(), (question, asked)][-MAX_QUESTIONS:])
-        self._wanted = dict([*self._wanted.items(), (key, wanted)][-MAX_DATA_SETS:])
+        self._wanted = dict([*self._wanted.items(), (key, wanted)][-MAX_REMEMBERED:])
 
         epochs, answer = _epochs_of(books), asked.answer
         if answer and not {it for it, _ in answer.epochs} <= {it for it, _ in epochs}:
@@ -111,6 +127,13 @@ class QualityService:
         has_archive = self._host.membership.members.known.read(self._archives)
         reason = figures.reason if has_archive else NO_ARCHIVE
         state = "failed" if reason else self._state(books, answer)
+        asked.is_met = state in ("current", "no_crystals")
+        if wanted.turn_s is None:
+            self._give_turn(wanted, is_needed=not asked.is_met)
+        if wanted.turn_s is None and not asked.is_met:
+            reason = (
+                reason or f"It waits for its turn, since {MAX_DATA_SETS} other data sets are being merged."
+            )
         without_pixels = sum(map(indexed_without_pixels, books))
         report = MergeReport(
             (books or [book])[-1].epoch.number,
@@ -127,7 +150,18 @@ class QualityService:
             without_pixels,
             figures.quality,
         )
-        return QualityAnswer(report, figures.mtz)
+        body, payload = protocol.body_and_payload(figures.mtz)
+        return QualityAnswer(report, body), [payload]
+
+    def _give_turn(self, wanted: _Wanted, *, is_needed: bool) -> None:
+        """If there is room. One that is needed also displaces one that has had its answers, if possible an idle one."""
+        now, merged = self._host.now(), [it for it in self._wanted.values() if it.turn_s is not None]
+        if len(merged) >= MAX_DATA_SETS:
+            if not (done := [it for it in merged if is_needed and it.has_had_its_turn(now)]):
+                return
+            displaced = min(done, key=lambda it: len(it.open_questions(now)))
+            displaced.turn_s, displaced.broker = None, ""
+        wanted.turn_s = now
 
     def _state(self, books: list[EpochEntries], answer: MergedFigures | None) -> MergeState:
         if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
@@ -151,38 +185,44 @@ class QualityService:
             for wanted in self._wanted.values():
                 wanted.broker = ""
         self._heard_at[ask.broker] = now
+        if ask.has_workers:
+            self._had_workers_at[ask.broker] = now
         for key, epoch in ask.held.items():
-            if len(self._wanted) < MAX_DATA_SETS:
-                self._wanted.setdefault(key, _Wanted(epoch))
+            if key not in self._wanted and epoch < len(self._accounts.tally.books):
+                self._give_turn(self._wanted.setdefault(key, _Wanted(epoch)), is_needed=False)
         plans = []
         for key, wanted in list(self._wanted.items()):
-            if self._is_for(ask.broker, wanted, key in ask.held):
+            wanted.questions = {
+                question: asked
+                for question, asked in wanted.questions.items()
+                if not question.mtz or now < asked.at_s + WANTED_FOR_S
+            }
+            if wanted.turn_s is not None and self._is_for(ask, wanted, key in ask.held):
                 data_set = self._data_set(wanted.epoch)
                 if repr(data_set.key) != key:  # Its cell has been corrected.
                     del self._wanted[key]
                 elif data_set.books and self._host.membership.members.known.read(self._archives):
                     wanted.broker = ask.broker
-                    wanted.questions = {
-                        question: asked
-                        for question, asked in wanted.questions.items()
-                        if not question.mtz or now < asked.at_s + WANTED_FOR_S
-                    }
                     asked = [q for q, it in wanted.questions.items() if now < it.at_s + WANTED_FOR_S]
                     cell = self._accounts.tally.reader.cell_of(data_set.books[-1].epoch)
                     stamps = [self._origin + book.last_stamp for book in data_set.books]
-                    plans.append(protocol.Plan(key, cell, _epochs_of(data_set.books), stamps, asked, now))
+                    epochs, anchors = _epochs_of(data_set.books), self._listing.anchors(data_set.sample)
+                    plans.append(protocol.Plan(key, cell, epochs, stamps, asked, now, anchors))
         return protocol.MergePlans(plans, self._host.membership.members.known)
 
-    def _is_for(self, broker: str, wanted: _Wanted, holds_it: bool) -> bool:
+    def _is_for(self, ask: protocol.AskMergePlans, wanted: _Wanted, holds_it: bool) -> bool:
         if not wanted.broker and (holds_it or self._brokers <= self._heard_at.keys()):
             return True
-        silent_since = self._heard_at.get(wanted.broker, self._centre_back_at)
-        return broker == wanted.broker or self._host.now() > silent_since + BROKER_GONE_AFTER_S
+        as_good_at = self._had_workers_at if ask.has_workers else self._heard_at
+        worse_since = max(as_good_at.get(wanted.broker, -math.inf), self._centre_back_at)
+        return ask.broker == wanted.broker or self._host.now() > worse_since + BROKER_GONE_AFTER_S
 
-    async def _take(self, answer: MergedFigures, _: memoryview) -> Done:
+    async def _take(self, answer: MergedFigures, mtz: memoryview) -> Done:
         wanted = self._wanted.get(answer.key)
         if wanted and wanted.broker == answer.broker and (asked := wanted.questions.get(answer.question)):
-            asked.answer = answer
+            asked.answer = replace(
+                answer, figures=replace(answer.figures, mtz=answer.figures.mtz or bytes(mtz))
+            )
         return Done()
 
 

@@ -29,6 +29,9 @@ class MergeChild:
     async def add(self, epoch: EpochVersion, window: int, listed: Table, parts: bytes) -> None:
         await self._call("add", epoch, window, listed, parts)
 
+    async def anchor(self, windows: list[tuple[EpochVersion, int]]) -> None:
+        await self._call("anchor", windows)
+
     async def catch_up(self) -> bool:
         return bool(await self._call("catch_up"))
 

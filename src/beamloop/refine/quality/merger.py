@@ -26,7 +26,14 @@ from beamloop.net.wire import Message
 from beamloop.refine.quality import protocol
 from beamloop.refine.quality.archive_reader import ArchiveIndex, in_jobs
 from beamloop.refine.quality.merge_child import MergeChild
-from beamloop.refine.quality.protocol import ASK_EVERY_S, CALL_TIMEOUT_S, EpochLayout, EpochVersion, Plan
+from beamloop.refine.quality.protocol import (
+    ASK_EVERY_S,
+    CALL_TIMEOUT_S,
+    EpochLayout,
+    EpochVersion,
+    Figures,
+    Plan,
+)
 from beamloop.refine.quality.worker_pool import WorkerPool
 
 log = logging.getLogger(__name__)
@@ -39,6 +46,7 @@ TROUBLE_SHOWN_AFTER_S = 15.0  # In which workers have reported nothing else.
 RESTART_AFTER_S = 5.0
 # The child takes no intensities while it works out figures. So a backlog then gets this many times as long.
 BACKLOG_TURNS, LONGEST_BACKLOG_TURN_S = 4, 10.0
+NO_WORKER = "No worker integrates for any broker. Start one."
 _PASSING = (Unreachable, Refused, Corrupt)
 
 
@@ -48,6 +56,29 @@ class _Order:
 
     plan: Plan
     ledger: Caller
+    broker: str
+    failures: int = 0  # Since it was last merged whole.
+    failure: str = ""  # The last, from the second on.
+
+    async def report(self, plan: Plan, question: protocol.Question, figures: Figures, is_whole: bool) -> None:
+        if is_whole:
+            self.failures, self.failure = 0, ""
+        body, payload = protocol.body_and_payload(figures.mtz)
+        figures = replace(figures, mtz=body, reason=figures.reason or self.failure)
+        answer = protocol.MergedFigures(
+            self.broker, plan.key, plan.epochs, plan.at_s, is_whole, question, figures
+        )
+        expect(await self.ledger.exchange(answer, payload, timeout_s=CALL_TIMEOUT_S), Done)
+
+    async def report_failure(self, error: BaseException) -> None:
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        self.failures += 1
+        if self.failures > 1:
+            self.failure = f"The merge keeps failing on {self.broker}, and is tried again. {error}"
+            with suppress(*_PASSING):
+                for question in (plan := self.plan).questions:
+                    await self.report(plan, question, Figures(), is_whole=False)
 
 
 class Merger:
@@ -69,13 +100,15 @@ class Merger:
 
     async def _take_plans(self, ledger: Caller, tasks: asyncio.TaskGroup) -> None:
         held = {key: order.plan.epochs[0][0].number for key, (order, _) in self._held.items()}
-        ask = protocol.AskMergePlans(self._host.name, held)
-        plans = (await ledger.call(ask, protocol.MergePlans, timeout_s=CALL_TIMEOUT_S)).plans
+        ask = protocol.AskMergePlans(self._host.name, held, has_workers=self.workers.workers > 0)
+        answer = await ledger.call(ask, protocol.MergePlans, timeout_s=CALL_TIMEOUT_S)
+        self._host.membership.members.learn(answer.members)
+        plans = answer.plans
         for key in sorted(self._held.keys() - {plan.key for plan in plans}):
             self._held.pop(key)[1].cancel()
         for plan in plans:
             if plan.key not in self._held:
-                order = _Order(plan, ledger)
+                order = _Order(plan, ledger, self._host.name)
                 self._held[plan.key] = order, tasks.create_task(self._keep_merged(order))
             order = self._held[plan.key][0]
             order.plan, order.ledger = plan, ledger
@@ -91,8 +124,10 @@ class Merger:
                     await _DataSet(self._host, order, merge, archive, self.workers).run()
             except* BackgroundFailed as errors:
                 log.warning("a merge failed, and begins again: %s", errors.exceptions[0])
-            except* Exception:
+                await order.report_failure(errors)
+            except* Exception as errors:
                 log.exception("a merge failed, and begins again")
+                await order.report_failure(errors)
             await asyncio.sleep(RESTART_AFTER_S)
 
 
@@ -128,11 +163,14 @@ class _DataSet:
         self._busy: set[tuple[EpochVersion, int]] = set()
         self._has_room = asyncio.Event()
         self._trouble: tuple[float, str] | None = None  # Since when every job has met some, and the first.
+        self._anchors: tuple[protocol.Anchor, ...] | None = ()  # Those that the child has. None: only a part.
+        self._had_workers_s = host.now()
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(keep_trying(self._answer, ASK_EVERY_S))
             tasks.create_task(keep_trying(self._merge_all, ASK_EVERY_S))
+            tasks.create_task(keep_trying(self._fetch_anchors, ASK_EVERY_S / 2))
             tasks.create_task(keep_trying(self._count, ASK_EVERY_S / 2))
             tasks.create_task(keep_trying(self._archive.probe, 2 * ASK_EVERY_S))
             while True:
@@ -176,6 +214,22 @@ class _DataSet:
                 own.stamp = stamp
                 self._has_room.set()
 
+    async def _fetch_anchors(self) -> None:
+        if (anchors := self._order.plan.anchors) == self._anchors:
+            return
+        self._anchors = None
+        for it in anchors:
+            ask = protocol.AskEpochLayout(it.epoch)
+            layout = await self._order.ledger.call(ask, EpochLayout, timeout_s=CALL_TIMEOUT_S)
+            listed = np.frombuffer(
+                await self._ask(protocol.AskIndexedFrames(it.epoch, it.window)), protocol.LISTED
+            )
+            lacking = await self._merge.lacking(it.epoch, ~it.window, listed[: it.frames])
+            if len(lacking) and not await self._integrate(it.epoch, layout, ~it.window, lacking):
+                return
+        await self._merge.anchor([(it.epoch, ~it.window) for it in anchors])
+        self._anchors = anchors
+
     async def _catch_up(self, epoch: EpochVersion, own: _Epoch, window: int) -> None:
         (count, stamp), is_done = own.listed[window].item(), False
         with suppress(*_PASSING):
@@ -213,7 +267,9 @@ class _DataSet:
         return sum(job.result() for job in jobs) == len(listed)
 
     async def _answer(self) -> None:
-        plan, ledger, began = self._order.plan, self._order.ledger, self._host.now()
+        plan, began = self._order.plan, self._host.now()
+        if self._workers.workers:
+            self._had_workers_s = began
         epochs = [epoch for epoch, _ in plan.epochs]
         for question in plan.questions:
             # Together with the child, which drops the same epochs.
@@ -221,16 +277,17 @@ class _DataSet:
             is_whole = all(
                 (own := self._epochs.get(epoch)) and own.is_whole(total) for epoch, total in plan.epochs
             )
+            is_anchored = self._anchors == plan.anchors
             figures = await self._merge.figures(epochs, plan.cell, question)
+            if figures.quality and figures.quality.ambiguity != "none" and not is_anchored:
+                figures, is_whole = replace(figures, mtz=b""), False
             if is_whole:
                 self._trouble = None
+            elif began > self._had_workers_s + TROUBLE_SHOWN_AFTER_S and not figures.reason:
+                figures = replace(figures, reason=NO_WORKER)
             elif self._trouble and began > self._trouble[0] + TROUBLE_SHOWN_AFTER_S and not figures.reason:
                 figures = replace(figures, reason=f"Workers cannot integrate the rest. {self._trouble[1]}")
-            is_whole &= figures.is_settled
-            answer = protocol.MergedFigures(
-                self._host.name, plan.key, plan.epochs, plan.at_s, is_whole, question, figures
-            )
-            await ledger.call(answer, Done, timeout_s=CALL_TIMEOUT_S)
+            await self._order.report(plan, question, figures, is_whole and figures.is_settled)
         until = (now := self._host.now()) + min(BACKLOG_TURNS * (now - began), LONGEST_BACKLOG_TURN_S)
         while self._host.now() < until and len(self._backlog()) >= MAX_WINDOWS:
             await asyncio.sleep(ASK_EVERY_S / 2)

@@ -15,8 +15,8 @@ from beamloop.net.wire import Message
 
 ASK_EVERY_S = 0.5
 CALL_TIMEOUT_S = 5.0
-MAX_DATA_SETS = 8  # That are merged at once. The one that was asked about longest ago is given up.
-MAX_MTZ_BYTES = 15 << 20  # It travels in the body of a message.
+MAX_DATA_SETS = 8  # That are merged at once. Further ones take turns with them.
+MTZ_BYTES_IN_BODY = 15 << 20  # A larger file travels as the payload of its message.
 IDLE_JOB_EVERY_S = 5.0  # An idle worker is sent an empty job so often, which shows that both ends are alive.
 JOB_TIMEOUT_S = 60.0  # Then the worker's session ends. The first job on a machine compiles the integrator.
 
@@ -45,6 +45,15 @@ class Question(msgspec.Struct, frozen=True):
     mtz: bool
 
 
+class Anchor(msgspec.Struct, frozen=True):
+    """The first indexed frames of a window. A sample's earliest ones decide the indexing of all its data sets."""
+
+    epoch: EpochVersion
+    window: _Number
+    frames: _Number
+    stamp: int
+
+
 class Plan(msgspec.Struct, frozen=True):
     """A data set as the ledger sees it now, and what people want to know about it."""
 
@@ -54,6 +63,7 @@ class Plan(msgspec.Struct, frozen=True):
     stamps: list[int]  # For each epoch. It changes whenever one of its entries may have.
     questions: list[Question]
     at_s: float  # By the ledger's clock.
+    anchors: tuple[Anchor, ...] = ()
 
 
 class Figures(msgspec.Struct, frozen=True):
@@ -65,6 +75,11 @@ class Figures(msgspec.Struct, frozen=True):
     is_settled: bool = True  # All frames held are merged, against the reference that follows from them.
 
 
+def body_and_payload(mtz: bytes) -> tuple[bytes, bytes]:
+    """One of the two is the file, and the other is empty."""
+    return (mtz, b"") if len(mtz) <= MTZ_BYTES_IN_BODY else (b"", mtz)
+
+
 class AskMergePlans(Message, frozen=True):
     """The answer is `MergePlans`. Only the active ledger gives it."""
 
@@ -73,6 +88,7 @@ class AskMergePlans(Message, frozen=True):
     broker: str
     # The key and an epoch of each data set that it merges. So a ledger that restarts leaves them where they are.
     held: Annotated[dict[str, _Number], msgspec.Meta(max_length=MAX_DATA_SETS)]
+    has_workers: bool = True
 
 
 class MergePlans(Message, frozen=True):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from beamloop.errors import Corrupt, InputError, Refused
 from beamloop.model.records import Table
-from beamloop.refine.quality.protocol import IDENTITY, MAX_MTZ_BYTES, EpochVersion, Figures, Question
+from beamloop.refine.quality.protocol import IDENTITY, EpochVersion, Figures, Question
 from beamloop.science.cell import parse_cell
 from beamloop.science.integration import Intensities
 from beamloop.science.merging import Merge, choose_seed, mtz_bytes, quality, reference_from
@@ -50,7 +50,7 @@ class RunningMerge:
 
     Each frame's intensities go into a file without a name, since a new reference needs them all again.
     That takes many steps, and the merge with the old reference answers meanwhile.
-    No merge holds a frame that has been dropped.
+    No merge holds a frame that has been dropped. Windows with negative numbers are not merged: see `anchor`.
     """
 
     folder: Path
@@ -62,6 +62,7 @@ class RunningMerge:
         default_factory=dict
     )  # By space group: the one that answers, the newest.
     _seed: Table | None = None  # _HELD. None if frames have come or gone since it was chosen.
+    _anchors: Table = field(default_factory=lambda: np.empty(0, _HELD))
 
     def __post_init__(self) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -84,7 +85,8 @@ class RunningMerge:
         same = np.all([held[name][ours] == listed[name][theirs] for name in IDENTITY.names or ()], axis=0)
         if len(stay := ours[same]) < len(held):
             self._windows[epoch, window] = held[stay]
-            self._begin_again()
+            if window >= 0:
+                self._begin_again()
         return np.delete(listed, theirs[same])
 
     def add(self, epoch: EpochVersion, window: int, listed: Table, answer: bytes) -> None:
@@ -106,7 +108,19 @@ class RunningMerge:
             self._file.write(part)
         self._file.flush()
         self._windows[epoch, window] = _joined([self._windows.get((epoch, window), held[:0]), held])
-        self._append(held)
+        if window >= 0:
+            self._append(held)
+
+    def anchor(self, windows: list[tuple[EpochVersion, int]]) -> None:
+        """From now on, the frames of these negative windows decide the indexing."""
+        anchors = _joined(
+            [np.sort(self._windows[it], order="frame") for it in windows if it in self._windows]
+        )
+        if anchors.tobytes() != self._anchors.tobytes():
+            self._anchors, self._merges = anchors, {}
+
+    def _merged_windows(self) -> dict[tuple[EpochVersion, int], Table]:
+        return {key: held for key, held in self._windows.items() if key[1] >= 0}
 
     def _append(self, held: Table) -> None:
         held = held[held["size"] > 0]
@@ -117,7 +131,7 @@ class RunningMerge:
 
     def _begin_again(self) -> None:
         self._merges, self._parts, self._frames, self._seed = {}, [], 0, None
-        for held in self._windows.values():
+        for held in self._merged_windows().values():
             self._append(held)
 
     def catch_up(self) -> bool:
@@ -131,9 +145,9 @@ class RunningMerge:
     def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
         """The merging statistics of the frames of these epochs. All others are dropped."""
         wanted = set(epochs)
-        if sum(len(self._windows.pop(key)) for key in [*self._windows] if key[0] not in wanted):
+        if sum(len(self._windows.pop(key)) for key in self._merged_windows() if key[0] not in wanted):
             self._begin_again()
-        broken = sum(map(len, self._windows.values())) - self._frames
+        broken = sum(map(len, self._merged_windows().values())) - self._frames
         figures = Figures(self._frames, broken, reason=self._lack_of_room())
         if not self._frames:
             return figures
@@ -148,8 +162,7 @@ class RunningMerge:
                 quality=quality(merge, question.aim, question.tag),
                 is_settled=not newer and kept.frames == self._frames,
             )
-            if len(mtz := mtz_bytes(merge, question.tag) if question.mtz else b"") > MAX_MTZ_BYTES:
-                raise InputError(f"The MTZ file has {len(mtz) >> 20} MiB, which is too large to be fetched.")
+            mtz = mtz_bytes(merge, question.tag) if question.mtz else b""
         except InputError as error:
             return replace(figures, reason=str(error))
         return replace(figures, mtz=mtz)
@@ -166,7 +179,12 @@ class RunningMerge:
             self._seed = held[choose_seed(held["run"], held["frame"], held["reach"])]
         seed, merges = self._seed, [it for it in self._merges.pop(space_group, []) if it.cell == cell]
         if not merges or merges[-1].seed != seed.tobytes():
-            reference = reference_from(self._read(seed), parse_cell(cell), space_group, self.polarisation)
+            anchors = (
+                self._read(self._anchors[self._anchors["size"] > 0]) if self._anchors["size"].any() else None
+            )
+            reference = reference_from(
+                self._read(seed), parse_cell(cell), space_group, self.polarisation, anchors
+            )
             merges[1:] = [_Kept(seed.tobytes(), cell, [Merge(reference) for _ in range(THREADS)])]
         for kept in merges:
             self._step(kept)

@@ -27,6 +27,7 @@ class WorkerPool:
 
     def __init__(self) -> None:
         self.room = asyncio.Semaphore(MAX_JOBS)
+        self.workers = 0
         self._jobs = asyncio.Queue[tuple[IntegrateHits, asyncio.Future[_Answer]]]()
 
     async def integrate(self, job: IntegrateHits) -> _Answer:
@@ -35,6 +36,13 @@ class WorkerPool:
         return await answer
 
     async def serve(self, _: OfferIntegration, worker: Connection) -> None:
+        self.workers += 1
+        try:
+            await self._give_jobs(worker)
+        finally:
+            self.workers -= 1
+
+    async def _give_jobs(self, worker: Connection) -> None:
         layout = None
         while True:
             job, answer, hedge = IntegrateHits(), asyncio.Future[_Answer](), None

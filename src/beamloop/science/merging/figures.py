@@ -97,6 +97,7 @@ def quality(merge: Merge, aim: Aim | None = None, tag: int | None = None) -> Qua
         (crystals // 2, _resolution(_Halves(reference, *sums[:2]).curve(), 1)[0]),
     )
     resolution_a, at_edge = _resolution(curve, 1)
+    meets_aim = aimed_a >= reference.limit_a and _meets(halves, aim, aimed_a)
     return Quality(
         crystals,
         int(tally[1]),
@@ -110,8 +111,9 @@ def quality(merge: Merge, aim: Aim | None = None, tag: int | None = None) -> Qua
         at_edge,
         [with_half, *((crystals * amount, _resolution(curve, amount)[0]) for amount in _AMOUNTS)],
         aimed_a,
-        reference.symmetry_holds and aimed_a >= reference.limit_a and _meets(halves, aim, aimed_a),
+        reference.symmetry_holds and meets_aim,
         [difference(merge, *pair) for pair in combinations(sorted(merge.sums), 2)],
+        meets_aim,
     )
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.errors import InputError
-from beamloop.model.quality import Ambiguity
+from beamloop.model.quality import ANCHOR_FRAMES, Ambiguity
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell, cell_parameters, parse_cell
 from beamloop.science.compile.jit import kernel
@@ -23,7 +23,6 @@ from beamloop.science.merging.unique import DEN, Integers, Uniques, finest_limit
 SEED_FRAMES = 2000
 SEED_GROWTH = 8
 MOST_OBSERVATIONS = 2_000_000  # Of a seed. They bound the time and the memory that a reference takes.
-_ANCHORS = 32  # The strongest of so many earliest crystals decides the indexing.
 _FURTHER = 1.05  # A frame that reaches so many times as far as nearly all of a seed is beyond it.
 _LEAST_FURTHER = 30  # Fewer such frames add nothing to the seed.
 _NODES = 40  # Of the curve.
@@ -68,7 +67,7 @@ def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike, reaches: npt.ArrayLi
     while span:
         earliest, rest = rest[:span], rest[span:]
         ranks = hashes(runs[earliest], frames[earliest])
-        ranks[:_ANCHORS] = 0
+        ranks[:ANCHOR_FRAMES] = 0
         places = earliest[np.argsort(ranks, kind="stable")[:SEED_FRAMES]]
         chosen = np.append(chosen, places)
         rest = rest[reaches[rest] > _FURTHER * np.quantile(reaches[places], 0.99)]
@@ -77,13 +76,19 @@ def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike, reaches: npt.ArrayLi
 
 
 def reference_from(
-    seed: Intensities, cell: Cell, space_group: str = "", polarisation: float = 1.0
+    seed: Intensities,
+    cell: Cell,
+    space_group: str = "",
+    polarisation: float = 1.0,
+    anchors: Intensities | None = None,
 ) -> Reference:
     """The reference of these crystals, in whatever order and however often each is given.
 
     `space_group` replaces the cell's. `polarisation` is the share of the beam whose electric field lies along x: 1 at
-    most beamlines, and 0.5 if it is unpolarised. Raises `InputError` if the space group does not fit the cell, or if
-    no crystal has a reflection.
+    most beamlines, and 0.5 if it is unpolarised. The strongest of `anchors` decides between equally good indexings.
+    By default they are the seed's earliest crystals.
+
+    Raises `InputError` if the space group does not fit the cell, or if no crystal has a reflection.
     """
     space_group, cell_text = space_group or cell.space_group, replace(cell, space_group="").text()
     cell = parse_cell(cell_text)  # To the digit as the reference's users will see it.
@@ -93,7 +98,7 @@ def reference_from(
     identities = seed.crystals[["run", "frame", "lattice"]]
     places = np.unique(identities, return_index=True)[1]
     runs, frames, sizes = (seed.crystals[name][places] for name in ("run", "frame", "n_reflections"))
-    earliest = seed.take(places[:_ANCHORS])
+    earliest = seed.take(places[:ANCHOR_FRAMES]) if anchors is None else anchors
     # Not the hash that chose them, which is lower in a part of the seed that was chosen among more.
     order = np.argsort(hashes(runs + 1, frames), kind="stable")
     seed = seed.take(
