@@ -6,14 +6,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.detector import Thresholds
 from beamloop.control.steering import Steering
-from beamloop.edge.reduce_block import doubting, following
-from beamloop.edge.settings.doubts import Doubts, Settings
+from beamloop.edge.reduce_block import following
+from beamloop.edge.settings.doubts import LONGEST_DOUBT_S, MOST_UNSEARCHED, Doubts, Searches, Settings
 from beamloop.model.commands import Command
 from beamloop.model.records import Kind
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import parse_geometry
 from beamloop.science.reducer import Reducer
+from beamloop.science.reduction import lower_energy
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import RATE_HZ
@@ -57,19 +59,48 @@ def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blank
 
 
 @pytest.mark.parametrize("at_hand", [True, False])
-def test_a_weak_hit_keeps_its_pixels_if_it_may_be_from_a_lower_energy(at_hand):
+def test_a_weak_hit_keeps_its_pixels_if_it_may_be_from_a_lower_energy(at_hand, monkeypatch):
+    monkeypatch.setattr(lower_energy, "_LEAST_SHOWN", np.inf)  # Its background does not show that energy.
     flat = np.ones((1, 128, 128))
     reducer = Reducer(parse_geometry(GEOMETRY), Calibration(0 * flat, flat, 9000))
     frames, high = np.concatenate([spotted(10), spotted(0)]), following(reducer, (((0, 0), 15000.0),))
     assert not high.reduce(1, frames, numbered(2, 1)).rows["pixel_bytes"].any()
     possible = {Settings(reducer.digest, 5000.0), Settings(reducer.digest, 15000.0)}
-    careful = doubting(high, possible, {reducer.digest: reducer} if at_hand else {})
+    (searches := Searches()).remember(reducer)
+    careful = searches.doubting(high, possible, [reducer] * at_hand, MOST_UNSEARCHED)
     kept = careful.reduce(1, frames, numbered(2, 1)).rows["pixel_bytes"] > 0
     assert kept.tolist() == [True, not at_hand]
+    later = searches.doubting(high, possible, [reducer] * at_hand, 2)
+    assert not later.reduce(1, frames, numbered(2, 1)).rows["pixel_bytes"][1]
+
+
+def test_many_thresholds_and_energies_in_doubt_keep_their_hits_and_no_blank():
+    flat, searches = np.ones((1, 128, 128)), Searches()
+    reducers = [
+        Reducer(parse_geometry(GEOMETRY), Calibration(0 * flat, flat, 9000), None, Thresholds(min_peaks))
+        for min_peaks in range(16, 26)
+    ]
+    for reducer in reducers:
+        searches.remember(reducer)
+    possible = {Settings(it.digest, knob_ev) for it in reducers for knob_ev in (0.0, 5000.0, 15000.0)}
+    careful = searches.doubting(reducers[-1], possible, reducers[-1:], 2)
+    rows = careful.reduce(1, np.concatenate([spotted(7), spotted(0)]), numbered(2, 1)).rows
+    assert (rows["pixel_bytes"] > 0).tolist() == [True, False]
+
+
+def test_a_stream_that_is_never_punctual_does_not_doubt_old_settings_for_ever():
+    now, old, new = [0.0], Settings(1, 0.0), Settings(2, 0.0)
+    (doubts := Doubts(lambda: now[0])).follow(old)
+    now[0] += 2 * LONGEST_DOUBT_S
+    doubts.follow(new)
+    for wait_s, possible in (LONGEST_DOUBT_S - 1, {old, new}), (2, {new}):
+        now[0] += wait_s
+        doubts.on_arrival(punctual=False)
+        assert doubts.on_arrival(punctual=False) == possible
 
 
 def test_doubt_covers_changes_after_a_late_frames_arrival_and_ends_with_a_punctual_frame():
-    doubts, old, new = Doubts(), Settings(1, 0.0), Settings(2, 0.0)
+    doubts, old, new = Doubts(lambda: 0.0), Settings(1, 0.0), Settings(2, 0.0)
     doubts.follow(old)
     assert doubts.on_arrival(punctual=True) is None
     doubts.mark((1, 10), (1, 19), doubts.on_arrival(punctual=False))

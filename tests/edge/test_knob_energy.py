@@ -304,7 +304,21 @@ def test_a_turn_by_hand_during_a_load_does_not_keep_the_loaded_settings_from_the
     it.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="N609: frames are reduced before any readback shows the jump.")
+@pytest.mark.parametrize("threads", [0, 1], ids=["raw lane", "reducing lane"])
+def test_weak_hits_keep_their_pixels_after_a_jump_of_the_energy_by_hand(it, threads):
+    async def story():
+        await it.connect(threads)
+        number = (await it.change(set={"photon_ev": 15000.0})).number
+        stream, it.instrument.move_s = Stream(it), 1e-6
+        it.instrument.turn("photon_ev", 5000.0)
+        await it.settled(number)
+        rows, _ = await stream.rows()
+        assert set(rows["frame"]) == set(stream.true_ev) and rows["pixel_bytes"].all()
+
+    it.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="N609: such hits are blanks with pixels, rounded at the old energy.")
 def test_a_jump_of_the_energy_by_hand_loses_no_weak_hit(it):
     async def story():
         await it.connect()

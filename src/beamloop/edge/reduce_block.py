@@ -1,7 +1,7 @@
 """A block of frames is reduced where it lies in the sender's memory. These functions run on a lane's threads."""
 
 import threading
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from typing import Any, Protocol
 
@@ -10,7 +10,6 @@ import numpy.typing as npt
 
 from beamloop.edge.packing import Pixels
 from beamloop.edge.protocol import CompressedFrame
-from beamloop.edge.settings.doubts import Settings
 from beamloop.errors import InputError
 from beamloop.model.records import Records, Table
 from beamloop.net.wire import as_bytes, checksum_of
@@ -20,7 +19,6 @@ from beamloop.science.jungfrau_settings import misfit
 HUNG_AFTER_S = 10.0  # A block takes the reducer under half a second.
 
 _LARGE_FRAME_BYTES = 1 << 20  # Smaller frames are stacked, which costs less than finding each.
-_MOST_SEARCHES = 6  # Of one frame, under different settings. With more in doubt, it just keeps its pixels.
 _SAMPLES = 31
 _LEAST_CHANGES = 20  # From one sampled value to the next. Two frames with so many do not agree by chance.
 
@@ -36,18 +34,6 @@ def following(reducer: Any, energies: KnobEnergies) -> Reduces:
     """The reducer, made to follow the knob `photon_ev` if that has any energies."""
     followed: Reduces = reducer.following(energies) if energies else reducer
     return followed
-
-
-def doubting(reducer: Any, possible: Collection[Settings], at_hand: Mapping[int, Any]) -> Reduces:
-    """The reducer, made to keep the pixels of hits under any `possible` settings. `at_hand` has reducers by digest."""
-    if possible and hasattr(reducer, "doubting"):
-        others = [
-            following(at_hand[digest], (((0, 0), knob_ev),)) if digest in at_hand else None
-            for digest, knob_ev in possible
-        ]
-        reducer = reducer.doubting(others if len(others) <= _MOST_SEARCHES else [None])
-    careful: Reduces = reducer
-    return careful
 
 
 def succeeding(reducer: Any, earlier: Any) -> Reduces:

@@ -5,15 +5,16 @@ looks at each frame alone; `reduce` also learns from earlier frames (see `reduct
 """
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from copy import copy
 from dataclasses import replace
 from itertools import accumulate, pairwise
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
 import xxhash
+from msgspec.structs import asdict
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig, Thresholds
@@ -31,6 +32,7 @@ from beamloop.science.pixels import Compressor
 from beamloop.science.reduction.frame_sample import GOLDEN, is_sampled, sample_limit
 from beamloop.science.reduction.history import Artefacts
 from beamloop.science.reduction.hot_pixels import HotPixels
+from beamloop.science.reduction.lower_energy import lowest_energies
 from beamloop.science.reduction.masks import geometry_mask, read_mask
 from beamloop.science.reduction.peaks.finder import PeakFinder, within_limit
 from beamloop.science.reduction.peaks.measure import Shape
@@ -40,6 +42,14 @@ from beamloop.science.reduction.solvent import SolventRing
 
 _ROW_HEAD = np.dtype({"names": ["info"], "formats": [FRAME_INFO], "itemsize": ROW.itemsize})
 _HOT_PIXELS_NAMED = 24
+
+
+class _Veto(NamedTuple):
+    """Thresholds that need not suit each other, since each may come from another setting."""
+
+    min_peaks: int
+    false_peaks: float
+    lone_pixels: bool
 
 
 class Reducer:
@@ -70,7 +80,8 @@ class Reducer:
             bad,
             self._converter.limits.saturation,
         )
-        self.digest = _digest(geometry, calibration, bad, self._converter.limits.saturation, self.thresholds)
+        self.digest = _digest(geometry, calibration, bad, self.saturation, self.thresholds)
+        self.files_digest = _digest(geometry, calibration, bad, self.saturation, Thresholds())
         wide = wide_pixels(geometry) & ~bad
         searched = Converter(geometry, calibration, bad | wide, saturation) if wide.any() else self._converter
         self._finder = PeakFinder(geometry, searched, self.thresholds.false_peaks)
@@ -80,6 +91,7 @@ class Reducer:
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
         self._knob_energies: KnobEnergies = ()
+        self._veto = _Veto(**asdict(self.thresholds))
         self._others: Sequence[Reducer | None] = ()
 
     def doubting(self, others: "Sequence[Reducer | None]") -> "Reducer":
@@ -92,6 +104,15 @@ class Reducer:
         """A reducer whose calibration counts frames without an energy at these. It shares all else with this one."""
         reducer = copy(self)
         reducer._knob_energies = energies if self.calibration else ()
+        return reducer
+
+    def loosened(self, choices: Collection[Thresholds]) -> "Reducer":
+        """A reducer for `doubting` alone. It takes for a hit whatever any of these thresholds would."""
+        reducer, false_peaks = copy(self), max(it.false_peaks for it in choices)
+        reducer._finder = self._finder.allowing(false_peaks)
+        reducer._veto = _Veto(
+            min(it.min_peaks for it in choices), false_peaks, any(it.lone_pixels for it in choices)
+        )
         return reducer
 
     def succeed(self, earlier: object) -> None:
@@ -107,7 +128,7 @@ class Reducer:
         """Compile the kernels, or load them, so that the first frame does not wait."""
         frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)
         raw, conversion = as_raw(frames), self._finder.conversion(frames.dtype)
-        found, drifts = self._finder.find(raw, frames.dtype, rows)
+        found, drifts, _ = self._finder.find(raw, frames.dtype, rows)
         self._compressor().compress(raw, conversion, rows, drifts, np.zeros(1, np.int64))
         self._judge(0, found[:0], raw, conversion, rows[:0])
         self._hot_pixels.warm_up(found, raw, conversion)
@@ -127,7 +148,7 @@ class Reducer:
         frames = self._checked(frames)
         if not len(frames):
             return []
-        found, _ = self._finder.find(self._converter.raw(frames), frames.dtype, np.zeros(len(frames), ROW))
+        found, *_ = self._finder.find(self._converter.raw(frames), frames.dtype, np.zeros(len(frames), ROW))
         found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
         found = found[within_limit(found)]
         return np.split(
@@ -172,15 +193,21 @@ class Reducer:
             )
         dtype = (images[0] if separate else images).dtype
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
-        found, drifts = self._finder.find(raw, dtype, rows)
+        found, drifts, variances = self._finder.find(raw, dtype, rows)
         details, kept = self._judge(run, found, raw, conversion, rows)
+        if self._knob_energies:  # A turn by hand is heard of only after its first frames.
+            lowest_ev = lowest_energies(rows["photon_ev"], rows["background"], variances)
+            doubted = np.flatnonzero((stored_ev < 0) & (lowest_ev > 0) & (rows["n_peaks"] == 0))
+            kept = np.union1d(kept, self._possible_hits(images, dtype, lowest_ev, doubted))
         for other in (None,) if keep_pixels else self._others:
             if other is None or other.geometry.shape != self.geometry.shape:
                 kept = np.arange(len(rows))
                 break
             other_ev = other._stored_energies(run, info)
-            if other.digest != self.digest or not np.array_equal(other_ev, stored_ev, equal_nan=True):
-                kept = np.union1d(kept, other._possible_hits(images, dtype, abs(other_ev)))
+            alike = (other.files_digest, other._veto) == (self.files_digest, self._veto)
+            if not alike or not np.array_equal(other_ev, stored_ev, equal_nan=True):
+                doubted = np.setdiff1d(np.arange(len(rows)), kept)
+                kept = np.union1d(kept, other._possible_hits(images, dtype, abs(other_ev), doubted))
         blobs = self._compressor().compress_each(raw, self._converter.conversion(dtype), rows, drifts, kept)
         rows["photon_ev"] = stored_ev
         _seal(rows, details)
@@ -198,17 +225,19 @@ class Reducer:
         knob_ev = knob_energies_at(self._knob_energies, run, info["frame"].tolist())
         return np.where(np.isnan(own_ev) & (knob_ev > 0), -knob_ev, own_ev)
 
-    def _possible_hits(self, images: Any, dtype: np.dtype[Any], photon_ev: Array) -> Array:
-        """The places of the frames that have enough peaks, hot ones included. Nothing is learnt from them."""
-        rows = np.zeros(len(photon_ev), ROW)
-        rows["photon_ev"] = photon_ev
+    def _possible_hits(self, images: Any, dtype: np.dtype[Any], photon_ev: Array, places: Array) -> Array:
+        """Those of `places` whose frames have enough peaks, hot ones included. Nothing is learnt from them."""
+        if not len(places):
+            return places
+        rows, raw = np.zeros(len(places), ROW), self._converter.raw(images)
+        rows["photon_ev"] = photon_ev[places]
         try:
-            found, _ = self._finder.find(self._converter.raw(images), dtype, rows)
+            found, *_ = self._finder.find(raw._replace(offsets=raw.offsets[places]), dtype, rows)
         except InputError:  # Its calibration is for another type of pixel, so these were not taken under it.
-            return np.empty(0, np.int64)
-        found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
+            return places[:0]
+        found = found[(found["shape"] != Shape.LONE.value) | self._veto.lone_pixels]
         n_peaks = np.bincount(found["frame"].astype(np.int64), minlength=len(rows))
-        return np.flatnonzero(n_peaks >= self.thresholds.min_peaks)
+        return places[n_peaks >= self._veto.min_peaks]
 
     def _judge(
         self, run: int, found: Table, raw: Raw, conversion: Conversion, rows: Table

@@ -14,9 +14,9 @@ from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.protocol import SetupNews
-from beamloop.edge.reduce_block import HUNG_AFTER_S, doubting, following, succeeding
+from beamloop.edge.reduce_block import HUNG_AFTER_S, following, succeeding
 from beamloop.edge.sending.block import Block
-from beamloop.edge.settings.doubts import Doubts, Settings
+from beamloop.edge.settings.doubts import Doubts, Searches, Settings
 from beamloop.edge.settings.setup_transfer import Described, fetch_setup
 from beamloop.edge.settings.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
@@ -40,7 +40,7 @@ class LaneReducer:
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self.generation = 0  # Of the settings that it follows. It never falls.
         self._succession = Succession()
-        self.doubts = Doubts()
+        self.doubts, self._searches = Doubts(host.now), Searches()
         self._energies: KnobEnergies = ()
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
@@ -74,7 +74,8 @@ class LaneReducer:
     def _suited(self, reducer: Any, blocks: list[Block]) -> Any:
         run, frames = blocks[0].run, [frame for it in blocks for frame in it.info["frame"].tolist()]
         possible = self.doubts.between((run, min(frames)), (run, max(frames)))
-        return doubting(following(reducer, self._energies), possible, self._reducers)
+        reducer = following(reducer, self._energies)
+        return self._searches.doubting(reducer, possible, self._reducers.values(), len(frames))
 
     def _digest_for(self, block: Block) -> int | None:
         frames = block.info["frame"].tolist()
@@ -155,6 +156,7 @@ class LaneReducer:
             self._contents = described.contents
             try:
                 built = await self._host.offload(self._built, described, digest)
+                self._searches.remember(built)
                 self._reducers[digest] = succeeding(built, next(reversed(self._reducers.values()), None))
             except Exception as error:  # The edge nodes can do the work, whatever stops this machine.
                 self._failures[digest] = str(error) or type(error).__name__

@@ -5,14 +5,18 @@ count can be older than the change. It is no older than the last frame that came
 has followed since then may be its own. It keeps its pixels if it is a hit under any of them.
 """
 
-from collections import deque
-from typing import NamedTuple
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Collection, Iterable
+from typing import Any, NamedTuple
 
+from beamloop.config.detector import Thresholds
 from beamloop.edge.settings.succession import Position
 
 _SPANS_KEPT = (
     256  # Each is one spell of lateness. Its frames are reduced long before so many more have passed.
 )
+LONGEST_DOUBT_S = 3600.0  # No queue holds a frame longer. A stream that cannot be dated is never punctual.
+MOST_UNSEARCHED = 10_000  # Frames that keep their pixels for want of one reducer. A socket queues 1,000.
 
 
 class Settings(NamedTuple):
@@ -29,12 +33,17 @@ class _Span(NamedTuple):
 class Doubts:
     """The lane says what it follows, and whoever feeds it says which frames were late."""
 
-    def __init__(self) -> None:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self._now = now
+        self._ended_at: dict[
+            Settings, float
+        ] = {}  # Of those that were replaced since the last punctual frame.
         self._latest: set[Settings] = set()
         self._since_punctual: set[Settings] = set()
         self._spans = deque[_Span](maxlen=_SPANS_KEPT)
 
     def follow(self, settings: Settings) -> None:
+        self._ended_at |= dict.fromkeys(self._latest - {settings}, self._now())
         self._latest = {settings}
         self._since_punctual.add(settings)
 
@@ -44,8 +53,10 @@ class Doubts:
         The set grows with each change until a frame is punctual again.
         """
         possible = self._since_punctual
-        if punctual:
-            self._since_punctual = set(self._latest)
+        since = self._now() - LONGEST_DOUBT_S
+        recent = {it: at for it, at in self._ended_at.items() if at > since and not punctual}
+        if punctual or len(recent) < len(self._ended_at):
+            self._ended_at, self._since_punctual = recent, self._latest | recent.keys()
         return None if punctual and len(possible) < 2 else possible
 
     def mark(self, first: Position, last: Position, possible: set[Settings]) -> None:
@@ -62,3 +73,37 @@ class Doubts:
         """All that are possible for any late frame from `first` to `last`."""
         spans = (it for it in self._spans if it.first <= last and first <= it.last)
         return {settings for span in spans for settings in span.possible}
+
+
+class Searches:
+    """Covers any number of settings with one search for each geometry, mask and calibration: by the loosest of them."""
+
+    def __init__(self) -> None:
+        self._made_of: dict[int, tuple[int, Thresholds]] = {}  # By digest: that of the files, and the rest.
+        self._unsearched = Counter[int]()
+
+    def remember(self, reducer: Any) -> None:
+        """Note a reducer's thresholds, so that another one with the same files can stand in for it."""
+        if hasattr(reducer, "doubting"):
+            self._made_of[reducer.digest] = reducer.files_digest, reducer.thresholds
+            del self._unsearched[reducer.files_digest]
+
+    def doubting(
+        self, reducer: Any, possible: Collection[Settings], at_hand: Iterable[Any], n_frames: int
+    ) -> Any:
+        """The reducer for the next `n_frames`, made to keep the pixels of hits under any `possible` settings."""
+        if not possible or not hasattr(reducer, "doubting"):
+            return reducer
+        by_files, others = {it.files_digest: it for it in at_hand}, list[Any]()
+        groups = defaultdict[int, list[tuple[Thresholds, float]]](list)
+        for digest, knob_ev in possible:
+            files, thresholds = self._made_of.get(digest, (digest, reducer.thresholds))
+            groups[files].append((thresholds, knob_ev))
+        for files, group in groups.items():
+            if other := by_files.get(files):
+                _, lowest_ev = min((ev or other.geometry.photon_ev or 0.0, ev) for _, ev in group)
+                others.append(other.loosened([it for it, _ in group]).following((((0, 0), lowest_ev),)))
+            elif self._unsearched[files] < MOST_UNSEARCHED:
+                self._unsearched[files] += n_frames
+                others.append(None)
+        return reducer.doubting(others)

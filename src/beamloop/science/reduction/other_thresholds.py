@@ -37,7 +37,7 @@ class OtherThresholds:
         hot = np.add.outer(np.concatenate([np.empty(0, np.int64), *self._places]), around)
         for false_peaks in choices:
             finder = self._finder.allowing(false_peaks)
-            found, _ = finder.find(as_raw(frames), frames.dtype, np.zeros(1, ROW))
+            found, *_ = finder.find(as_raw(frames), frames.dtype, np.zeros(1, ROW))
             row, column = (np.rint(found[axis]).astype(np.int64) for axis in ("ss", "fs"))
             places.append(row * columns + column)
             shapes = found["shape"][~np.isin(places[-1], hot)]

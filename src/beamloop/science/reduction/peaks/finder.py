@@ -18,6 +18,7 @@ from beamloop.science.reduction.peaks.background import (
     least_photons,
     mean_photons,
     new_background,
+    pooled,
     sample_conversion,
     solvent_height,
 )
@@ -109,15 +110,17 @@ class PeakFinder:
             self._conversions[dtype] = conversion, sample_conversion(conversion, self._plan)
         return self._conversions[dtype][0]
 
-    def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> tuple[Table, Array]:
+    def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> tuple[Table, Array, Array]:
         """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent.
 
-        With it come the pedestal drifts of each frame's panels, on top of its row's `offset`.
+        With it come the pedestal drifts of each frame's panels, on top of its row's `offset`, and the variance of
+        each frame's background.
         """
         if (work := getattr(self._thread, "work", None)) is None:
             work = self._thread.work = _new_workspace(self._geometry, self._plan)
         conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
         parts, done, drifts = [], 0, np.zeros((len(rows), len(self._geometry.panels)), np.float32)
+        variances = np.zeros(len(rows), np.float32)
         while done < len(rows):
             done, n_found = _find(
                 frames,
@@ -130,9 +133,10 @@ class PeakFinder:
                 work,
                 rows,
                 drifts,
+                variances,
             )
             parts.append(work.found[:n_found].copy())
-        return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts
+        return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts, variances
 
 
 def within_limit(found: Table, *doubts: Array) -> Array | slice:
@@ -156,6 +160,7 @@ def _find(
     work: _Workspace,
     rows: Array,
     drifts: Array,
+    variances: Array,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
     background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, panels = work
@@ -174,6 +179,7 @@ def _find(
             ):
                 signal["flags"] = RowFlag.MODULE_DRIFT.value
         signal["background"] = mean_photons(plan, background) - signal["offset"]
+        variances[number] = pooled(background.running, 0, len(background.mean))[2]
         signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
         noise = uneven_noise(plan.bin_share, neighbours, background)
