@@ -19,7 +19,7 @@ SEEDS += [MACHINES_FROM, MACHINES_FROM + 12]  # Machines of several nodes die wh
 SEEDS += [CHANGES_FROM, CHANGES_FROM + 1]  # Nodes are added and retired.
 SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # The edge may lack network or disk. In one, rows go ahead at once.
 SEEDS += [ROWS_FROM + 11]  # A node dies and is retired while its partner is still writing.
-SEEDS += [7100193]  # An archive node comes back empty after the edge has trimmed pixels.
+SEEDS += [7100193]  # Every archive node comes back empty after the edge has repaired archived batches.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -82,7 +82,7 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
         began, (segment, entries) = log.host.now(), await choose(log, wanted, pixels=pixels, **limits)
         if pixels:
             await asyncio.sleep(0.003 * len(entries := entries[:20]))
-            reads.append((pixels, began, log.host.now()))
+            reads.append((True, began, log.host.now()))
         return segment, entries
 
     async def read_while_busy(log, wanted, *, pixels, max_bytes):
@@ -90,7 +90,7 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
         batches = (await read(log, wanted, pixels=pixels, max_bytes=max_bytes))[:20]
         await asyncio.sleep(0.003 * len(batches))
         if log.host.name not in ("archive0", "archive1"):
-            reads.append((pixels, began, log.host.now()))
+            reads.append((False, began, log.host.now()))
         return batches
 
     async def story():
@@ -112,11 +112,11 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
         await asyncio.sleep(20)
 
     site.world.run(story())
-    assert site.fewest_copies(whole=False) == 2
+    assert site.fewest_copies() == 2
     if link_down:  # The archive's word lapses, so nothing may wait.
         return
-    archived = [(began, ended) for pixels, began, ended in reads if not pixels]
-    assert max(ended for pixels, _, ended in reads if pixels) <= archived[0][0]
+    archived = [(began, ended) for urgent, began, ended in reads if not urgent]
+    assert max(ended for urgent, _, ended in reads if urgent) <= archived[0][0]
     assert sum(ended - began for began, ended in archived) < 0.2 * (archived[-1][1] - archived[0][0])
 
 

@@ -201,6 +201,13 @@ def test_a_segment_of_a_summarised_volume_that_was_cut_short_is_not_vouched_for_
     assert world.run(story()) == [BatchId(5, 1)]
 
 
+def rows_alone_on(site):
+    """Every copy of a salvaged row. None may pass for a record whose pixels are in the archive."""
+    batches = [batch for node in site.edges for batch in site.batches_on(node.name)]
+    assert all(batch.header.whole for batch in batches)
+    return sorted(n for it in batches if it.header.kind == Kind.ROWS for n in it.records().rows["frame"])
+
+
 def test_damage_beyond_parity_with_no_other_copy_costs_only_the_pixels_that_it_touches():
     site = Site(edges=2, hit_bytes=3 * PAGE_BYTES)
 
@@ -218,7 +225,7 @@ def test_damage_beyond_parity_with_no_other_copy_costs_only_the_pixels_that_it_t
         await asyncio.sleep(10)
 
     site.world.run(story())
-    assert site.fewest_copies(whole=False) == 2
+    assert rows_alone_on(site) == [9, 9, 15, 15, 18, 18]
     holders = site.holders()
     assert [frame for frame in site.saved_at if len(holders[frame]) < 2] == [9, 15, 18]
 
@@ -260,7 +267,7 @@ def test_what_is_left_of_a_damaged_last_copy_outlasts_a_restart_while_its_partne
         await asyncio.sleep(10)
 
     site.world.run(story())
-    assert site.fewest_copies(whole=False) == 2
+    assert rows_alone_on(site) == [9, 9, 15, 15, 18, 18]
     holders = site.holders()
     assert [frame for frame in site.saved_at if len(holders[frame]) < 2] == [9, 15, 18]
     assert not [name for name in site.world.disks["edge0"].files if name.endswith(".remains")]

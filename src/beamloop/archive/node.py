@@ -20,7 +20,7 @@ from beamloop.config.members import MemberList, Stage
 from beamloop.control.earlier.service import HandOver, OpenEarlier
 from beamloop.control.members.protocol import TellEarlierArchive, hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
-from beamloop.model.records import BatchId
+from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Caller, Done, expect, keep_trying
 from beamloop.net.centre_reports import keep_reporting
 from beamloop.net.health import Health, answer_health
@@ -45,6 +45,7 @@ from beamloop.storage.protocol import (
     Pulled,
 )
 from beamloop.storage.service import Storage
+from beamloop.storage.streams import of_streams, stream_kind
 from beamloop.storage.upkeep.census import Census
 
 ASK_TIMEOUT_S = 2.0
@@ -230,7 +231,10 @@ class Archive:
         if not takers:
             self._away_since = math.inf
             return
-        gone = known - BatchSet.union(one.batches for one in answers)
+        # A witness batch may hold a piece of a stored file, so it goes back whole.
+        witness = of_streams(known, lambda stream: stream_kind(stream) == Kind.WITNESS)
+        others = known - witness - BatchSet.union(one.batches for one in answers)
+        witness -= BatchSet.union(one.whole for one in answers)
         if silent := {source.node.name for source in self._sources if not source.holdings}:
             # They may have it, or may never come back. A copy too many costs only its rows.
             self._away_since = min(self._away_since, self._host.now())
@@ -241,10 +245,11 @@ class Archive:
                 return
         else:
             self._away_since = math.inf
-        while batches := await self.storage.log.read(gone, pixels=False, max_bytes=RESTORE_BYTES):
-            parts = [part for batch in batches for part in batch.trimmed().parts()]
-            await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=TRANSFER_TIMEOUT_S)
-            gone -= BatchSet.of(batch.header.id for batch in batches)
+        for gone, whole in ((witness, True), (others, False)):
+            while batches := await self.storage.log.read(gone, pixels=whole, max_bytes=RESTORE_BYTES):
+                parts = [part for batch in batches for part in batch.trimmed().parts()]
+                await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=TRANSFER_TIMEOUT_S)
+                gone -= BatchSet.of(batch.header.id for batch in batches)
 
     async def _poll(self, source: _Source) -> NoReturn:
         while True:

@@ -57,6 +57,11 @@ class Header(NamedTuple):
         return self.kind != Kind.FRAMES and not self.pixel_bytes
 
     @property
+    def trimmable_bytes(self) -> int:
+        """A stored file lies where pixels would, but is never trimmed."""
+        return self.pixel_bytes if self.kind == Kind.FRAMES else 0
+
+    @property
     def table_end(self) -> int:
         return HEADER_BYTES + self.row_bytes + self.detail_bytes
 
@@ -127,13 +132,13 @@ class Batch(NamedTuple):
         )
 
     def trimmed(self) -> "Batch":
-        """The copy to keep of one that the archive holds twice.
+        """The copy to keep of one that the archive holds twice. Only frames lose anything.
 
         Frames are then not whole even if they never had pixels. At a low hit rate most have none, and the set of whole
         ones would otherwise gain a range for every hit.
         """
         if self.header.kind != Kind.FRAMES:
-            return self.without_pixels()
+            return self
         return self._with(self.header._replace(whole=False, pixel_bytes=0))
 
     def _with(self, header: Header) -> "Batch":

@@ -1,5 +1,5 @@
-"""Whole files in the two-copy log. They lie where a batch has its pixels, so they are copied, repaired, archived and
-trimmed as frames are, and those who follow the log are not sent them.
+"""Whole files in the two-copy log. They lie where a batch has its pixels, so they are copied, repaired and archived
+as frames are. They are never trimmed, and those who follow the log are not sent them.
 """
 
 from collections.abc import Sequence

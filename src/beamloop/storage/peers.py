@@ -14,6 +14,7 @@ from beamloop.net.devices import disks_of
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Buffer
+from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import WORD_LASTS_S, OtherNode, ask_holdings, places_of
 from beamloop.storage.placement import in_order_of_preference, racks_of
@@ -75,9 +76,21 @@ class Peer:
         return self.reachable and self._host.membership.members.known.stage(self.node.name) == Stage.ACTIVE
 
     @property
+    def excused(self) -> bool:
+        """Whether it may be away without a repair. One that has been declared dead will not be back."""
+        stage = self._host.membership.members.known.stage(self.node.name)
+        return stage < Stage.DEAD and self._host.now() < self.excused_until
+
+    @property
     def stopped(self) -> bool:
         """Whether it has failed to take a copy, and has answered no question since."""
         return self.asked_at <= self.stopped_at
+
+    def fitted(self, batches: Sequence[Batch], archived: BatchSet) -> list[Batch]:
+        """These batches, without the `archived` pixels if this node would only have to trim them."""
+        if self.holdings and self.holdings.spare_bytes < sum(it.header.size_bytes for it in batches):
+            return [it.trimmed() if it.header.id in archived else it for it in batches]
+        return [*batches]
 
     async def take(
         self, caller: Caller, parts: Sequence[Buffer], timeout_s: float = TRANSFER_TIMEOUT_S
@@ -136,13 +149,10 @@ class Peers:
     def partners(self) -> list[str]:
         """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges.
 
-        One that is merely slow gives way only to another that is as far away. Those on this machine are left out
-        while another machine accepts copies, however long it stalls: only a poll that fails shows that it is away.
+        One that is merely slow gives way only to another that is as far away. Those in this rack or machine are
+        left out while another accepts copies, however long it stalls: only a poll that fails shows that it is away.
         """
-        now, peers = self._host.now(), [*self.by_name.values()]
-        elsewhere = [peer for peer in peers if self._separations[peer.node.name][1]]
-        if any(peer.accepting for peer in elsewhere):
-            peers = elsewhere
+        now, peers = self._host.now(), self.keepers()
         doubtful = {machine_of(peer.node) for peer in peers if peer.stopped}  # Each may have died whole.
 
         def merit(peer: Peer) -> tuple[bool, bool, bool, tuple[bool, ...], bool, bool]:
@@ -203,7 +213,7 @@ class Peers:
 
     def expected_back(self) -> BatchSet:
         """What the excused nodes that are away held when they last answered. One that answers speaks for itself."""
-        away = (it for it in self.keepers() if not it.reachable and self._host.now() < it.excused_until)
+        away = (it for it in self.keepers() if not it.reachable and it.excused)
         return BatchSet.union(peer.holdings.batches for peer in away if peer.holdings)
 
     def shun(self, name: str, for_s: float = SHUN_S) -> None:

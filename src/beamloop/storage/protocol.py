@@ -218,6 +218,7 @@ class Holdings(Message, frozen=True):
     deferred: BatchSet = msgspec.field(default_factory=BatchSet)
     under_way: BatchSet = msgspec.field(default_factory=BatchSet)  # It is saving these twice just now.
     alone: BatchSet = msgspec.field(default_factory=BatchSet)  # These wait for repair to copy them.
+    spare_bytes: float = math.inf  # What it can still take before it trims.
 
 
 class AskEarlier(Message, frozen=True):

@@ -71,7 +71,7 @@ class Segment:
 
     name: str
     size_bytes: int = 0
-    pixel_bytes: int = 0
+    pixel_bytes: int = 0  # Of frames: what trimming would free.
     batches: BatchSet = field(default_factory=BatchSet)
     whole: BatchSet = field(default_factory=BatchSet)
     unindexed: bytearray | None = None  # The entries, for as long as the index file does not match them.
@@ -102,7 +102,7 @@ class Segment:
             raise ValueError(f"{self.name} has been sealed")
         self.unindexed += _entry(header, self.size_bytes)
         self.size_bytes += header.size_bytes
-        self.pixel_bytes += header.pixel_bytes
+        self.pixel_bytes += header.trimmable_bytes
         self.batches.add(batch := header.id)
         if header.whole:
             self.whole.add(batch)
@@ -112,7 +112,7 @@ class Segment:
         self.batches = self.whole = ids_of(entries).frozen()
         if not entries["whole"].all():
             self.whole = ids_of(entries[entries["whole"]]).frozen()
-        self.pixel_bytes = int(entries["pixel_bytes"].sum())
+        self.pixel_bytes = int(entries["pixel_bytes"][entries["kind"] == Kind.FRAMES].sum())
 
 
 def segment_name(place: int, unique: int) -> str:

@@ -278,6 +278,7 @@ class Storage:
             deferred=self.writer.deferred,
             under_way=self.writer.under_way,
             alone=self.repair.alone,
+            spare_bytes=-self.log.space.excess_bytes,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

@@ -15,7 +15,6 @@ MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
 # The room that new pixels leave for rows. It is this share of the disk, but at least those bytes or a quarter.
 ROWS_SHARE, LEAST_ROWS_BYTES = 1 / 32, 64 << 20
-MAX_UNTRIMMED_BYTES = 64 << 30  # Of pixels that the archive holds twice.
 TREND_S = 10.0
 MOST_TIME_LEFT_S = 30 * 86400.0
 
@@ -71,7 +70,7 @@ class Space:
     @property
     def excess_bytes(self) -> int:
         """What should be trimmed, if it can be. Up to half of the space, archived pixels stay as spare copies."""
-        return self.used_bytes - min((self.used_bytes + self.room_bytes) // 2, MAX_UNTRIMMED_BYTES)
+        return self.used_bytes - (self.used_bytes + self.room_bytes) // 2
 
     @property
     def pinned_share(self) -> float:

@@ -127,17 +127,16 @@ class Writer:
         self,
         pieces: Sequence[Records],
         *,
-        pixels: bool = True,
         crossing: Callable[[], None] | None = None,
         batch_bytes: float = math.inf,
     ) -> BatchId:
         """Join pieces of one kind and run into new batches, store them together, and return the id of the first.
 
-        The piece whose pixels pass `batch_bytes` ends a batch. Without `pixels`, they are stored as if trimmed.
+        The piece whose pixels pass `batch_bytes` ends a batch.
         """
         groups = cut_by_size(pieces, lambda piece: len(piece.bulk), batch_bytes)
         batches = await self._new_batches(self._names[pieces[0].kind], groups)
-        await self.store([batch if pixels else batch.trimmed() for batch in batches], crossing=crossing)
+        await self.store(batches, crossing=crossing)
         return batches[0].header.id
 
     async def keep(self, pieces: Sequence[Records], *, apart: bool) -> BatchId:

@@ -12,15 +12,12 @@ from beamloop.api.documents import NodeReport
 from beamloop.api.monitor import Monitor
 from beamloop.config.cluster import Cluster, Node
 from beamloop.deploy.allocation import with_brokers
-from beamloop.model.records import BatchId
 from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
-from beamloop.sim.seeded.strangers import held_only_trimmed, whole_batches_on
 from beamloop.sim.virtual import World
 
 SHARE_OF_SEEDS = 0.4
 SHOWN_WITHIN_S = 5.0
-COPIED_WITHIN_S = 20.0
 LARGEST_BYTES = 1500
 
 RunNode = Callable[..., Coroutine[Any, Any, None]]
@@ -68,35 +65,22 @@ class Outages:
             with self._only_small_packets(edge := self._random.choice(edges)):
                 await self._require_alarm("network: Large packets", edge.name)
         elif self._kind == "centre":
-            await self._move_centre(edges, archives)
+            await self._move_centre(archives)
 
-    async def _move_centre(self, edges: list[Node], archives: list[Node]) -> None:
+    async def _move_centre(self, archives: list[Node]) -> None:
         world = self._world
         ended = [*self._cluster.nodes("broker"), *self._cluster.nodes("worker")]
         for node in ended:
             world.power_loss(node.name)
         with self._other_allocation():
             await self._require("the centre is at work on other hosts", _has_moved)
-            # Wiping all at once would destroy every copy of these pixels.
-            only_archived = held_only_trimmed(world, [node.name for node in edges])
             for node in archives:
-                if only_archived:
-                    await self._require_copies(only_archived, archives)
                 world.wipe(node.name)
                 world.start(node.name)
-                if only_archived or node == archives[-1]:
-                    await self._require_alarm("archive:", "came back empty", node.name)
+            if archives:
+                await self._require_alarm("archive:", "came back empty")
         for node in ended:
             world.start(node.name)
-
-    async def _require_copies(self, batches: set[BatchId], archives: list[Node]) -> None:
-        deadline_t = self._world.now() + COPIED_WITHIN_S
-        while self._world.now() < deadline_t:
-            held = [whole_batches_on(self._world, node.name) for node in archives]
-            if all(sum(batch in its for its in held) >= 2 for batch in batches):
-                return
-            await asyncio.sleep(0.5)
-        self.breaches.append("trimmed pixels did not get their second copy in the archive")
 
     @contextmanager
     def _dead_lane(self) -> Iterator[int]:
@@ -133,10 +117,9 @@ class Outages:
         yield
         line["until_t"] = self._world.now()
 
-    def _require_alarm(self, start: str, words: str, node: str | None = None) -> Awaitable[None]:
+    def _require_alarm(self, start: str, words: str) -> Awaitable[None]:
         def is_raised(reports: list[NodeReport]) -> bool:
-            alarms = (alarm for it in reports if node in (None, it.name) for alarm in it.alarms)
-            return any(alarm.startswith(start) and words in alarm for alarm in alarms)
+            return any(alarm.startswith(start) and words in alarm for it in reports for alarm in it.alarms)
 
         return self._require(f"an alarm '{start} ... {words}'", is_raised)
 

@@ -22,7 +22,7 @@ from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.faults import Faults
 from beamloop.sim.seeded.standins import OnePixelReducer, pixels_for
 from beamloop.sim.virtual import World
-from beamloop.storage.batch import Batch, Header
+from beamloop.storage.batch import Batch
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches, segment_name
 from beamloop.storage.streams import new_stream
 
@@ -97,20 +97,6 @@ class Stranger:
 
 
 def batches_on(world: World, name: str) -> set[BatchId]:
-    return {header.id for header in _headers_on(world, name)}
-
-
-def whole_batches_on(world: World, name: str) -> set[BatchId]:
-    return {header.id for header in _headers_on(world, name) if header.whole}
-
-
-def held_only_trimmed(world: World, names: list[str]) -> set[BatchId]:
-    """The batches that some of these nodes hold, and none with its pixels."""
-    headers = [header for name in names for header in _headers_on(world, name)]
-    return {it.id for it in headers} - {it.id for it in headers if it.whole}
-
-
-def _headers_on(world: World, name: str) -> list[Header]:
     files = world.disks[name].snapshot()
     segments = (data for file, data in files.items() if file.endswith(SEGMENT_SUFFIX))
-    return [batch.header for data in segments for _, batch in intact_batches(data)]
+    return {batch.header.id for data in segments for _, batch in intact_batches(data)}

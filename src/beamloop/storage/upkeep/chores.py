@@ -1,8 +1,8 @@
 """A log's chores, off the path that saves: indexes and parity, trimming, and coming back from damage and disk errors.
 
 A segment is removed only after what is kept of it is durable in another, unless the disk has no room for that and the
-archive holds it twice. Pixels are left out only if the archive has just said that it holds them twice. Rows, peaks
-and outcomes are never left out, so results can be rebuilt, and shed hits indexed, without the link.
+archive holds it twice. Pixels are left out only if the archive has just said that it holds them twice. Rows, peaks,
+outcomes and stored files are never left out, so results can be rebuilt, and shed hits indexed, without the link.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from typing import NoReturn, TypeVar
 import numpy as np
 
 from beamloop.errors import Corrupt
+from beamloop.model.records import Kind
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
@@ -205,9 +206,10 @@ class Upkeep:
             packed, entries = [], await log.entries(segment)
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
             for first in range(0, len(entries), BATCHES_A_STEP):
-                batches = await log.read_entries(
-                    segment, entries[first : first + BATCHES_A_STEP], pixels=pixels
-                )
+                step = entries[first : first + BATCHES_A_STEP]
+                of_files = (step["kind"] != Kind.FRAMES) & (step["pixel_bytes"] > 0)
+                batches = await log.read_entries(segment, step[~of_files], pixels=pixels)
+                batches += await log.read_entries(segment, step[of_files], pixels=True)
                 read.update(BatchSet.of(batch.header.id for batch in batches))
                 packed.append(
                     await self._host.offload(_pack, batches, BatchSet() if pixels else self.archived)

@@ -49,7 +49,7 @@ class Drain:
                 await self._round(staying)
 
     async def _round(self, staying: list[Peer]) -> None:
-        """Gives each batch that needs it one more copy. Pixels go along unless the archive has them twice."""
+        """Gives each batch that needs it one more copy. Pixels go along unless they would be trimmed."""
         places, answers = places_among(staying), {it: it.holdings for it in staying if it.answering}
         whole = {peer: holdings.whole for peer, holdings in answers.items() if holdings}
         held = {peer: holdings.batches for peer, holdings in answers.items() if holdings}
@@ -59,21 +59,25 @@ class Drain:
 
         # The archive tells a retired node nothing.
         archived = BatchSet.union(holdings.archived for holdings in answers.values() if holdings)
-        with_pixels = self._log.whole - archived - twice(whole)
+        with_pixels = self._log.whole - (archived & twice(held)) - twice(whole)
         without = self._log.batches - with_pixels - twice(held)
         self._left = len(with_pixels) + len(without)
         async with asyncio.TaskGroup() as copies:
-            for wanted, holdings, pixels in ((with_pixels, whole, True), (without, held, False)):
+            for wanted, holdings, pixels in (
+                (with_pixels - archived, whole, True),
+                (with_pixels & archived, held, True),
+                (without, held, False),
+            ):
                 for taker, share in _shares(wanted, holdings, places):
-                    copies.create_task(self._copy(share, taker, pixels))
+                    copies.create_task(self._copy(share, taker, pixels, archived))
 
-    async def _copy(self, wanted: BatchSet, taker: Peer, pixels: bool) -> None:
+    async def _copy(self, wanted: BatchSet, taker: Peer, pixels: bool, archived: BatchSet) -> None:
         until = self._host.now() + ROUND_S
         with taker.transfer() as caller, suppress(BeamloopError):
             while self._host.now() < until and (
                 batches := await self._log.read(wanted, pixels=pixels, max_bytes=CHUNK_BYTES)
             ):
-                parts = [part for it in batches for part in (it if pixels else it.trimmed()).parts()]
+                parts = [part for it in taker.fitted(batches, archived) for part in it.parts()]
                 await taker.take(caller, parts)
                 wanted -= BatchSet.of(batch.header.id for batch in batches)
                 if taker.holdings and taker.holdings.busy:

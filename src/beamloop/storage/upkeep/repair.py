@@ -143,12 +143,13 @@ class Repair:
                     and (wanted := (self.alone - self.paused) & self._log.batches)
                 ):
                     began = self._host.now()
-                    batches = await self._log.read(wanted, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
+                    whole = wanted & self._log.whole
+                    batches = await self._log.read(
+                        whole or wanted, pixels=bool(whole), max_bytes=ARCHIVED_CHUNK_BYTES
+                    )
                     read_s = self._host.now() - began
                     archived = self._upkeep.archived  # The word may have lapsed meanwhile.
-                    await self._send(
-                        [it.trimmed() for it in batches if it.header.id in archived], peer, caller
-                    )
+                    await self._send(peer.fitted(batches, archived), peer, caller)
                     next_at = began + min(read_s / ARCHIVED_SHARE, read_s + LONGEST_REST_S)
                     await asyncio.sleep(max(next_at - self._host.now(), 0))
 

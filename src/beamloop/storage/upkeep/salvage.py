@@ -13,7 +13,7 @@ from typing import NoReturn
 import numpy as np
 
 from beamloop.errors import BeamloopError, Corrupt
-from beamloop.model.records import BatchId, Records
+from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.wire import checksum_of
 from beamloop.storage.batch import Batch, select_rows
 from beamloop.storage.log import Log
@@ -81,7 +81,7 @@ class Salvage:
 
     async def _save_rows(self, records: Records) -> None:
         if len(records.rows):
-            await self._writer.save([records], pixels=False)
+            await self._writer.save([Records(Kind.ROWS, records.run, records.rows, records.details)])
             log.error(
                 "frames %s of run %d have lost their pixels", records.rows["frame"].tolist(), records.run
             )

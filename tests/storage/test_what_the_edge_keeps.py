@@ -1,0 +1,62 @@
+"""What stays on two edge nodes, and where, in virtual time."""
+
+import asyncio
+from contextlib import closing
+
+import numpy as np
+
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
+from beamloop.storage.client import LogClient
+from tests.archive.test_trimming import QUOTA_BYTES
+from tests.storage.site import Site
+
+
+def test_nothing_is_acknowledged_in_one_rack_while_the_other_answers():
+    site = Site(edges=4, racks="aabb")
+
+    async def story():
+        await site.start(lanes=1)
+        for name in ("edge2", "edge3"):
+            site.world.pause(name)
+        await site.beam(0.7)
+        assert not site.saved_at
+        for name in ("edge2", "edge3"):
+            site.world.resume(name)
+        await site.flush()
+
+    site.world.run(story())
+    assert site.fewest_copies(site.edges[:2]) and site.fewest_copies(site.edges[2:])
+
+
+def test_repair_copies_archived_pixels_while_there_is_room():
+    site = Site(archives=2)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        await asyncio.sleep(3)
+        for node in site.edges:
+            site.world.wipe(node.name)
+            site.world.start(node.name)
+            await asyncio.sleep(5)
+
+    site.world.run(story())
+    assert site.fewest_copies() >= 2
+
+
+def test_trimming_leaves_a_stored_file_on_two_edge_nodes():
+    site = Site(archives=2, disk_gib=QUOTA_BYTES / 2**30, hit_bytes=16_000)
+    label, content = np.frombuffer(b"mask 0 900", ROW_TYPE[Kind.WITNESS]), b"abc" * 300
+    piece = Records(Kind.WITNESS, Author.EDGE, label, np.empty(0, DETAIL_TYPE[Kind.WITNESS]), content)
+
+    async def story():
+        await site.start()
+        with closing(LogClient(site.world.host("agent"), site.edges)) as log:
+            await log.save(piece)
+        await site.beam(5)
+        await asyncio.sleep(2)
+
+    site.world.run(story())
+    assert site.fewest_copies() == 0
+    stored = [it.records() for node in site.edges for it in site.batches_on(node.name)]
+    assert [bytes(it.bulk) for it in stored if it.kind == Kind.WITNESS] == [content] * 2
