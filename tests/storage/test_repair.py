@@ -11,6 +11,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.log import Log
 from beamloop.storage.segment import INDEX_SUFFIX, SEGMENT_SUFFIX
+from beamloop.storage.upkeep.repair import CHUNK_BYTES
 from tests.storage.site import Site
 
 SMALL_GIB = 8 / 1024
@@ -80,7 +81,7 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
 
     async def choose_while_busy(log, wanted, *, pixels, **limits):
         began, (segment, entries) = log.host.now(), await choose(log, wanted, pixels=pixels, **limits)
-        if pixels:
+        if limits["max_bytes"] == CHUNK_BYTES:
             await asyncio.sleep(0.003 * len(entries := entries[:20]))
             reads.append((True, began, log.host.now()))
         return segment, entries

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.model.records import BatchId
+from beamloop.model.records import BatchId, Kind
 from beamloop.sim.virtual import World
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
