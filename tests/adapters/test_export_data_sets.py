@@ -260,3 +260,24 @@ def test_both_scripts_pass_the_polarisation_on(exported, tmp_path):
     folder = write_data_sets(export, EPOCHS, exported.cluster.instrument, Sensor(), polarisation=0.05)[0]
     assert "polarization_fraction=0.05\n" in (folder / "dials.sh").read_text()
     assert "--polarisation=horiz5" in (folder / "crystfel.sh").read_text().split()
+
+
+def test_a_cell_that_happens_to_have_more_symmetry_is_not_merged_twinned():
+    def script(beta, group="P 1 21 1"):
+        return crystfel_script(
+            Cell.from_space_group((40, 50, 60, 90, beta, 90), group), ["geometry_1"], False
+        )
+
+    assert "-y 2_uab --operator=-h,-k,l " in script(90)
+    assert "--operator" not in script(100) and "twinned" not in script(100)
+    assert "would be twinned" in script(90, "P 1")
+
+
+def test_a_master_has_the_times_and_offsets_that_nxmx_requires(exported, tmp_path):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    epochs = [replace(it, frame_times=((it.first_frame, 1.8e9),), rate_hz=1000.0) for it in EPOCHS]
+    write_data_sets(export, epochs, exported.cluster.instrument, Sensor())
+    with h5py.File(export / "epoch_0000.nxs") as file:
+        start, end = (file["entry"][it].asstr()[()] for it in ("start_time", "end_time_estimated"))
+        assert "2027-01-15T08:00:00" < start < end < "2027-01-15T08:00:01"
+        assert "offset" in file["entry/instrument/detector/module_0000/module_offset"].attrs

@@ -17,6 +17,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.export.receipts import receipts_in
 from beamloop.adapters.export.tables import read_csv
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control.epoch_map import (
@@ -557,14 +558,16 @@ def test_an_export_of_the_last_epoch_has_the_hits_that_may_yet_be_counted_in_it(
     assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
 
 
-def test_an_export_of_one_epoch_renews_those_that_the_folder_has_at_an_older_indexing(folder):
+@pytest.mark.parametrize("pixels", ["--pixels", "--no-pixels"])
+def test_an_export_of_one_epoch_renews_those_that_the_folder_has_at_an_older_indexing(folder, pixels):
     run(folder, "export", "--epoch", "0")
     accept_a_reindexing(folder)
     stored = [it.records for it in read_folder(folder / "data/edge0", [Kind.OUTCOMES])]
     with served(folder):
         save(folder, *(at_version_1(it) for it in stored))
     with_store(folder, {result_key(0): None})
-    run(folder, "export", "--epoch", "2")
+    run(folder, "export", "--epoch", "2", pixels)
+    assert dict(receipts_in(folder / "export"))["0000"].basis.pixels
     assert json.loads((folder / "export/epoch_0000.json").read_text())["indexing"]["version"] == 1
 
 

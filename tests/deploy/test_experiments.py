@@ -282,3 +282,15 @@ def test_a_folder_that_cannot_be_reached_keeps_no_other_node_or_command_from_sta
     assert membership_of(cluster, "edge1").experiment == identity
     assert not lies_here(cluster, cluster.named("archive0"))
     assert run("experiment", "list")[0] == run("experiment", "new", "next")[0] == 0
+
+
+def test_an_earlier_experiment_finds_the_archive_where_it_has_moved(run, tmp_path):
+    collect(tmp_path)
+    first = read_cluster(path := tmp_path / "cluster.toml")
+    assert run("experiment", "new", "second")[0] == 0
+    nodes = tuple(
+        replace(it, address=it.address.replace("127.0.0.1", "127.0.0.9")) if it.role == "archive" else it
+        for it in first.node
+    )
+    write_cluster(replace(read_cluster(path), node=nodes), path)
+    assert first.node != nodes == chosen_cluster(path, first.experiment).node

@@ -43,7 +43,7 @@ class Experiment(msgspec.Struct, frozen=True):
 
 
 def chosen_cluster(cluster_file: Path, name: str | None) -> Cluster:
-    """An earlier experiment has the nodes and settings that it last ran with, and today's credentials."""
+    """An earlier experiment has the nodes and settings that it last ran with, and today's credentials and archive."""
     current = read_cluster(cluster_file)
     chosen = current if name is None or name == current.experiment else _as_it_ran(current, name)
     return members_here(chosen).applied_to(chosen)
@@ -188,6 +188,11 @@ def _as_it_ran(current: Cluster, name: str) -> Cluster:
             cluster = read_cluster(kept)
         except InputError as error:
             log.warning("Today's cluster file stands in for the one that was kept. %s", error)
+    # An archive node takes its folders along when it moves.
+    today = {node.name: node for node in current.nodes("archive")}
+    with suppress(InputError):  # Its port was another node's then.
+        nodes = (today.get(it.name, it) if it.role == "archive" else it for it in cluster.node)
+        cluster = replace(cluster, node=tuple(nodes))
     return replace(
         cluster, experiment=name, data=current.data, folder=current.folder, credentials=current.credentials
     )

@@ -3,6 +3,7 @@
 All of it is derived from the epochs' files, so it covers every epoch that the export's folder holds.
 """
 
+import math
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
@@ -22,12 +23,14 @@ from beamloop.adapters.export.render import TRANSITIONS
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger.data_sets import are_kept, divided_into_data_sets, separating_knobs
+from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Exclusion, spans_by_epoch
 from beamloop.science.cell import Cell, read_cell
 from beamloop.science.geometry import parse_geometry
 
 FOLDER = "data_sets"
+_LATEST_UNIX_S = 1e11  # Earlier releases could store a time that is no date.
 _UP = "../.."  # From a data set's folder to the export's.
 _LOCK = "data_sets.lock"
 _NO_TAG = "all"
@@ -208,8 +211,11 @@ def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: 
     if has_flags(cxi):
         geometry = parse_geometry(_geometry_of(cxi).read_text())
         path.parent.mkdir(parents=True, exist_ok=True)
+        ends = frames_in(cxi)[[events[0], events[-1]]].tolist()
+        times = [unix_time_of(epoch.frame_times, it, epoch.rate_hz or math.inf) for it in ends]
+        known = [it for it in times if it and abs(it) < _LATEST_UNIX_S]
         write_master(
-            path, cxi, np.array(events), geometry, str(epoch.setting.get("sample", "unknown")), sensor
+            path, cxi, np.array(events), geometry, str(epoch.setting.get("sample", "unknown")), sensor, known
         )
 
 

@@ -5,6 +5,7 @@ NeXus's axes are CrystFEL's: z along the beam, and y up.
 
 import io
 import os
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -39,12 +40,23 @@ def parse_sensor(text: str) -> Sensor:
 
 
 def write_master(
-    path: Path, cxi: Path, events: Array, geometry: Geometry, sample: str, sensor: Sensor
+    path: Path,
+    cxi: Path,
+    events: Array,
+    geometry: Geometry,
+    sample: str,
+    sensor: Sensor,
+    unix_times: Sequence[float] = (),
 ) -> None:
-    """Write a master of these `events` of `cxi`, which are in rising order. There is at least one."""
+    """Write a master of these `events` of `cxi`, which are in rising order. There is at least one.
+
+    `unix_times` are those of the first and the last, if they are known.
+    """
     h5py, content = require("h5py", "files"), io.BytesIO()
     with h5py.File(cxi) as source, h5py.File(content, "w") as file:
         entry = _group(file, "entry", "NXentry", definition="NXmx")
+        for name, unix_s in zip(("start_time", "end_time_estimated"), unix_times, strict=False):
+            entry[name] = f"{np.datetime64(round(unix_s * 1000), 'ms')}Z"
         _group(entry, "sample", "NXsample", name=sample.replace("\0", "\ufffd"), depends_on=".")
         _group(entry, "source", "NXsource", name="unknown")
         instrument = _group(entry, "instrument", "NXinstrument", name="unknown")
@@ -107,4 +119,5 @@ def _translation(group: Any, name: str, step_mm: Any, depends_on: str) -> str:
     _quantity(
         group, name, length_mm, "mm", transformation_type="translation", vector=vector, depends_on=depends_on
     )
+    group[name].attrs["offset"] = (0.0, 0.0, 0.0)
     return str(group[name].name)

@@ -46,7 +46,7 @@ class PartExporter:
     ) -> None:
         self.setups = SetupWriter(source, folder)
         self.written_here = 0  # Hits.
-        self._source, self._folder, self._pixels = source, folder, pixels
+        self._source, self._folder, self.pixels = source, folder, pixels
         self._flags = flags and pixels
         self._scales = PixelScales(source)
         self._helpers, self._progress = helpers, progress
@@ -63,7 +63,7 @@ class PartExporter:
             basis = Basis(
                 self._meaning(subject),
                 part.epoch.indexing.version,
-                self._pixels,
+                self.pixels,
                 part.end_frame,
                 BatchSet.union(held.values()),
                 part.epoch.run,
@@ -133,7 +133,7 @@ class PartExporter:
         source, epoch = self._source, part.epoch
         if epoch.number == NO_EPOCH:  # Any geometry will do, since frames of another size are written apart.
             newest = source.map.geometries.get(geometry_name(source.map.current or epoch), "")
-            return Subject(source.cluster, epoch, None, newest, False, self._pixels)
+            return Subject(source.cluster, epoch, None, newest, False, self.pixels)
         geometry = source.map.geometries.get(geometry_name(epoch), "")
         number = part.number if part.divided else None
         opened = source.map.geometries.get(geometry_name(epoch.at_version(0)), "")
@@ -147,7 +147,7 @@ class PartExporter:
             number,
             geometry,
             known,
-            self._pixels,
+            self.pixels,
             screened_with=screened,
             loaded=loaded,
         )
@@ -155,7 +155,7 @@ class PartExporter:
     def drop_placed(self) -> None:
         """Removes each file of unplaced hits once their epochs' files hold them all."""
         epochs = ended_epochs(self._source.map, self._source.results)
-        for path in (self._folder / UNPLACED).glob("run_*.cxi") if self._pixels else ():
+        for path in (self._folder / UNPLACED).glob("run_*.cxi") if self.pixels else ():
             match, frames = re.fullmatch(r"run_(\d+)_from_\d+", path.stem), frames_held([path])
             if match and len(frames):
                 subjects = (
@@ -215,12 +215,12 @@ class PartExporter:
     async def _write(self, part: Part, subject: Subject, found: Found, receipt: Receipt) -> Receipt:
         """Disputed hits are written first, since they may be about to leave the epoch's own files."""
         sizes: dict[str, int] = {}
-        if len(found.disputed) and self._pixels:
+        if len(found.disputed) and self.pixels:
             apart = replace(subject, geometry_known=False, disputed=True)
             its = found._replace(winners=found.disputed, disputed=found.disputed[:0])
             count, sizes = await self._write_by_size(part, apart, its)
             receipt = replace(receipt, disputed_unwritten=receipt.disputed - count)
-        if receipt.disputed_unwritten or not self._pixels:
+        if receipt.disputed_unwritten or not self.pixels:
             # A file that has the only exported pixels of such a hit must not be replaced.
             only_here = frames_held([self._folder / subject.subfolder / f"{subject.stem}.cxi"])
             found = found._replace(
@@ -261,7 +261,7 @@ class PartExporter:
             for stem in (subject.stem, subject.epoch_stem)
         )
         outgrown = [path for path in undivided if part.divided and part.number == 0 and path.exists()]
-        if undivided[0] in outgrown and not self._pixels:
+        if undivided[0] in outgrown and not self.pixels:
             raise InputError(
                 f"{undivided[0]} is of an epoch that is now written in several parts. "
                 "Export with pixels, or into another folder."
@@ -302,14 +302,14 @@ class PartExporter:
             if outgrown or not np.array_equal(held, frames[: len(held)]):
                 withdraw_data_set(self._folder, part.epoch.number, self._source.map.epochs)
             # A master must not outlive the file whose frames it maps.
-            for path in *outgrown, *(it.with_suffix(".nxs") for it in (*outgrown, *paths) if self._pixels):
+            for path in *outgrown, *(it.with_suffix(".nxs") for it in (*outgrown, *paths) if self.pixels):
                 path.unlink(missing_ok=True)
 
-        team = self._helpers.team_for(int(work_bytes(rows, self._pixels).sum()), len(rows))
+        team = self._helpers.team_for(int(work_bytes(rows, self.pixels).sum()), len(rows))
         n_pixels = math.prod(self._source.reader.geometry_from(subject.geometry).shape)
-        groups = self._source.hits(found, n_pixels if self._pixels else None, misfits)
+        groups = self._source.hits(found, n_pixels if self.pixels else None, misfits)
         count = await write_files(subject, groups, self._folder, team, say, before_naming)
         self.written_here += count
-        names = [f"{subject.stem}.cxi"] * self._pixels
+        names = [f"{subject.stem}.cxi"] * self.pixels
         names += [f"{subject.stem}.stream", f"{subject.epoch_stem}.geom"] * subject.geometry_known
         return count, {str(Path(subject.subfolder, name)): (folder / name).stat().st_size for name in names}

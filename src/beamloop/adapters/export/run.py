@@ -9,7 +9,7 @@ the parts of the others, or takes over those whose process has died.
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
@@ -102,6 +102,7 @@ async def export(
             ]
             flags = pixels and (nxmx or (folder / receipts.FOLDER / _SENSOR).exists())
             wanted = {it.number for it in chosen} | _outdated(epochs, earlier, flags)
+            had_pixels = {name for name, it in earlier if it.basis.pixels}
             listed = [it for it in epochs if it.number in wanted]
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             try:
@@ -115,7 +116,14 @@ async def export(
                 exporter = PartExporter(source, folder, pixels, helpers, progress, flags=sensor is not None)
                 if not (tables_kept := counts_more(table, epochs, source.results)):
                     _write_tables(source, listed, folder)
-                done, failures = await _export_parts(exporter, parts, pixels, progress)
+                # An epoch that nobody asked for is written again as it was, whatever this command leaves out.
+                as_before = {
+                    it.number: PartExporter(source, folder, True, helpers, progress, flags=sensor is not None)
+                    for it in listed
+                    if not pixels and it not in chosen and f"{it.number:04d}" in had_pixels
+                }
+                exporters = defaultdict(lambda: exporter, as_before)
+                done, failures = await _export_parts(exporters, parts, progress)
                 exporter.drop_placed()
                 progress("Writing the data sets")
                 data_sets = (
@@ -129,7 +137,10 @@ async def export(
                 raise InputError(
                     f"Cannot write into {folder}: {error.strerror or error}. Check the disk."
                 ) from None
-    _require_whole(source, folder, done, failures, exporter.setups.lacking, without)
+    used = [exporter, *as_before.values()]
+    _require_whole(
+        source, folder, done, failures, [name for it in used for name in it.setups.lacking], without
+    )
     written = {number: sum(receipt.written for receipt in its) for number, its in done.items()}
     with_hits = {result.epoch for result in source.results.values() if result.edge.hits}
     unknown = {
@@ -145,7 +156,7 @@ async def export(
         written.get(NO_EPOCH, 0),
         [it for it in sorted(unknown) if written.get(it, it in with_hits or it not in source.results)],
         [it.number for it in listed if it.number not in source.results],
-        max(sum(written.values()) - exporter.written_here, 0),
+        max(sum(written.values()) - sum(it.written_here for it in used), 0),
         tables_kept,
         sorted(source.silent_edges),
         sum(receipt.disputed for its in done.values() for receipt in its),
@@ -181,15 +192,16 @@ def _sensor_of(folder: Path, nxmx: bool, given: Sensor | None) -> Sensor | None:
 
 
 async def _export_parts(
-    exporter: PartExporter, parts: list[Part], pixels: bool, progress: Callable[[str], None]
+    exporters: Mapping[int, PartExporter], parts: list[Part], progress: Callable[[str], None]
 ) -> tuple[dict[int, list[Receipt]], dict[int, str]]:
     """By epoch: the receipts of its parts, and why one of them could not be written."""
     done, failures, waiting = defaultdict[int, list[Receipt]](list), dict[int, str](), deque(parts)
     taken = 0  # So many in a row were another export's.
     while waiting:
         number = (part := waiting.popleft()).epoch.number
+        exporter = exporters[number]
         try:
-            if not pixels and not exporter.subject_of(part).geometry_known:
+            if not exporter.pixels and not exporter.subject_of(part).geometry_known:
                 continue
             if receipt := await exporter.export(part):
                 done[number].append(receipt)

@@ -5,10 +5,13 @@ Both programs scale all tags together and split them last, so that light and dar
 
 import shlex
 from collections.abc import Sequence
+from dataclasses import replace
 
 import gemmi
 
 from beamloop.science.cell import Cell
+from beamloop.science.completeness.reflections import symmetry_of
+from beamloop.science.merging.unique import DEN, labellings_of
 
 _START = """#!/bin/sh
 # {purpose}
@@ -90,6 +93,7 @@ def crystfel_script(cell: Cell, geometries: Sequence[str], tagged: bool, polaris
         "# A lattice with more symmetry than its crystal can be indexed in several ways.",
         'resolve() { ambigator all.stream -o resolved.stream -y "$1" -w "$2" --ncorr=1000 -j "$cores"; '
         "mv resolved.stream all.stream; }",
+        *_near_symmetry(cell, lattice),
         *(
             ['if [ "$symmetry" = 3_H ]; then resolve 321_H 622; resolve 3_H 321_H']
             if lattice == "622"
@@ -102,6 +106,25 @@ def crystfel_script(cell: Cell, geometries: Sequence[str], tagged: bool, polaris
         *(["rm merged.hkl merged.hkl1 merged.hkl2  # These mix the tags."] if tagged else []),
     ]
     return "\n".join(lines) + "\n"
+
+
+def _near_symmetry(cell: Cell, lattice: str) -> list[str]:
+    """The commands for a cell that happens to have more symmetry than its kind of lattice, as with a beta of 90."""
+    symmetry = symmetry_of(cell)
+    turns = labellings_of(cell, replace(symmetry, rotations=symmetry.of_lattice))[1:]
+    if not len(turns):
+        return []
+    if len(turns) > 1 or (turns % DEN).any():
+        return [
+            f'echo "This cell can be indexed in {len(turns) + 1} ways that ambigator cannot resolve at once, '
+            'so a merge would be twinned. Use dials.sh, or go on from crystfel/all.stream by hand." >&2; exit 1'
+        ]
+    terms = ("".join(f"{n:+d}{x}" for n, x in zip(it, "hkl", strict=True) if n) for it in turns[0].T // DEN)
+    operator = ",".join(it.replace("1", "").lstrip("+") for it in terms)
+    return [
+        f'ambigator all.stream -o resolved.stream -y {lattice} --operator={operator} --ncorr=1000 -j "$cores"',
+        "mv resolved.stream all.stream",
+    ]
 
 
 def _point_groups(cell: Cell) -> tuple[str, str]:

@@ -31,11 +31,10 @@ class Uniques:
     """All unique reflections up to a resolution, numbered from low resolution to high. Friedel mates are one."""
 
     def __init__(self, cell: Cell, symmetry: Symmetry, limit_a: float) -> None:
-        # A cell file may be a little off its symmetry, and equivalent reflections must share one resolution.
-        metric = (symmetry.of_lattice.mT @ cell.basis @ cell.basis.T @ symmetry.of_lattice).mean(axis=0)
+        metric = _metric(cell, symmetry)
         limits = (np.sqrt(metric.diagonal()) / limit_a).astype(np.int64) + 1
         shape = 2 * limits + 1
-        strides, inverse = np.array([shape[1] * shape[2], shape[2], 1]), np.linalg.inv(metric)
+        strides, inverse = np.array([shape[1] * shape[2], shape[2], 1]), np.linalg.inv(metric).astype(float)
         keys = np.ascontiguousarray(proper(symmetry.rotations) @ strides)
         # Round cells have reflections exactly at the limit, and all machines must agree on them.
         hkl = _highest_mates(limits, keys, strides, inverse, limit_a**-2 * (1 - 1e-7))
@@ -49,7 +48,7 @@ class Uniques:
         self.squares: Floats = squares[order].astype(np.float64)  # 1/d^2.
         numbers = np.zeros(shape.prod() // 2 + 1, np.int32)
         numbers[self.hkl @ strides] = np.arange(1, len(hkl) + 1)
-        self.lookup = Lookup(limits, keys, numbers, _labellings(cell, symmetry, metric))
+        self.lookup = Lookup(limits, keys, numbers, labellings_of(cell, symmetry))
 
     def __len__(self) -> int:
         return len(self.hkl)
@@ -91,8 +90,14 @@ def plain_group(cell: Cell, rotations: Integers) -> gemmi.SpaceGroup | None:
     return gemmi.find_spacegroup_by_ops(gemmi.GroupOps(operations))
 
 
-def _labellings(cell: Cell, symmetry: Symmetry, metric: Floats) -> Integers:
+def _metric(cell: Cell, symmetry: Symmetry) -> Floats:
+    """A cell file may be a little off its symmetry, and equivalent reflections must share one resolution."""
+    return np.asarray((symmetry.of_lattice.mT @ cell.basis @ cell.basis.T @ symmetry.of_lattice).mean(axis=0))
+
+
+def labellings_of(cell: Cell, symmetry: Symmetry) -> Integers:
     """One of each set that the crystal's own rotations join."""
+    metric = _metric(cell, symmetry)
     edges = np.sqrt(metric.diagonal())
     angles = np.degrees(np.arccos([metric[i, j] / edges[i] / edges[j] for i, j in ((1, 2), (0, 2), (0, 1))]))
     centering = {"R": "P", "H": "R"}.get(cell.centering, cell.centering)
