@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from beamloop.archive import node as archive
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
@@ -182,6 +183,7 @@ class Hutch:
     def _start(self):
         programs = {
             "store": run_store,
+            "archive": archive.run,
             "edge": partial(edge.run, reducer=self),
             "ledger": partial(ledger.run, geometry=GEOMETRY, cell=CELL, engine=self.engine),
         }

@@ -181,3 +181,30 @@ def test_no_result_claims_a_copy_of_pixels_that_no_node_has(monkeypatch, case):
         assert hutch.seen.results[0].edge.pixels.one == one * (case == "kept twice")
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize("ledger_restarts", [False, True])
+def test_pixels_on_a_node_that_is_silent_for_a_while_are_not_lost(monkeypatch, ledger_restarts):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+
+    def pixels():
+        return hutch.seen.results[0].edge.pixels
+
+    async def story():
+        await close_an_epoch_with_rows_ahead(hutch)
+        await writers[0].keep([frame_records(AHEAD)], apart=True)
+        await asyncio.sleep(70)
+        assert pixels().one == len(AHEAD_HITS)
+        hutch.world.pause(holder := writers[0]._host.name)
+        if ledger_restarts:
+            hutch.world.kill("ledger0")
+            hutch.world.start("ledger0")
+            await asyncio.sleep(75)  # This one cannot know of them.
+        else:
+            await asyncio.sleep(15)
+            assert (pixels().pending, pixels().lost) == (len(AHEAD_HITS), 0)
+        hutch.world.resume(holder)
+        await hutch.until(lambda: pixels().one == len(AHEAD_HITS), 10)
+
+    hutch.run(story)

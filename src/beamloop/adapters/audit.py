@@ -168,19 +168,21 @@ async def _recount(
     """Two copies of each batch are read and checked. An id has one content, so the second is not counted again."""
     span = replace(part.epoch, first_frame=part.first_frame, end_frame=part.end_frame)
 
-    async def count(held: dict[str, BatchSet]) -> tuple[list[Counts], BatchSet]:
+    async def count(held: dict[str, BatchSet], bare: BatchSet) -> tuple[list[Counts], BatchSet]:
         recount = Recount(reader, [span])
         # A recount never asks where a record lies, so a whole lot may pass for its first batch.
-        came = await ranges.read(held, lambda lot: recount.add(BatchId(*lot.batches[0]), lot.records))
+        came = await ranges.read(held, lambda lot: recount.add(BatchId(*lot.batches[0]), lot.records), bare)
         return recount.tag_counts()[0], came
 
     with closing(RangeReader(host, [node for node in nodes if node.name not in silent])) as ranges:
         held = await ranges.locate(part.request)
         unasked = dict(held)
-        once, firsts = await count(unasked)
+        bare = await ranges.without_pixels(held)
+        gone = BatchSet() if silent or ranges.silent else bare  # A silent node may have the pixels.
+        once, firsts = await count(unasked, gone)
         twice, seconds = once, await ranges.read(unasked, lambda _: None)
-        if seconds != firsts:
-            twice, _ = await count({name: batches & seconds for name, batches in held.items()})
+        if seconds != firsts or gone != bare:
+            twice, _ = await count({name: batches & seconds for name, batches in held.items()}, bare)
         return Recounted(once, twice, frozenset(ranges.silent))
 
 

@@ -60,6 +60,11 @@ class Losses:
         suspect = reduce(operator.sub, (it.whole for it in edges), suspect)
         self._suspect, self._lost = suspect, suspect & self._suspect
 
+    @property
+    def settled(self) -> BatchSet | None:
+        """What is lost. None while the last two looks differ."""
+        return self._lost if self._has_looked and self._lost == self._suspect else None
+
     async def measure(self, edges: Sequence[tuple[Caller, Holdings]]) -> None:
         """Read which frames are lost, if that has changed. Raises a `BeamloopError` if an edge node fails it."""
         if not (lost := self._lost) or (self._extent and self._extent.batches == lost):

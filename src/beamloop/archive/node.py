@@ -98,6 +98,7 @@ class Archive:
         )
         self._window = Window()
         self._losses = Losses()
+        self._pixels_lost: BatchSet | None = None  # Unknown while a node is silent, since it may hold them.
         self._paths = LargePacketWatch(
             host, node, [*cluster.nodes("edge"), *cluster.nodes("archive")], self._is_stuck
         )
@@ -183,6 +184,9 @@ class Archive:
         edges = [(source.pixels, source.holdings) for source in self._sources if source.holdings]
         archived = [self._whole.take(self._held()).once, self.storage.log.whole]
         self._losses.look([holdings for _, holdings in edges], archived)
+        all_answer = len(edges) == len(self._sources) and all(it.answering for it in peers.by_name.values())
+        is_sound = not (self.storage.log.hung or self.storage.log.failed)
+        self._pixels_lost = self._losses.settled if all_answer and is_sound else None
         await self._losses.measure(edges)
 
     def _held(self) -> dict[str, BatchSet]:
@@ -262,7 +266,7 @@ class Archive:
                 question = AskHoldings()
                 if last := source.holdings:
                     proof = self._host.membership.archive_proof(last.name, last.clock_s)
-                    question = AskHoldings(self._held_apart(), last.clock_s, proof)
+                    question = AskHoldings(self._held_apart(), last.clock_s, proof, self._pixels_lost)
                 source.holdings = await ask_holdings(source.questions, source.node, ASK_TIMEOUT_S, question)
                 self._members.learn(source.holdings.members)
                 source.answered.set()

@@ -60,6 +60,7 @@ class Fact(IntFlag):
     ONCE_INDEXED = 8  # This indexing version or an earlier one found a lattice in it.
     TO_RECHECK = 16  # Screening took it for salt or ice. It is indexed too, and a lattice makes it a hit.
     ROW_ALONE = 32  # The record that counts is of the kind ROWS, so it has no pixels.
+    PIXELS_LOST = 64  # The edge had trimmed them, and the archive has lost them.
 
 
 SLICE = np.dtype(

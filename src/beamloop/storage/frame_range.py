@@ -3,15 +3,27 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from itertools import islice
 
 from beamloop.config.cluster import Node
 from beamloop.errors import BeamloopError
+from beamloop.model.records import Kind
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot, parse_lots
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange, Probe
+from beamloop.storage.protocol import (
+    MAX_BATCHES_A_FETCH,
+    AskHoldings,
+    AskRange,
+    FetchBatches,
+    Fetched,
+    Holdings,
+    InRange,
+    Probe,
+)
+from beamloop.storage.streams import of_streams, stream_kind
 
 CALL_TIMEOUT_S = 30.0
 PROBE_TIMEOUT_S = 2.0
@@ -63,21 +75,39 @@ class RangeReader:
         names = [name for name in self._callers if name not in self.silent]
         return dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
 
-    async def read(self, held: dict[str, BatchSet], take: Callable[[Lot], None]) -> BatchSet:
+    async def without_pixels(self, held: dict[str, BatchSet]) -> BatchSet:
+        """Those batches of frames in `held` that are trimmed on every node that answers."""
+        bare = of_streams(BatchSet.union(held.values()), lambda stream: stream_kind(stream) == Kind.FRAMES)
+        # The edge comes first, since the archive has a batch before the edge trims it.
+        for name in sorted(held, key=self._archives.__contains__):
+            if bare and name not in self.silent:
+                try:
+                    its = await self._callers[name].call(AskHoldings(), Holdings, timeout_s=CALL_TIMEOUT_S)
+                    bare -= its.whole
+                except BeamloopError:
+                    self.silent.add(name)
+        return bare
+
+    async def read(
+        self, held: dict[str, BatchSet], take: Callable[[Lot], None], bare: BatchSet | None = None
+    ) -> BatchSet:
         """One checked copy of each batch in `held`, without pixels. Returns those that came.
 
         What was asked of a node is taken out of `held`, so another call reads each batch from another node.
+        Those that are `bare` come as `Kind.ROWS`.
         """
-        came = BatchSet()
+        came, bare = BatchSet(), bare or BatchSet()
 
-        async def drain(name: str, share: BatchSet) -> None:
+        async def drain(name: str, share: BatchSet, as_rows: bool) -> None:
             ids = iter(share)
 
             async def fetch_lots() -> None:
                 while wanted := list(islice(ids, MAX_BATCHES_A_FETCH)):
                     while wanted and (lots := await self._fetch(name, FetchBatches(wanted))):
                         for lot in lots:
-                            take(lot)
+                            take(
+                                lot._replace(records=replace(lot.records, kind=Kind.ROWS)) if as_rows else lot
+                            )
                         arrived = {batch for lot in lots for batch in lot.batches}
                         came.update(BatchSet.of(batch for batch in wanted if batch in arrived))
                         wanted = [batch for batch in wanted if batch not in arrived]
@@ -87,7 +117,8 @@ class RangeReader:
         while shares := self._share_out(held, came):
             for name, share in shares.items():
                 held[name] -= share
-            await asyncio.gather(*(drain(name, share) for name, share in shares.items()))
+            await asyncio.gather(*(drain(name, share - bare, False) for name, share in shares.items()))
+            await asyncio.gather(*(drain(name, share & bare, True) for name, share in shares.items()))
         return came
 
     def close(self) -> None:

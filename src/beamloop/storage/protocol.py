@@ -189,6 +189,9 @@ class AskHoldings(Message, frozen=True):
     # The `clock_s` of this node's last answer. It dates `archived`, however long this question was under way.
     after_s: float = -math.inf
     proof: bytes = b""  # `Membership.archive_proof`. Whoever may only read cannot give it.
+    pixels_lost: BatchSet | None = (
+        None  # With `archived`: trimmed batches that no node holds whole, if it knows.
+    )
 
 
 class Holdings(Message, frozen=True):
@@ -219,6 +222,7 @@ class Holdings(Message, frozen=True):
     under_way: BatchSet = msgspec.field(default_factory=BatchSet)  # It is saving these twice just now.
     alone: BatchSet = msgspec.field(default_factory=BatchSet)  # These wait for repair to copy them.
     spare_bytes: float = math.inf  # What it can still take before it trims.
+    pixels_lost: BatchSet | None = None  # As the archive has lately said. None if it has not.
 
 
 class AskEarlier(Message, frozen=True):

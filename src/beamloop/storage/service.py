@@ -16,6 +16,7 @@ from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
 from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.copies import WORD_LASTS_S
 from beamloop.storage.endorsing import Endorser
 from beamloop.storage.feed import Feed
 from beamloop.storage.log import Log
@@ -89,6 +90,7 @@ class Storage:
         self._frame_index = FrameIndex(self.log)
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
         self._slow_pull_at = self._unproven_at = -math.inf
+        self._pixels_lost, self._lost_at = BatchSet(), -math.inf  # The archive's word, and its date.
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
         self.pulling = False
@@ -254,6 +256,8 @@ class Storage:
             wanted = self._host.membership.archive_proof(self._node.name, request.after_s)
             if not wanted or hmac.compare_digest(request.proof, wanted):
                 self._upkeep.hear_archive(request.archived, request.after_s)
+                if request.pixels_lost is not None and self._lost_at < request.after_s <= self._host.now():
+                    self._pixels_lost, self._lost_at = request.pixels_lost, request.after_s
             else:
                 self._unproven_at = self._host.now()
         if self.log.hung:
@@ -279,6 +283,7 @@ class Storage:
             under_way=self.writer.under_way,
             alone=self.repair.alone,
             spare_bytes=-self.log.space.excess_bytes,
+            pixels_lost=self._pixels_lost if self._host.now() < self._lost_at + WORD_LASTS_S else None,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

@@ -282,8 +282,9 @@ class EpochEntries:
 
     @property
     def pixels_expired_slices(self) -> int:
-        """How many of its first slices await no more pixels."""
-        return self.slices_within(self._pixels_expired)
+        """How many of its first slices await no more pixels. Those that turn up on one node are awaited again."""
+        kept = (number * self.grid.window_frames for number, hits in self._single_hits.items() if hits)
+        return self.slices_within(min([self._pixels_expired, *kept]))
 
     def expire_pixels(self, frames: int) -> bool:
         """Await no more pixels of its first `frames`. Returns whether that may change its result."""

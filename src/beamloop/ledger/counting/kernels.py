@@ -8,6 +8,7 @@ from beamloop.ledger.counting.rules import (
     are_rechecked,
     counts_as_hit,
     findings_in,
+    has_lost_pixels,
     lacks_pixels,
     record_rank,
     traits_of,
@@ -179,7 +180,7 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
                 counts.indexed += indexed
                 counts.multiple += indexed and entry.n_crystals > 1
                 if lacks_pixels(entry):
-                    counts.rows_alone += (entry.marks & _LOST) == 0
+                    counts.rows_alone += not has_lost_pixels(entry)
                     counts.without_pixels += 1
                     counts.indexed_without_pixels += indexed
             if are_candidates(entry):

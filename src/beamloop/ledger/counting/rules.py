@@ -20,6 +20,7 @@ TRAITS = np.dtype([("frame", "<i8"), ("stamp", "<u2"), ("peaks_code", "u1")])
 
 _HIT, _RECOVERED = Mark.HIT.value, (Fact.TO_RECHECK | Fact.ONCE_INDEXED).value
 _LOST, _ROW_ALONE, _TO_RECHECK = Mark.LOST.value, Fact.ROW_ALONE.value, Fact.TO_RECHECK.value
+_PIXELS_LOST = Fact.PIXELS_LOST.value
 _TRAIT_BITS = 24
 
 
@@ -139,5 +140,11 @@ def answered_in(counts: Any) -> Any:
 
 @step()
 def lacks_pixels(entries: Any) -> Any:
-    """Whether an ENTRY's pixels are on no node, because only its row was saved or because its record is lost."""
-    return (entries["facts"] & _ROW_ALONE != 0) | (entries["marks"] & _LOST != 0)
+    """Whether an ENTRY's pixels are on no node, because only its row was saved or because they are lost."""
+    return (entries["facts"] & _ROW_ALONE != 0) | has_lost_pixels(entries)
+
+
+@step()
+def has_lost_pixels(entries: Any) -> Any:
+    """Whether an ENTRY's pixels have gone with its record, or with the archive."""
+    return (entries["facts"] & _PIXELS_LOST != 0) | (entries["marks"] & _LOST != 0)

@@ -2,6 +2,8 @@
 
 A node whose network is full keeps whole records, and makes their second copies later. The ledger takes no batch that
 only one node holds. So while rows wait for their pixels, it asks the nodes what they hold, and reads their tables.
+
+A node that is silent is neither empty nor a copy. What it last held alone is pending, until it answers or is retired.
 """
 
 import asyncio
@@ -33,12 +35,16 @@ class SingleCopies:
         self._read = BatchSet()  # The keys of `_hits`.
         self._hits: dict[BatchId, dict[int, Table]] = {}  # The frames of its stored hits, by epoch.
         self._epochs: set[int] = set()  # Those whose books were last told of any.
+        self._held: dict[str, BatchSet] = {}  # What each node held alone when it last answered.
+        self._out_of_reach = BatchSet()  # Those that only silent nodes hold.
+        self._newly_heard = False  # A node has given its first answer, so its batches need a second look.
 
     async def run(self) -> NoReturn:
         tally = self._accounts.tally
         while True:
             place = self._accounts.past_sending_pixels()
-            if asked := tally.awaits_pixels() or bool(self._epochs):
+            unheard = self._held and any(name not in self._held for name in self._accounts.following.nodes)
+            if asked := tally.awaits_pixels() or bool(self._epochs or unheard or self._newly_heard):
                 place = await self._look(place)
                 self._tell_books()
             if place:
@@ -48,9 +54,9 @@ class SingleCopies:
 
     def _tell_books(self) -> None:
         tally, found = self._accounts.tally, defaultdict[int, list[Table]](list)
-        for hits in self._hits.values():
+        for batch, hits in self._hits.items():
             for number, frames in hits.items():
-                found[number].append(frames)
+                found[number].append(frames[:0] if batch in self._out_of_reach else frames)
         told, self._epochs = self._epochs, set(found)
         for number in told | self._epochs:
             if tally.books[number].set_single_copies(np.concatenate([np.zeros(0, np.int64), *found[number]])):
@@ -61,8 +67,12 @@ class SingleCopies:
         accounts, answers = self._accounts, await self._edge_log.holdings()
         holdings = {name: it for name, it in answers.items() if it and name in accounts.following.nodes}
         # One that is trimmed has its pixels in the archive, so they are not lost either.
-        single = of_kind(BatchSet.union(it.batches for it in holdings.values()), Kind.FRAMES)
-        single = single - accounts.reports.counted() - accounts.following.deferred
+        known = self._held | {name: of_kind(it.batches, Kind.FRAMES) for name, it in holdings.items()}
+        taken = accounts.reports.counted() | accounts.following.deferred
+        self._newly_heard = bool(holdings.keys() - self._held.keys())
+        self._held = {name: its - taken for name, its in known.items() if name in accounts.following.nodes}
+        single = BatchSet.union(self._held.values())
+        self._out_of_reach = single - BatchSet.union(self._held[name] for name in holdings)
         self._seen, lasting = single, single & self._seen  # Most have their second copy a moment later.
         for batch in self._read - single:
             del self._hits[batch]

@@ -13,8 +13,17 @@ import numpy as np
 
 from beamloop.config.cluster import Node
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.model.entries import Mark
-from beamloop.model.records import FRAME_KINDS, BatchId, Kind, Records, Status, Table, outcome_version
+from beamloop.model.entries import Fact, Mark
+from beamloop.model.records import (
+    FRAME_KINDS,
+    BatchId,
+    Kind,
+    Records,
+    RowFlag,
+    Status,
+    Table,
+    outcome_version,
+)
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
@@ -77,6 +86,32 @@ class LossRescan:
         # Outcomes that have arrived since the logs were read were forgotten too.
         accounts.following.await_again(of_kind(accounts.reports.accepted, Kind.OUTCOMES) - read)
 
+    async def mark_lost_pixels(self, gone: BatchSet, held: BatchSet) -> None:
+        """Give `Fact.PIXELS_LOST` to exactly those hits whose every whole record lay in the batches that are `gone`."""
+        tally = self._accounts.tally
+        lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
+        if gone:
+            async for batch, records in self._read([Kind.FRAMES], held - gone):
+                if batch in gone:
+                    lost[records.run].update(_hits_in(records))
+            async for _, records in self._read([Kind.FRAMES], gone):
+                lost[records.run].difference_update(_hits_in(records))
+        by_run = {run: np.sort(np.fromiter(frames, np.int64)) for run, frames in lost.items()}
+        for book in tally.books[:]:
+            frames, marked = by_run.get(book.epoch.run, np.zeros(0, np.int64)), set()
+            if book.totals["without_pixels"] > book.totals["rows_alone"]:
+                slices = np.flatnonzero(book.slices["without_pixels"] > book.slices["rows_alone"])
+                marked = set((slices // tally.grid.window_slices).tolist())
+            for place, number in enumerate(book.windows[:] if marked or len(frames) else ()):
+                first = book.first_frame_of_window(number)
+                end = min(first + tally.grid.window_frames, book.epoch.first_frame + book.captured)
+                its = frames[slice(*np.searchsorted(frames, [first, end]))] - first
+                if (len(its) or place in marked) and len(
+                    changed := _mark(await book.loaded_page(number), its)
+                ):
+                    tally.wrote(book, number, changed)
+                    self._accounts.fold()
+
     async def _read(self, kinds: Sequence[Kind], skipped: BatchSet) -> AsyncIterator[tuple[BatchId, Records]]:
         read = skipped.copy()
         for node in self._host.membership.members.known.read(self._nodes):
@@ -110,3 +145,13 @@ def _forget(page: Table, stored_bits: Table, held: BatchSet) -> np.ndarray:
     for field in ("status", "reason", "n_crystals", "outcome_checksum"):
         page[field][places] = 0
     return places
+
+
+def _hits_in(records: Records) -> list[int]:
+    return list(records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0].tolist())
+
+
+def _mark(page: Table, lost_places: np.ndarray) -> np.ndarray:
+    changed = np.setxor1d(np.flatnonzero(page["facts"] & Fact.PIXELS_LOST.value), lost_places)
+    page["facts"][changed] ^= Fact.PIXELS_LOST.value
+    return changed

@@ -4,6 +4,8 @@ This is loss beyond the promise. It is declared only when every node has answere
 and none knows it to be in the archive.
 A lost frame stays included, since coverage never falls. A lost hit that has no outcome ends as a listed failure, and
 leaves the verdicts. All of that is undone if the record comes back, or if the survey that follows finds another.
+
+Trimmed pixels that the archive has lost cost only themselves. The archive tells the edge nodes of those.
 """
 
 import asyncio
@@ -31,6 +33,7 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
     reports, suspects, surveyed = accounts.reports, BatchSet(), BatchSet()
     away = BatchSet()  # Only in the archive when the logs were last read, so they may yet hold a duplicate.
     lost_frames = 0  # When the outcomes were last surveyed.
+    without_pixels: BatchSet | None = None  # As last marked. A checkpoint may hold other marks.
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
@@ -65,6 +68,11 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
             surveyed.update(unsurveyed)
             away = counted - on_edge - reports.lost if reports.lost else BatchSet()
         surveyed &= reports.lost
+        if said := [held.pixels_lost for held in holdings if held and held.pixels_lost is not None]:
+            with suppress(BeamloopError):
+                if (gone := BatchSet.union(said) & counted) != without_pixels:
+                    await survey.mark_lost_pixels(gone, on_edge)
+                    without_pixels = gone
 
 
 async def _mark_all(accounts: LedgerState, batches: BatchSet) -> None:

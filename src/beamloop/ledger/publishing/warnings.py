@@ -70,7 +70,13 @@ def _lost_pixels_warning(hits: int) -> str:
 
 def _on_pixels(book: EpochEntries) -> Iterator[str]:
     """Pixels that are a moment behind their rows are normal. Those that have outlasted the resend window are not."""
-    if not (rows_alone := book.totals["rows_alone"]):
+    rows_alone = book.totals["rows_alone"]
+    if (gone := book.totals["without_pixels"] - rows_alone) and not book.marked(Mark.LOST).any():
+        yield (
+            f"lost pixels: The archive has lost those of {gone:,} hits, so they cannot be exported or merged. The "
+            "epoch's list of frames without pixels names them. Put the archive's folders back."
+        )
+    if not rows_alone:
         return
     if lost := rows_alone - book.awaited_pixels:
         yield _lost_pixels_warning(lost)

@@ -6,7 +6,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
+from beamloop.ledger.counting.rules import counts_as_hit, has_lost_pixels, lacks_pixels
 from beamloop.model.entries import FINDINGS_SHIFT, REASON_LOST, Fact, Mark
 from beamloop.model.records import Reason, Status, Table
 from beamloop.model.results import FrameStory
@@ -104,7 +104,7 @@ def frames_in(book: EpochEntries, number: int, page: Table, which: Which) -> npt
         indices = (
             book.slice_of(book.epoch.first_frame + first) + np.arange(len(page)) // book.grid.slice_frames
         )
-        given_up = (indices < book.pixels_expired_slices) | (page["marks"] & Mark.LOST.value != 0)
+        given_up = (indices < book.pixels_expired_slices) | has_lost_pixels(page)
         chosen = hit & lacks_pixels(page) & given_up
     else:
         chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], [*MISHAPS, REASON_LOST])
