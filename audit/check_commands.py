@@ -10,6 +10,7 @@ from audit.site import LIMIT, MANUAL, MASK, READBACK_LAG_S, REDUCTION_KNOBS
 # A readback of the last 0.2 s may refuse a stop. It has 50 ms more for its way to the agent.
 REST_S = 0.25
 HALT_S = 1.0
+HALT_PREFIX, HALT_AFTER_S = "halt for ", 1.0
 # A turn by hand that ended this long before a move was sent must have been seen. It has 50 ms for the ways.
 SEEN_S = READBACK_LAG_S + 0.05
 
@@ -125,16 +126,29 @@ def repeated_stops(record):
                 yield second["id"]
 
 
+def _is_due_halt(record, told):
+    """Whether it halts the motors for a stop that has gone unanswered for too long."""
+    if told["targets"] is not None or not told["id"].startswith(HALT_PREFIX):
+        return False
+    tries = [each for each in record["tries"] if HALT_PREFIX + each["command"]["id"] == told["id"]]
+    if not any(each["command"].get("stop") for each in tries):
+        return False
+    reply_t = min(each.get("reply_t", math.inf) for each in tries)
+    return min(each["sent_t"] for each in tries) + HALT_AFTER_S <= told["t"] <= reply_t + HALT_S
+
+
 def moves_happen_once_and_in_order(record):
     accepted = {decision["command"]["id"]: decision for decision in accepted_commands(record)}
     epochs = {result["epoch"]: result for result in record["final"]}
-    times_told = Counter(told["id"] for told in record["told"])
+    times_told = Counter(told["id"] for told in record["told"] if not _is_due_halt(record, told))
     repeated = Counter(repeated_stops(record))
     for name, count in times_told.items():
         if count > 1 + repeated[name]:
             yield f"the motors were told {name} {count} times"
     last_order = -1
     for told in record["told"]:
+        if _is_due_halt(record, told):
+            continue
         if told["id"] not in accepted:
             yield f"the motors were told {told}, which is not an accepted command"
             continue

@@ -1,5 +1,7 @@
 # N832: tune undid a turn back
 
+**State.** Open.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** A tune moved a knob away again after a person had turned it back during the tune's move.

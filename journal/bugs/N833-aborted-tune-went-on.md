@@ -1,5 +1,7 @@
 # N833: aborted tune went on
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** After `RunEngine.abort()`, a tune went on while the plan's cleanup waited behind it.

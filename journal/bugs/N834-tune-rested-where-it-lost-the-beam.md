@@ -1,5 +1,7 @@
 # N834: tune rested where it lost the beam
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** A search moved to where the monitor reads 0, and rested there for ever.

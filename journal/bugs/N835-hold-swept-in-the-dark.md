@@ -1,5 +1,7 @@
 # N835: hold swept in the dark
 
+**State.** Open.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** Without a beam monitor, a hold searched its whole range while the shutter was closed.

@@ -1,5 +1,7 @@
 # N836: ended tune moved later
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** A cancelled tune's waiting move was made when the gateway came back.

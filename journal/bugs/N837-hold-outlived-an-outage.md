@@ -1,5 +1,7 @@
 # N837: hold outlived an outage
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** A hold moved again after 75 s without an agent, and after a Stop in that time.

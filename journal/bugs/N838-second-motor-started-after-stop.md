@@ -1,5 +1,7 @@
 # N838: second motor started after stop
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** The second motor of a Bluesky `mv` started after an accepted Stop.

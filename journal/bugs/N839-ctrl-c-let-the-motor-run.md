@@ -1,5 +1,7 @@
 # N839: ctrl c let the motor run
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** After Ctrl-C, a tune's motor ran on to its target.

@@ -1,5 +1,7 @@
 # N840: peak in a flat distance
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** A tune named a best distance where the yield was flat.

@@ -1,5 +1,7 @@
 # N841: stored tune ended every api
 
+**State.** Fixed.
+
 **Found by** a model that reviewed 0.5.0.
 
 **How it showed.** A hold whose knob had left the cluster file ended each API process that took it over.

@@ -1,5 +1,7 @@
 # N844: stop with a used id
 
+**State.** Fixed.
+
 **Found by** a model that tested 0.5.0.
 
 **How it showed.** A Stop that was rejected as `id_reused` left a tune running.

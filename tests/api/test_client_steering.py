@@ -4,7 +4,7 @@ import json
 import socket
 import threading
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -693,3 +693,23 @@ def test_a_move_with_a_short_timeout_does_not_wait_out_each_question(hutch, ana,
     monkeypatch.setattr(Transport, "_dial", hangs)
     assert ana.steer(jet_um=2, timeout_s=0).status == "unknown"
     assert waits_s == [1, 1, 1, 5]
+
+
+@pytest.mark.parametrize("waits_for", ["nothing", "a withdrawal", "its id"])
+def test_a_stop_halts_the_motors_without_the_store(hutch, ana, waits_for):
+    hutch.instrument.move_s = 600
+    ana.steer(jet_um=5)
+    wait_until(lambda: hutch.instrument.orders)
+    hutch.stop("store0")
+    if waits_for == "a withdrawal":
+        assert ana.steer(jet_um=6, epoch=0, timeout_s=0).status == "unknown"
+    assert ana.steer(stop=True, id="mine" if waits_for == "its id" else None, timeout_s=2).status == "unknown"
+    wait_until(lambda: None in hutch.instrument.orders)
+
+
+@pytest.mark.parametrize("path", ["commands", "trials"])
+def test_a_count_of_decisions_beyond_64_bits_is_refused(hutch, path):
+    body = json.dumps({"id": "huge-count", "epoch": 0, "set": {"jet_um": 1}, "decisions": 10**30}).encode()
+    with closing(Transport(hutch.urls, None, None)) as transport:
+        answer = transport.request(f"/api/v1/{path}", body)
+    assert answer.status in (400, 422) and b"decisions" in answer.body

@@ -5,26 +5,34 @@ Set CONTROL_SEEDS to run more.
 """
 
 import asyncio
+import math
 import os
 from random import Random
 
 import pytest
 
 from beamloop.control.agent.command_log import CommandLog
+from beamloop.control.agent.halting import FRESH_S
+from beamloop.control.instrument import HALT_PREFIX
+from beamloop.model.commands import HALT_AFTER_S
 from tests.control.bench import Bench, read_decisions
 
 BEAM_S = 15
 
 
-async def steer(bench, random, replies):
+async def steer(bench, random, replies, waits):
     while True:
         await asyncio.sleep(random.expovariate(1.5))
         change = random.choice(
             [{"set": {"jet_um": random.uniform(-50, 50)}}, {"step": {"dilution": 0.5}}, {"stop": True}]
         )
         command = bench.command(**change)
+        wait = [bench.world.now(), math.inf]
+        if command.stop:
+            waits[HALT_PREFIX + command.id] = wait
         while (reply := await bench.steering.submit(command)).status == "unknown":
             pass
+        wait[1] = bench.world.now()
         replies.append((command, reply))
 
 
@@ -78,9 +86,12 @@ def test_no_fault_costs_a_right_answer(seed, monkeypatch):
         on_outdated(log, knobs)
 
     monkeypatch.setattr(CommandLog, "on_outdated", note_outdated)
+    waits, told = {}, []
+    stop = bench.instrument.stop
+    bench.instrument.stop = lambda name: (told.append((name, bench.world.now())), stop(name))
 
     async def story():
-        people = [steer(bench, random, replies), steer(bench, random, replies), meddle(bench, random, turns)]
+        people = [*(steer(bench, random, replies, waits) for _ in range(2)), meddle(bench, random, turns)]
         tasks = [asyncio.create_task(person) for person in people]
         while bench.world.now() < BEAM_S:
             await asyncio.sleep(random.expovariate(1))
@@ -98,7 +109,10 @@ def test_no_fault_costs_a_right_answer(seed, monkeypatch):
         for decision in accepted:
             assert decision.state in ("settled", "failed")
             assert bench.map.epochs[decision.command.epoch + 1].cause == decision.command.id
-        made = [command for command, _ in bench.instrument.actuations]
+        for name, time in told:
+            if name in waits:  # A halt comes only while a stop waits overlong for its decision.
+                assert waits[name][0] + HALT_AFTER_S <= time <= waits[name][1] + FRESH_S
+        made = [command for command, _ in bench.instrument.actuations if command not in waits]
         assert made == [
             d.command.id
             for d in accepted

@@ -66,19 +66,3 @@ def test_a_move_that_waits_for_the_gateway_ends_with_its_trial(ending):
         assert (await bench.decision("try-t-1")).failure_code == "given_up"
 
     bench.run(story)
-
-
-@pytest.mark.xfail(strict=True, reason="N658: a stop is committed before it is sent")
-def test_a_stop_halts_a_motor_without_the_store():
-    bench = Bench()
-
-    async def story():
-        bench.instrument.move_s = 30
-        await bench.send(set={"jet_um": 50.0})
-        await asyncio.sleep(1)
-        bench.world.kill("store0")
-        await bench.send(stop=True)
-        await asyncio.sleep(1)
-        assert not bench.instrument.read().moving
-
-    bench.run(story)

@@ -22,7 +22,7 @@ from beamloop.api.wording.wording import setting_text
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.errors import InputError, Refused, Unreachable
-from beamloop.model.commands import Decision, Reply
+from beamloop.model.commands import HALT_AFTER_S, Decision, Reply
 from beamloop.model.indexing import NO_CELL
 
 if TYPE_CHECKING:
@@ -84,6 +84,7 @@ def steer(
             command_id = _terminal() + secrets.token_hex(8)
         unknown = NO_CELL if no_cell else None
         cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else unknown
+        sent_s = time.monotonic()
         reply = client.steer(
             targets, step=steps, stop=stop, confirm=confirm, cell=cell_text, epoch=epoch, id=command_id
         )
@@ -92,6 +93,11 @@ def steer(
             print_json(reply)
         elif reply.status == "accepted":
             print(f"Accepted as command {reply.order}, against epoch {epoch}.")
+        elif stop and reply.status == "rejected" and time.monotonic() > sent_s + HALT_AFTER_S:
+            print(
+                f"Rejected, but it may have halted the motors while it waited. {reply.reason}",
+                file=sys.stderr,
+            )
         else:
             say_unless_accepted(client, reply, undone)
         if reply.status == "accepted":

@@ -12,6 +12,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.agent_leader import AgentLeader, resume
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.halting import Halting
 from beamloop.control.agent.inheritance import AskUncommitted, Uncommitted, ask_rivals
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.paths import Paths
@@ -26,7 +27,7 @@ from beamloop.control.log.restoring import Restorer
 from beamloop.control.members.membership_driver import MembershipDriver
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.readable import storable_cell
-from beamloop.control.steering import AskSetting, CommandDecided, PresentSetting, SubmitCommand
+from beamloop.control.steering import AskSetting, CommandDecided, PresentSetting, Steering, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import BeamloopError, Refused, Unreachable
@@ -84,6 +85,8 @@ class Agent:
         self._store_seen_at, self._store_missed_at = host.now(), -math.inf
         self._seal_trouble: str | None = None
         self._set_apart = 0
+        steering = stack.enter_context(closing(Steering(host, cluster)))
+        self._halting = Halting(host, self._devices, steering, lambda: self._tenure)
 
     async def run(self, address: str) -> None:
         router = Router()
@@ -94,6 +97,7 @@ class Agent:
         hear_members(router, self._host)
         self._steward.register(router)
         self._handover.register(router)
+        self._halting.register(router)
         async with (
             self._host.listen(address, router),
             self._devices.connected(),
@@ -101,6 +105,7 @@ class Agent:
         ):
             tasks.create_task(self._keep_restoring())
             tasks.create_task(self._steward.run())
+            tasks.create_task(self._halting.keep_recording())
             tasks.create_task(self._check_rate())
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
             if self._rivals:
@@ -120,13 +125,15 @@ class Agent:
     async def _work(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
         offers = await ask_rivals(host, self._rivals) if self._store_was_away() else []
-        sequencer, stored = await resume(host, cluster, self._store, lease.term, offers + self._uncommitted())
+        halts = self._halting.undecided
+        offers += self._uncommitted()
+        sequencer, stored = await resume(host, cluster, self._store, lease.term, offers, halts)
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
         sequencer.on_tagging(cluster.tags.tagging, host.now())
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
         self._committer = committer = Committer(host, lease, self._witness, sequencer, stored)
-        self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer)
+        self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer, halts)
         mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
         try:
             async with asyncio.TaskGroup() as tasks:

@@ -6,6 +6,7 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 import asyncio
 import math
 import secrets
+from collections import deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import Protocol, TypeAlias
@@ -156,6 +157,25 @@ class MoveKnobs(Message, frozen=True):
     targets: Setting  # Absolute. Empty: stop everything.
     stamp: str  # Begins with that of a reading from before the order was first sent.
     only: tuple[str, ...] = ()  # Limits a stop to these knobs.
+
+
+HALT_PREFIX = "halt for "  # Before the id of an undecided stop.
+
+
+class AskLatestMove(Message, frozen=True):
+    """Any agent may ask it."""
+
+
+class LatestMove(Message, frozen=True):
+    order: int
+
+
+class HaltKnobs(Message, frozen=True):
+    """A stop that has no order number, since it could not be decided. Any agent may send it."""
+
+    command: str
+    latest_move: int  # Just asked for. The halt is refused if another has been made since.
+    only: tuple[str, ...] = ()
 
 
 class Knobs(Protocol):
@@ -364,10 +384,11 @@ def serve_counter(
 
 def serve_knobs(router: Router, knobs: Knobs) -> None:
     """Fences off deposed agents, and carries out each order at most once and never after a later one."""
-    newest_term, newest_order = 0, (0, False)
+    newest_term, newest_order, latest_move = 0, (0, False), 0
     # A restart forgets those. So every stamp names this start, and an order must quote it. Only a stop need
     # not, while there is something to stop.
     start = secrets.token_hex(8)
+    halts = deque[HaltKnobs]([], 64)  # The newest. Each agent sends each, and again for each retry.
     stop_knobs = getattr(knobs, "stop_knobs", None)
 
     def fence(term: int) -> None:
@@ -390,7 +411,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         )
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
-        nonlocal newest_order
+        nonlocal newest_order, latest_move
         fence(request.term)
         # A move that takes too long is stopped under its own order number.
         if (order := (request.order, not request.targets)) > newest_order:
@@ -402,13 +423,30 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
                 )
             newest_order = order
             if request.targets:
+                latest_move = request.order
                 knobs.move(request.command, request.targets)
             elif not restarted or (reading := knobs.read()).moving or reading.tentative:
-                if request.only and stop_knobs:
-                    stop_knobs(request.command, request.only)
-                else:
-                    knobs.stop(request.command)
+                stop(request.command, request.only)
         return Done()
+
+    async def answer_latest_move(_: AskLatestMove, __: memoryview) -> LatestMove:
+        return LatestMove(latest_move)
+
+    async def answer_halt(request: HaltKnobs, _: memoryview) -> Done:
+        if request.latest_move != latest_move:
+            raise Refused("A move has been made since the halt was sent.")
+        if request not in halts:
+            halts.append(request)
+            stop(HALT_PREFIX + request.command, request.only)
+        return Done()
+
+    def stop(command: str, only: tuple[str, ...]) -> None:
+        if only and stop_knobs:
+            stop_knobs(command, only)
+        else:
+            knobs.stop(command)
 
     router.call(ReadKnobs, answer_read)
     router.call(MoveKnobs, answer_move)
+    router.call(AskLatestMove, answer_latest_move)
+    router.call(HaltKnobs, answer_halt)

@@ -1,16 +1,21 @@
-"""Takes a command to the active agent, which decides it. Sending one again is always safe."""
+"""Takes a command to the active agent, which decides it. Sending one again is always safe.
+
+A stop that is not decided promptly also goes to every agent as a halt, which needs no decision.
+"""
 
 import asyncio
 import hashlib
 from contextlib import suppress
+
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.old_reasons import coded_decision
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import decode_stored
 from beamloop.errors import Refused, Unreachable
-from beamloop.model.commands import Command, Decision, Reply
-from beamloop.net.calls import Caller
+from beamloop.model.commands import HALT_AFTER_S, Command, Decision, Reply
+from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
 from beamloop.storage.hedge import first_success
@@ -19,6 +24,8 @@ PREFIX = "command/"
 DEADLINE_S = 3.0
 ATTEMPT_S = 1.2
 RETRY_S = 0.05
+HALT_AGAIN_S = 0.2
+HALTED = "The motors have been told to halt, but the stop is not recorded yet."
 
 
 class SubmitCommand(Message, frozen=True):
@@ -40,6 +47,20 @@ class CommandDecided(Message, frozen=True):
     reply: Reply
 
 
+class AskAgentTime(Message, frozen=True):
+    """Any agent answers it."""
+
+
+class AgentTime(Message, frozen=True):
+    time_s: float  # By its own monotonic clock.
+
+
+class HaltMotors(Message, frozen=True):
+    stop: Command
+    sender: str
+    agent_time_s: float  # Just asked for.
+
+
 def command_key(command_id: str) -> str:
     return PREFIX + hashlib.sha256(command_id.encode()).hexdigest()[:32]
 
@@ -56,6 +77,19 @@ class Steering:
 
     async def submit(self, command: Command, sender: str = "") -> Reply:
         """`sender` is what the server itself knows of the client, such as its address. It goes into the log."""
+        if not command.stop or command.withdraw:
+            return await self.decided(command, sender)
+        async with asyncio.TaskGroup() as tasks:
+            halts = [tasks.create_task(_halt(agent, command, sender)) for agent in self._agents.values()]
+            reply = await self.decided(command, sender)
+            if reply.status == "unknown" and any(halt.done() for halt in halts):
+                reply = replace(reply, reason=f"{HALTED} {reply.reason}")
+            for halt in halts:
+                halt.cancel()
+        return reply
+
+    async def decided(self, command: Command, sender: str) -> Reply:
+        """Like `submit`, but it sends no halt."""
 
         async def ask(name: str) -> Reply:
             while True:
@@ -78,3 +112,14 @@ class Steering:
     def close(self) -> None:
         for agent in self._agents.values():
             agent.close()
+
+
+async def _halt(agent: Caller, stop: Command, sender: str) -> None:
+    """Returns once this agent has told all the motors."""
+    await asyncio.sleep(HALT_AFTER_S)
+    while True:
+        with suppress(Unreachable, Refused):
+            now = await agent.call(AskAgentTime(), AgentTime, timeout_s=ATTEMPT_S)
+            await agent.call(HaltMotors(stop, sender, now.time_s), Done, timeout_s=ATTEMPT_S)
+            return
+        await asyncio.sleep(HALT_AGAIN_S)

@@ -27,6 +27,9 @@ RejectionCode = Literal[
 ]
 FailureCode = Literal["stopped", "refused", "missed", "timed_out", "given_up", "outdated"]
 
+# A stop that is undecided by then halts the motors all the same. A standby needs less time to take over.
+HALT_AFTER_S = 1.0
+
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Exactly one of `set`, `step`, `stop`, `confirm`, `reindex`, `leave_out`, `take_back` and `withdraw` is given."""
@@ -48,7 +51,7 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         False  # With `stop`: epochs in which nobody has moved anything do not make it outdated.
     )
     # How many commands had been decided when it was issued. A move is rejected if a stop has come since.
-    decisions: int | None = None
+    decisions: Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | None = None
     only: str | None = (
         None  # With `stop`: the id of a move. Only its knobs halt, and only while it is under way.
     )

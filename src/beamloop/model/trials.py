@@ -45,7 +45,7 @@ class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_moves: Annotated[int, msgspec.Meta(ge=4, le=500)] = DEFAULT_MOVES
     by: Annotated[str, msgspec.Meta(max_length=100)] = ""
     experiment: str = ""
-    decisions: int | None = None  # As in a command.
+    decisions: Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | None = None  # As in a command.
     quick: bool = False  # End as soon as one setting has surely given more, and keep it. That is no verdict.
     tune: dict[str, tuple[float, float]] = {}  # For one or two knobs: the lowest and highest value to try.
     hold: bool = False  # With `tune`: follow the best setting until somebody ends it, with no limit of time.

@@ -26,7 +26,7 @@ from beamloop.api.client.transport import Transport, decoded, refusal
 from beamloop.api.documents import MAX_OWN_COMMANDS, Decisions, Sequel
 from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model import trials
-from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.commands import HALT_AFTER_S, Command, Decision, Reply
 from beamloop.model.results import Result
 from beamloop.model.trials import TrialRequest
 
@@ -243,7 +243,8 @@ class CommandSender:
             self._errand = None
         if not earlier or earlier.id != id:
             try:
-                earlier = self._decided(id, deadline_s) if id and epoch is None else None
+                with self._hurrying(command, is_waiting=bool(id and epoch is None)):
+                    earlier = self._decided(id, deadline_s) if id and epoch is None else None
             except Unreachable as error:
                 if stops == self.stops:
                     self._errand = _Errand(command, partial(self._issue, command, epoch, id, stops))
@@ -294,11 +295,10 @@ class CommandSender:
         command = stop.command
         self._errand = _Errand(command, partial(self._stop, stop))
         for earlier, _ in list(self._undecided.values()):
-            if (
-                not earlier.stop
-                and (reply := self._post(_withdrawal(earlier), deadline_s)).status == "unknown"
-            ):
-                return replace(reply, id=command.id)
+            if not earlier.stop:
+                with self._hurrying(command):
+                    if (reply := self._post(_withdrawal(earlier), deadline_s)).status == "unknown":
+                        return replace(reply, id=command.id)
         if stop.any_epoch and not stop.any_id:
             # That id can be spent only once, so another finds out the epoch.
             reply = self._post(replace(command, id=secrets.token_hex(8), epoch=NO_EPOCH), deadline_s)
@@ -313,6 +313,25 @@ class CommandSender:
             self._sent_anew[command.id] = anew.id
             return self._stop(stop._replace(command=anew), deadline_s)
         return reply
+
+    @contextmanager
+    def _hurrying(self, command: Command, *, is_waiting: bool = True) -> Iterator[None]:
+        """What a stop waits for needs the store. If that is slow, a copy goes ahead and halts the motors."""
+
+        def send_copy() -> None:
+            with suppress(BeamloopError):
+                self._post(replace(command, id=secrets.token_hex(8), epoch=NO_EPOCH), 0.0)
+
+        timer = threading.Timer(HALT_AFTER_S, send_copy)
+        timer.daemon = True
+        if command.stop and is_waiting:
+            timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+        if timer.is_alive():  # It must not come after the caller's next move.
+            timer.join()
 
     def _is_overtaken(self, command: Command) -> bool:
         undecided = self._undecided.get(command.id)

@@ -6,7 +6,8 @@ motor does not hold up the watermark.
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 from typing import NamedTuple, NoReturn
 
@@ -36,11 +37,11 @@ from beamloop.control.agent.timeline import Timeline, beat_before
 from beamloop.control.instrument import chosen_run
 from beamloop.control.log.contents import MEMBERS_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
-from beamloop.control.reasons import with_failure
+from beamloop.control.reasons import Failure, with_failure
 from beamloop.control.steering import SubmitCommand, command_key, read_decision
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import decode_stored
-from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
+from beamloop.errors import BeamloopError, InputError, NotListening, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch
 from beamloop.net.host import Host
@@ -59,7 +60,12 @@ class _Waiting(NamedTuple):
 
 
 async def resume(
-    host: Host, cluster: Cluster, store: Store, term: int, offers: Sequence[Uncommitted] = ()
+    host: Host,
+    cluster: Cluster,
+    store: Store,
+    term: int,
+    offers: Sequence[Uncommitted] = (),
+    halts: Collection[str] = (),
 ) -> tuple[Sequencer, Stored]:
     """Returns a sequencer that goes on from the store, and from those of the predecessors' `offers` that fit it."""
     numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
@@ -75,7 +81,7 @@ async def resume(
     head = decode_head(changes[-1].writes[HEAD_KEY] if changes else stored.head)
     head.make_readable()
     head.fit_held(cluster.instrument)
-    _give_up_if_stale(head, cluster.instrument, host.unix_time())
+    _give_up_if_stale(head, cluster.instrument, host.unix_time(), is_halted=bool(halts))
     # A run is minted only together with its first epoch.
     head.runs = {series: known.run_for(run) for series, run in head.runs.items() if known.current}
     dating = Dating(host.unix_time, cluster.detector.rate_hz)
@@ -104,14 +110,13 @@ def _rewritten_entries(head: AgentState, epoch: Epoch | None) -> dict[str, type[
     return kinds | {command_key(it.command.id): Decision for it in (head.move, head.stopped_move) if it}
 
 
-def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float) -> None:
-    """Nobody expects a motor to obey a command from before a long outage. A stop is never given up."""
-    if (
-        (move := head.move)
-        and move.state == "accepted"
-        and abs(unix_s - head.move_unix_s) > rules.send_within_s(config, move)
-        and rules.moves_motors(config, move.targets)
-    ):
+def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float, *, is_halted: bool) -> None:
+    """Nobody expects a motor to obey a command from before a halt or a long outage. A stop is never given up."""
+    if not ((move := head.move) and move.state == "accepted" and rules.moves_motors(config, move.targets)):
+        return
+    if is_halted:
+        head.move = with_failure(move, Failure("stopped", "It was stopped during an outage."))
+    elif abs(unix_s - head.move_unix_s) > rules.send_within_s(config, move):
         head.move = with_failure(move, rules.given_up(config, move))
 
 
@@ -124,6 +129,7 @@ class AgentLeader:
         devices: Devices,
         sequencer: Sequencer,
         committer: Committer,
+        halts: Collection[str] = (),
     ) -> None:
         self.sequencer = sequencer
         self.committer = committer
@@ -137,6 +143,9 @@ class AgentLeader:
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
         self._read_now = asyncio.Event()  # A command waits for the next reading.
         self._has_read = asyncio.Condition()
+        # The ids of stops that have halted the motors undecided. Only stops are decided before them.
+        self._halts = halts
+        self._decided_stops: deque[str] = deque(maxlen=MAX_WAITING_COMMANDS)  # The newest ids.
 
     async def run(self, cluster: Cluster, mover: Mover, control_log: ControlLog) -> None:
         forgotten = ForgottenSeries(self._host, cluster, self.sequencer, self._permits, control_log)
@@ -176,6 +185,16 @@ class AgentLeader:
             raise Refused(f"{MAX_WAITING_COMMANDS} commands are waiting already.") from None
         except TimeoutError:
             raise Unreachable("The control store has not confirmed the command.") from None
+
+    def on_halt(self, request: SubmitCommand) -> tuple[str, ...]:
+        """Returns the knobs that this stop is limited to. Raises `Refused` if it is to halt none."""
+        stop = request.command
+        if stop.id in self._decided_stops:
+            raise Refused("That stop has been decided.")
+        try:
+            return self.sequencer.on_halt(stop, request.sender, self._host.now())
+        except InputError as error:
+            raise Refused(str(error)) from None
 
     async def _await_knobs(self, command: Command) -> None:
         """A move waits for a reading outside the queue, so that no stop waits behind it."""
@@ -278,7 +297,7 @@ class AgentLeader:
             with suppress(Unreachable):
                 earlier = await read_decision(self._store, command.id)
                 predecessor = await read_decision(self._store, command.after) if command.after else None
-                if answer.done():
+                if answer.done() or (self._halts and not command.stop):
                     continue
                 head = self.sequencer.head
                 order, unix_s = head.order, head.move_unix_s
@@ -291,6 +310,8 @@ class AgentLeader:
                     head.move_unix_s = unix_s  # That of the move under way.
                     self.sequencer.on_head_changed(self._host.now())
                 await self.committer.flush()
+                if command.stop:
+                    self._decided_stops.append(command.id)
                 self.sequencer.on_decision_committed(self._host.now())
                 mover.wake()
                 self._read_now.set()

@@ -166,12 +166,20 @@ class CommandLog:
         reason = f"{' and '.join(knobs)} had moved meanwhile, so the move was not sent, or not sent again."
         self._start(Failure("outdated", reason))
 
+    def on_halt(self, stop: Command, sender: str) -> None:
+        """The move under way is halted for a stop that is not decided yet. If it is unsent, it stays so."""
+        move = self._head.move
+        if move and rules.moves_motors(self._config, move.targets) and not move.failure_code:
+            self._start(_stopped_by(stop, sender, move))
+
     def is_current(self, order: Order) -> bool:
         return self._head.move is not None and self._head.move.reply.order == order.order
 
     def on_ordered(self, order: Order, refusal: str) -> None:
         failure = Failure("refused", refusal) if refusal else None
-        if (move := self._head.move) and (order.targets != move.targets or move.state == "started"):
+        if (move := self._head.move) and order.targets and move.failure_code:  # It was halted on its way.
+            failure = failure_of(move)
+        elif move and (order.targets != move.targets or move.state == "started"):
             is_early = move.state == "accepted" and trial_behind(move.command.id)
             outcome = f"could not be stopped. {refusal}" if refusal else "was stopped."
             too_long = f"It took more than {self._config.move_timeout_s:g} s, and {outcome}"
@@ -221,8 +229,7 @@ class CommandLog:
 
     def _end_move_by(self, command: Command, sender: str, move: Decision) -> None:
         """`command` is a stop or a confirmation. Motors may have arrived already, or do so before they hear of it."""
-        who = who_sent(command, sender, nameless="a client")
-        failure = failure_of(move) or Failure("stopped", f"It was stopped by {who}.")
+        failure = _stopped_by(command, sender, move)
         if command.stop and rules.moves_motors(self._config, move.targets) and not self._head.move_withheld:
             self._start(failure)
             self._head.stopped_move = self._head.move
@@ -269,6 +276,11 @@ class CommandLog:
             )
         )
         return self._unwritten[-1]
+
+
+def _stopped_by(command: Command, sender: str, move: Decision) -> Failure:
+    who = who_sent(command, sender, nameless="a client")
+    return failure_of(move) or Failure("stopped", f"It was stopped by {who}.")
 
 
 def blocked_notice(agent: str) -> str:

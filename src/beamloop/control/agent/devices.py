@@ -12,12 +12,15 @@ from beamloop.control.agent.readings import checked_numbering, checked_reading, 
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.epics.motors import EpicsMotors, NoteStopping, Permit, Stopping
+from beamloop.control.epics.motors import EpicsMotors, NoteStopping, Permit, Stopping, tell_each
 from beamloop.control.epics.record import StopPermit
 from beamloop.control.instrument import (
+    AskLatestMove,
     AssignRun,
     CounterReading,
+    HaltKnobs,
     KnobReading,
+    LatestMove,
     MoveKnobs,
     Numbering,
     ReadCounter,
@@ -149,6 +152,22 @@ class Devices:
         only = tuple(name for name in order.only if name in self._gateway_knobs)
         if only or not order.only:
             await self._tell_gateway(term, order._replace(only=only))
+
+    async def halt(self, command: str, only: tuple[str, ...], permit: Permit) -> None:
+        """Halts all knobs, or those in `only`, without an order. It starts no motion, so it may be repeated."""
+
+        async def halt_gateway() -> None:
+            knobs = tuple(name for name in only if name in self._gateway_knobs)
+            if self._gateway and (knobs or not only):
+                latest = await self._gateway.call(AskLatestMove(), LatestMove, timeout_s=TIMEOUT_S)
+                await permit()
+                await self._gateway.call(HaltKnobs(command, latest.order, knobs), Done, timeout_s=TIMEOUT_S)
+
+        async def halt_record(name: str) -> None:
+            if self._epics and self._config.knobs[name].pv and (name in only or not only):
+                await self._epics.record(name).halt(lambda _: permit())
+
+        await tell_each(halt_gateway(), *map(halt_record, self._config.knobs))
 
     async def _read_images(self, channels: Channels, name: str) -> int | None:
         """Series must get their runs without it, or no frame could be saved."""

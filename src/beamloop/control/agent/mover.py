@@ -15,7 +15,7 @@ from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import Order
-from beamloop.control.epics.motors import Stopping
+from beamloop.control.epics.motors import Stopping, tell_each
 from beamloop.control.lease import Lease
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.commands import Command
@@ -220,10 +220,7 @@ class Mover:
             finally:
                 self._sequencer.on_unblocked(head.agent, self._host.now())
 
-        stops = stop_records(), self._devices.stop_gateway(self._lease.term, order)
-        errors = [it for it in await asyncio.gather(*stops, return_exceptions=True) if it]
-        if errors:
-            raise min(errors, key=lambda it: (isinstance(it, BeamloopError), isinstance(it, Refused)))
+        await tell_each(stop_records(), self._devices.stop_gateway(self._lease.term, order))
 
     async def _permit(self, order: Order) -> None:
         """Before each write to a motor record, which cannot turn away an agent that has been replaced."""
@@ -233,7 +230,8 @@ class Mover:
             async with asyncio.timeout(PROOF_WITHIN_S + COMMITS_A_PROOF * self._committer.commit_s):
                 await self._committer.flush()
                 await self._committer.confirm_leadership()
-            if self._sequencer.head.order != order.order:
+            head = self._sequencer.head
+            if head.order != order.order or (order.targets and (not head.move or head.move.failure_code)):
                 raise Refused("A later command has taken its place.")
             if self._lease.unexpired():
                 return

@@ -54,6 +54,11 @@ def check_size(command: Command) -> None:
         raise InputError("A value must be a finite number.")
 
 
+def check_form(command: Command) -> None:
+    if bool(command.set) + bool(command.step) + command.stop + command.confirm + bool(command.reindex) != 1:
+        raise InputError("Give exactly one of `set`, `step`, `stop`, `confirm` and `reindex`.")
+
+
 def same_content(first: Command, second: Command) -> bool:
     """A withdrawal stands for whatever has its id."""
     incidental = {name: getattr(second, name) for name in ("by", "after", "across_series", "decisions")}
@@ -76,8 +81,7 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
             f"The earlier command {command.after!r} has not been decided. "
             "Send that one again, then this one under a new id.",
         )
-    if bool(command.set) + bool(command.step) + command.stop + command.confirm + bool(command.reindex) != 1:
-        raise InputError("Give exactly one of `set`, `step`, `stop`, `confirm` and `reindex`.")
+    check_form(command)
     if (epoch := turn.epoch) is None:
         raise Rejected("no_epoch", "There is no epoch yet. Arm the detector first.")
     # A detector that is armed again and again could outdate each stop before its sender had heard of the last.

@@ -26,7 +26,7 @@ from beamloop.control.agent.counter.leaps import FALLEN
 from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.knob_energy import KnobEnergy
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
-from beamloop.control.agent.rules import Turn, moves_motors
+from beamloop.control.agent.rules import Turn, check_form, check_size, knobs_to_stop, moves_motors
 from beamloop.control.agent.settle_detector import Rest, SettleDetector
 from beamloop.control.agent.settling import setting_at, settle
 from beamloop.control.agent.state import HEAD_KEY, AgentState, Change, Changes, Order
@@ -225,6 +225,22 @@ class Sequencer:
             self.write(now)
         return reply
 
+    def on_halt(self, stop: Command, sender: str, now: float) -> tuple[str, ...]:
+        """For a stop that is not decided yet. Returns the knobs that it is limited to, or raises `InputError`."""
+        check_size(stop)
+        check_form(stop)
+        head = self.head
+        if head.move and head.move.command.id == stop.id:  # It is accepted, and waits for its commit.
+            return head.stop_only
+        turn = Turn(self.timeline.epoch, head.move, True, False, "", separate_stops=self._separate_stops)
+        only = knobs_to_stop(stop, turn, self._config)
+        self._log.on_halt(stop, sender)
+        if self._log.changed:
+            self.end_outdated_epoch(now)
+            self._await_new_rest(now + self._config.readback_lag_s)
+            self.write(now)
+        return only
+
     def on_decision_committed(self, now: float) -> None:
         """Until now nothing could move, so the epoch has kept growing."""
         if self._log.waits_for_person or (self.caught_up(now) and not self.head.retuning):
@@ -255,7 +271,7 @@ class Sequencer:
             self.end_outdated_epoch(now)
             lag_s = 0.0 if self.head.retuning else self._config.readback_lag_s
             self._log.on_ordered(order, refusal)
-            self._rests.current, self._trusted_from = None, max(self._trusted_from, now + lag_s)
+            self._await_new_rest(now + lag_s)
             self.write(now)
 
     def on_loaded(
@@ -330,6 +346,9 @@ class Sequencer:
         if agent in self.head.blockers:
             self.head.blockers = tuple(name for name in self.head.blockers if name != agent)
             self.write(now)
+
+    def _await_new_rest(self, shown_from: float) -> None:
+        self._rests.current, self._trusted_from = None, max(self._trusted_from, shown_from)
 
     def _is_cleared(self, order: Order, now: float) -> bool:
         """Whether this move may be tried now. One that a turn by hand has outdated fails here."""

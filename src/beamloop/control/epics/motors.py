@@ -16,7 +16,7 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.control.epics.channels import DELIVER_WITHIN_S, Channels
 from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record, StopPermit
 from beamloop.control.instrument import KnobReading, Setting
-from beamloop.errors import Refused, Unreachable
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.host import Host
 
 ON_TARGET_QUIET_S = 0.15
@@ -37,6 +37,12 @@ class Stopping(NamedTuple):
 
 
 NoteStopping = Callable[[Stopping], None]
+
+
+async def tell_each(*stops: Awaitable[None]) -> None:
+    """None waits for another. Raises the error that matters most: a bug, then `Unreachable`, then `Refused`."""
+    if errors := [it for it in await asyncio.gather(*stops, return_exceptions=True) if it]:
+        raise min(errors, key=lambda it: (isinstance(it, BeamloopError), isinstance(it, Refused)))
 
 
 class Motor:

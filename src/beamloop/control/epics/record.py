@@ -142,6 +142,16 @@ class Record:
         `Unreachable` means that the stop may not have arrived, and `Refused` that the motor runs on or will move later.
         """
         await self._withdraw_target(permit)
+        await self._write_stop(permit)
+
+    async def halt(self, permit: StopPermit) -> None:
+        """Like `stop`, but it writes no target. So it is `Refused` for as long as the record holds one."""
+        if await self.heading_for() is not None:
+            await self._write_stop(permit)
+        if await self.holds_a_target():
+            raise Refused(f"{self.name} holds a target that it has not begun.")
+
+    async def _write_stop(self, permit: StopPermit) -> None:
         await permit("STOP")
         try:
             if self._channels.writable(f"{self.name}.STOP"):

@@ -5,6 +5,8 @@ import { byId, element } from "./page.js";
 import { askForToken, get, now, pause, post } from "./server.js";
 
 const OWN_COMMANDS_KEPT = 16;
+const NO_EPOCH = -1;
+const HALTS_AFTER_S = 1; // A stop that is undecided by then halts the motors all the same.
 const COUNT_WITHIN_S = 1;
 const WITHDRAW_AFTER_S = 30; // By then nobody expects the motor to obey.
 const RESULT_WITHIN_S = 1.5;
@@ -71,8 +73,12 @@ export async function submit(fields) {
 export async function stop() {
   if (stopping) return;
   stopping = true;
+  const haltsAt = now() + HALTS_AFTER_S;
   const line = newLine();
-  const slow = setTimeout(() => line("mixed", "? No answer yet, so it may or may not have stopped. Asking again.", { open: true }), 1000);
+  const slow = setTimeout(() => {
+    line("mixed", "? No answer yet, so it may or may not have stopped. Asking again.", { open: true });
+    post("commands", newCommand({ epoch: NO_EPOCH, stop: true })); // Withdrawals need the store, and a halt does not.
+  }, 1000);
   line("undecided", "Stopping…", { open: true });
   let command = newCommand({ epoch: shown?.epoch ?? 0, stop: true });
   remember(command);
@@ -87,7 +93,8 @@ export async function stop() {
   stopping = false;
   countDecisions(); // So that this stop does not hold against the next move, should that one's count be slow.
   forget(command);
-  tell(command, reply, line);
+  if (reply.code === "nothing_moves" && now() > haltsAt) line("better", "✓ Nothing is moving any more.");
+  else tell(command, reply, line);
 }
 
 // While `request` lasts, Stop withdraws the command with this id, which the server sends on the page's behalf.

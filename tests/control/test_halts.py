@@ -1,0 +1,109 @@
+"""A stop that cannot be decided halts the motors all the same, and is recorded afterwards."""
+
+import asyncio
+
+import pytest
+
+from beamloop.control.steering import HALTED, AgentTime, AskAgentTime, HaltMotors
+from beamloop.errors import BeamloopError
+from beamloop.net.calls import Caller, Done
+from tests.control.bench import Bench
+from tests.control.test_unfenced import bench_with_records
+
+OUTAGES = [["store0"], ["edge0", "edge1", "edge2"], ["store0", "active"]]
+
+
+@pytest.mark.parametrize("away", OUTAGES, ids=" ".join)
+@pytest.mark.parametrize("epoch", [0, 1], ids=["outdated", "current"])
+def test_a_stop_halts_a_motor_during_an_outage(away, epoch):
+    bench = Bench()
+
+    async def story():
+        bench.instrument.move_s = 20.0
+        await bench.send(id="move", set={"jet_um": 100.0})
+        await asyncio.sleep(1)
+        names = [await bench.active_agent() if it == "active" else it for it in away]
+        for name in names:
+            bench.world.kill(name)
+        reply = await bench.send(id="stop", stop=True, epoch=epoch)
+        assert reply.status == "unknown" and HALTED in reply.reason
+        await asyncio.sleep(20)
+        for name in names:
+            bench.world.start(name)
+        assert 5 < (await bench.settled(0)).setting["jet_um"] < 15
+        assert (await bench.decision("move")).state == "failed"
+        await asyncio.sleep(3)
+        assert await bench.decision("stop")
+        assert (await bench.change(set={"jet_um": 50.0}, decisions=2)).setting["jet_um"] == 50
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_move_that_waits_is_not_sent_after_a_halt(failover):
+    bench = Bench()
+
+    async def story():
+        active = await bench.active_agent()
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        await bench.send(id="move", set={"jet_um": 5.0})
+        bench.world.kill("store0")
+        assert HALTED not in (await bench.send(stop=True)).reason
+        if failover:
+            bench.world.kill(active)
+        bench.world.start("instrument")
+        bench.world.start("store0")
+        assert (await bench.settled(0)).setting["jet_um"] == 0
+        assert (await bench.decision("move")).failure_code == "stopped"
+
+    bench.run(story)
+
+
+def test_a_delayed_halt_and_the_retry_of_a_decided_stop_leave_a_later_move_alone():
+    bench = Bench(agents=1)
+
+    async def story():
+        agent, stop = Caller(bench.world.host("client"), "agent0:1"), bench.command(id="stop", stop=True)
+        then = await agent.call(AskAgentTime(), AgentTime, timeout_s=1)
+        await bench.steering.submit(stop)
+        bench.instrument.move_s = 10.0
+        await bench.send(set={"jet_um": 100.0}, after="stop")
+        await asyncio.sleep(1)
+        with pytest.raises(BeamloopError, match="delayed"):
+            await agent.call(HaltMotors(bench.command(stop=True), "", then.time_s), Done, timeout_s=1)
+        bench.world.kill("store0")
+        assert (await bench.steering.submit(stop)).status == "unknown"
+        bench.world.start("store0")
+        assert (await bench.settled(0)).setting["jet_um"] == 100
+
+    bench.run(story)
+
+
+def test_a_halt_for_one_move_leaves_other_knobs_running():
+    bench = Bench()
+
+    async def story():
+        bench.instrument.move_s = 10.0
+        await bench.send(id="move", set={"jet_um": 100.0})
+        await asyncio.sleep(1)
+        bench.instrument.turn("dilution", 30.0)
+        bench.world.kill("store0")
+        await bench.send(stop=True, only="move")
+        await asyncio.sleep(10)
+        values = bench.instrument.values(bench.world.now())
+        assert values["jet_um"] < 30 and values["dilution"] == 30
+
+    bench.run(story)
+
+
+def test_a_halt_writes_only_stop_and_only_to_records_that_move(monkeypatch):
+    bench = bench_with_records(monkeypatch, x_mm="m", y_mm="n")
+
+    async def story():
+        bench.fields["m.DMOV"] = 0
+        bench.world.kill("store0")
+        await bench.send(stop=True)
+        assert set(bench.written) == {("m.STOP", 1)}
+
+    bench.run(story)
