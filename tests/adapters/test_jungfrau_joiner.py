@@ -123,7 +123,6 @@ def test_frames_that_only_one_port_of_four_sends_are_captured():
     assert it.captured() == [200]
 
 
-@pytest.mark.xfail(strict=True, reason="N701: a port that missed a short acquisition looks like a late one.")
 def test_ports_of_two_acquisitions_with_the_same_numbers_are_not_joined():
     it = Bench()
     it.shots(range(5), ports=[0])
@@ -131,3 +130,27 @@ def test_ports_of_two_acquisitions_with_the_same_numbers_are_not_joined():
     it.shots(range(5))
     it.wait(3)
     assert "port 1" in " ".join(it.images[0].warnings)
+
+
+def test_a_stall_after_lost_frames_begins_no_new_acquisition():
+    it = Bench()
+    it.shots(range(50))
+    it.wait(5)
+    for index in range(52, 300):
+        it.send(0, index)
+        it.send(1, index)
+        it.wait(PERIOD_S * (index % 3 == 0))
+    assert it.captured() == [300]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="N701: with separate clocks, a shot's difference looks like a clock's."
+)
+def test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked():
+    it = Bench()
+    it.shots([0], ports=[0])
+    for index in range(50):
+        it.send(1, index)
+        it.shots([index + 1], ports=[0])
+    it.wait(3)
+    assert "port 1" in " ".join(it.images[25].warnings)

@@ -15,7 +15,8 @@ from beamloop.adapters.dectris.messages import End, Image, Parsed, Start
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT, Numbering
 from beamloop.adapters.files.sls_raw import LEAST_SHARE
 from beamloop.adapters.sls.header import TICKS_HZ
-from beamloop.adapters.sls.joiner import Frame, Position
+from beamloop.adapters.sls.joiner import Frame
+from beamloop.adapters.sls.ports import JUMP_S, Position
 from beamloop.errors import InputError
 from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
@@ -126,13 +127,15 @@ class Acquisitions:
             yield End(self.latest.serial, self.latest.name)
 
     def _began_anew(self, frame: Frame, stamps: dict[int, int]) -> bool:
-        """Whether its timestamps count from after the last frame's capture. The frame after a gap is never much later
-        than the one before it, since frames are dropped at the back of a queue.
-        """
-        if not (ticks := self._numbering.time_of(stamps)):
+        """Whether its timestamps count from after the last frame's capture. Those of a backlog only seem to."""
+        if (
+            frame.pace.is_backlog is not False
+            or not frame.pace.jumped
+            or not (ticks := self._numbering.time_of(stamps))
+        ):
             return False
         origin = frame.arrived_at - ticks / TICKS_HZ
-        return origin > max(self._last_origin + _SAME_START_S, self._earliest_origin + self._last_time_s)
+        return origin > max(self._last_origin + JUMP_S, self._earliest_origin + self._last_time_s)
 
     def _resumes(self, firsts: set[int], began_at: float, time_s: float) -> bool:
         """Numbers alone do not show it, since each acquisition may begin with the same one."""

@@ -6,8 +6,7 @@ been silent for `PATIENCE_S`. A port that was given up is not waited for until i
 A frame for which there is no room is dropped whole. If the ports were left unread instead, slsReceiver would drop other
 frames for each of them, and few would be whole.
 
-Users may set the frame number back. So each port counts how often its numbers have fallen, and parts are joined only if
-that count agrees too. A port that misses a whole such round is left out until all are silent for `_AFRESH_S`.
+`ports.py` says which parts are of one shot.
 """
 
 import math
@@ -17,20 +16,18 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from beamloop.adapters.sls.header import Part
+from beamloop.adapters.sls.ports import START, Pace, Ports, Position, Stretch
 from beamloop.errors import InputError
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
 PATIENCE_S = 0.4  # The counter takes receivers that are silent for 0.5 s to be held up.
 _LONGEST_WAIT_S = 2.0  # For a port that keeps sending. On a busy machine, ports drift apart.
+_START_WAIT_S = 0.1  # For any port that an acquisition's first frame lacks. It may begin in another round.
 _QUIET_S = 0.3  # After so long without a part, none is queued anywhere.
 _PAUSE_S = 0.15  # A gateway that has not looked at its ports for so long was held up, so parts may be queued.
-_AFRESH_S = 10.0
 _MOST_DROPPED = 1000  # So many wait to be counted. Later frames of an acquisition imply the earlier ones.
 _LONGEST_TICK_S = 0.05  # The rest of a longer one is the gateway's own delay, which no port is blamed for.
-
-Position = tuple[int, int]
-"""How often the frame numbers had fallen, and the frame number."""
 
 
 @dataclass(eq=False)
@@ -38,40 +35,30 @@ class Frame:
     """The rows of a place that is not in `filled` hold rubbish."""
 
     position: Position
-    first_number: int  # Of its acquisition, by the part that came first.
+    pace: Pace  # Of the port whose part came first.
     pixels: Array  # (ports, rows, columns). Empty if there was no room.
     opened_at: float  # By the joiner's own clock.
     arrived_at: float
     prompt: bool  # Its first part lay in no queue.
     parts: dict[int, Part] = field(default_factory=dict)  # By place.
+    stretches: list[Stretch] = field(default_factory=list)  # In the order in which their parts came.
     filling: set[int] = field(default_factory=set)
     filled: set[int] = field(default_factory=set)
     stray: bool = False  # Most ports have not come so far, so its number is not to be counted.
 
 
 @dataclass
-class _Port:
-    at: Position = (0, -1)
-    first_number: int = -1  # Of its acquisition.
+class _Wait:
+    """For one port."""
+
     heard_at: float = -math.inf
-    ended: bool = False
     lagging: bool = False
-    fell_at: float = -math.inf
-    latest: Part | None = None
+    spare: Frame | None = None  # Its first part after a pause, which may yet prove to be of a later round.
 
-    def is_continued_by(self, part: Part) -> bool:
-        """Whether the part is of the acquisition that this port was sending, however long ago that was."""
-        return (
-            (latest := self.latest) is not None
-            and not self.ended
-            and part.first_number == latest.first_number
-            and part.frame_number > latest.frame_number
-            and part.timestamp >= latest.timestamp
-        )
 
-    def has_passed(self, frame: Frame) -> bool:
-        ended = self.ended and self.first_number == frame.first_number
-        return self.at >= ((frame.position[0], frame.first_number) if ended else frame.position)
+def _has_passed(port: Stretch, frame: Frame) -> bool:
+    first = frame.position[0], frame.stretches[0].first_number
+    return port.at >= (first if port.ended and port.first_number == first[1] else frame.position)
 
 
 class Joiner:
@@ -80,11 +67,11 @@ class Joiner:
     def __init__(self, n_ports: int, shape: tuple[int, int], most_bytes: int) -> None:
         self._shape = n_ports, shape[0] // n_ports, shape[1]
         self._most_frames = max(most_bytes // (2 * math.prod(shape)), 2)
-        self._ports = [_Port() for _ in range(n_ports)]
+        self._ports, self._waits = Ports(n_ports), [_Wait() for _ in range(n_ports)]
         self._waiting: dict[Position, Frame] = {}
         self._held: set[Position] = set()  # The waiting frames that have room for pixels.
-        self._dropped = deque[Frame]()  # The latest that had none.
-        self._front: Position = (0, -1)  # Of the latest frame that came out.
+        self._dropped = deque[tuple[Position, Position]]()  # The latest that had none, each after its first.
+        self._front = START  # Of the latest frame that came out.
         self._recent = deque[tuple[Position, float]]()  # Those that came out, but could still be waiting.
         self._clock = 0.0  # It runs only while frames are asked for.
         self._ticked_at = self._quiet_since = -math.inf
@@ -97,11 +84,11 @@ class Joiner:
     @property
     def has_ended(self) -> bool:
         """Whether some port has sent the end, and so has every other that is not silent. An end can be dropped."""
-        ports, since = self._ports, self._clock - PATIENCE_S
+        ports, since = self._ports.stretches, self._clock - PATIENCE_S
         return (
             self.is_empty
             and any(it.ended and it.at >= self._front for it in ports)
-            and all(it.ended or it.heard_at < since for it in ports)
+            and all(it.ended or wait.heard_at < since for it, wait in zip(ports, self._waits, strict=True))
         )
 
     def watch(self, now: float) -> None:
@@ -111,26 +98,29 @@ class Joiner:
         self._watched_at = now
 
     def end(self, port: int) -> None:
-        self._ports[port].ended = True
+        self._ports.stretches[port].ended = True
 
     def open(self, port: int, part: Part, now: float) -> Frame | None:
         """The frame into which to write this part before `close`, or None if its pixels are of no use.
 
         Raises `InputError` if another port has claimed its place.
         """
-        if (position := self._advance(source := self._ports[port], part)) is None:
+        if (position := self._advance(port, part, now)) is None:
             return None
+        source, wait = self._ports.stretches[port], self._waits[port]
+        wait.heard_at = self._clock
         if position > self._front or (self._recent and position >= self._recent[0][0]):
-            source.lagging = False
-        if position <= self._front or not part.packet_number:
+            wait.lagging = False
+        is_spare = position <= self._front
+        if not part.packet_number or (is_spare and (part.frame_index or not source.after_pause)):
             return None
         self.watch(now)
         prompt, self._quiet_since = now > self._quiet_since + _QUIET_S, now
-        if (frame := self._waiting.get(position)) is None:
-            frame = Frame(position, part.first_number, self._room_for(position), self._clock, now, prompt)
-            self._waiting[position] = frame
-            if not frame.pixels.size:
-                self._note_dropped(frame)
+        if is_spare:
+            pixels = np.empty(self._shape, np.uint16)
+            frame = wait.spare = Frame(position, source.pace, pixels, self._clock, now, prompt)
+        else:
+            frame = self._frame_at(position, source.pace, now, prompt)
         if frame.parts.setdefault(part.place, part) is not part:
             frame.filling.discard(part.place)
             frame.filled.discard(part.place)
@@ -138,7 +128,10 @@ class Joiner:
                 f"Two ports send row {part.row} and column {part.column}, so both are masked. Check the gateway's "
                 "addresses, and leave each module's `row` and `column` as the client sets them."
             )
+        frame.stretches.append(source)
         if not frame.pixels.size:
+            if len(frame.parts) == 1:
+                self._note_dropped(source.first, position)
             return None
         frame.filling.add(part.place)
         return frame
@@ -158,51 +151,71 @@ class Joiner:
         self._clock, self._ticked_at = self._clock + min(now - self._ticked_at, _LONGEST_TICK_S), now
         while self._recent and self._recent[0][1] < self._clock - PATIENCE_S:
             self._recent.popleft()
-        if self._clock > max(it.heard_at for it in self._ports) + _AFRESH_S:
-            for port in self._ports:
-                port.at = self._front
         taken: list[Frame] = []
         for position in sorted(self._waiting):
-            frame = self._waiting[position]
-            behind = [it for it in self._ports if not it.has_passed(frame)]
-            frame.stray = self._is_stray(frame, behind)
-            awaited = [max(it.heard_at, frame.opened_at) for it in behind if frame.stray or not it.lagging]
-            due_at = min(max(awaited, default=-math.inf) + PATIENCE_S, frame.opened_at + _LONGEST_WAIT_S)
-            if len(taken) >= most or frame.filling or (wait and self._clock < due_at):
+            frame, ports = self._waiting[position], zip(self._ports.stretches, self._waits, strict=True)
+            behind = [it for port, it in ports if not _has_passed(port, frame)]
+            frame.stray = self._is_stray(frame, len(behind))
+            if len(taken) >= most or frame.filling or (wait and self._clock < self._due_at(frame, behind)):
                 break
             taken.append(self._waiting.pop(position))
             self._held.discard(position)
             if not frame.stray:
                 self._front = position
                 self._recent.append((position, frame.opened_at))
-                for port in behind:
-                    port.lagging = True
+                for it in behind:
+                    it.lagging = True
+            for stretch in frame.stretches:
+                stretch.judge(self._front, stray=frame.stray)
         return taken
 
-    def _is_stray(self, frame: Frame, behind: list[_Port]) -> bool:
-        """Of two halves, the one whose numbers fell gives way while the other goes on. Both send the same shots."""
-        if 2 * len(behind) != len(self._ports):
-            return 2 * len(behind) > len(self._ports)
-        fell_at = max(it.fell_at for it in self._ports if it.has_passed(frame))
-        since = max(fell_at, frame.opened_at - _LONGEST_WAIT_S)
-        return any(it.at[0] < frame.position[0] and it.heard_at > since for it in behind)
+    def _due_at(self, frame: Frame, behind: list[_Wait]) -> float:
+        latest = frame.opened_at + _LONGEST_WAIT_S
+        if frame.pace.jumped and frame.pace.is_backlog is None:
+            return latest
+        awaited = [max(it.heard_at, frame.opened_at) for it in behind if frame.stray or not it.lagging]
+        begins = len(frame.parts) < len(self._waits) and frame.stretches[0].first > self._front
+        earliest = frame.opened_at + _START_WAIT_S * begins
+        return min(max(max(awaited, default=-math.inf) + PATIENCE_S, earliest), latest)
 
-    def _advance(self, port: _Port, part: Part) -> Position | None:
-        """None for what a packet that was overtaken has made the receiver send, and for a queue that is out of date."""
-        fell = part.frame_number <= port.at[1]
-        if fell and port.is_continued_by(part):
-            return None
-        if (
-            fell
-            and part.frame_index
-            and not port.ended
-            and part.packet_number * ROWS_A_PACKET < self._shape[1]
-        ):
-            return None
-        port.heard_at, port.ended, port.first_number = self._clock, False, part.first_number
-        port.latest, port.fell_at = part, self._clock if fell else port.fell_at
-        port.at = port.at[0] + fell, part.frame_number
-        return port.at
+    def _is_stray(self, frame: Frame, n_behind: int) -> bool:
+        skipped = all(it.first > self._front and it.before.position < self._front for it in frame.stretches)
+        return 2 * n_behind + skipped > len(self._waits)
+
+    def _advance(self, port: int, part: Part, now: float) -> Position | None:
+        """The part's position. It may show that waiting parts of any port have a wrong one."""
+        ports, front = self._ports, self._front
+        rounds = {it: it.round for it in ports.stretches if not it.is_doubted}
+        position = ports.advance(port, part, front, now)
+        for it, before in rounds.items():
+            if it.is_doubted or it.round != before or (it.is_forgotten(front) and it not in ports.stretches):
+                self._withdraw(it, moves=it.round != before)
+        return position
+
+    def _withdraw(self, stretch: Stretch, *, moves: bool) -> None:
+        """Take its parts out of their frames. If it `moves`, put them into those of its present round."""
+        frames = *self._waiting.values(), *filter(None, (it.spare for it in self._waits))
+        for frame in (it for it in frames if stretch in it.stretches):
+            place = list(frame.parts)[frame.stretches.index(stretch)]
+            part, position = frame.parts.pop(place), (stretch.round, frame.position[1])
+            if moves and place in frame.filled and position > self._front:
+                new = self._frame_at(position, stretch.pace, frame.arrived_at, frame.prompt)
+                if new.pixels.size and new.parts.setdefault(place, part) is part:
+                    new.pixels[place] = frame.pixels[place]
+                    new.stretches.append(stretch)
+                    new.filled.add(place)
+            frame.stretches.remove(stretch)
+            frame.filling.discard(place)
+            frame.filled.discard(place)
+            if not frame.parts and self._waiting.get(frame.position) is frame:
+                del self._waiting[frame.position]
+                self._held.discard(frame.position)
+
+    def _frame_at(self, position: Position, pace: Pace, arrived_at: float, prompt: bool) -> Frame:
+        if position not in self._waiting:
+            pixels = self._room_for(position)
+            self._waiting[position] = Frame(position, pace, pixels, self._clock, arrived_at, prompt)
+        return self._waiting[position]
 
     def _room_for(self, position: Position) -> Array:
         """Only earlier frames count against it, so that a port which is far ahead cannot shut out the others."""
@@ -211,15 +224,10 @@ class Joiner:
             return np.empty(self._shape, np.uint16)
         return np.empty((0, *self._shape[1:]), np.uint16)
 
-    def _note_dropped(self, frame: Frame) -> None:
-        """An old one is forgotten only if a later one of its acquisition implies it."""
-        self._dropped.append(frame)
+    def _note_dropped(self, first: Position, position: Position) -> None:
+        """An old one is forgotten only if a later one of its acquisition, which begins at `first`, implies it."""
+        self._dropped.append((first, position))
         if len(self._dropped) > _MOST_DROPPED:
-            old = self._dropped.popleft()
-            implied = any(
-                (it.position[0], it.first_number) == (old.position[0], old.first_number)
-                and it.position > old.position
-                for it in self._dropped
-            )
-            if implied and old.position not in self._held:
-                self._waiting.pop(old.position, None)
+            first, old = self._dropped.popleft()
+            if old not in self._held and any(it[0] == first and it[1] > old for it in self._dropped):
+                self._waiting.pop(old, None)

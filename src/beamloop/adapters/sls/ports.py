@@ -1,0 +1,182 @@
+"""Which shot each port's part is of. No I/O: parts and their times of arrival go in, and positions come out.
+
+Users may set the frame number back, so a position is a round and a number. Three rules give it:
+
+1. A port's round rises when its numbers fall. Neither silence nor lateness moves it, so an old queue stays old.
+2. A port that missed a fall is in too early a round. Its parts are not used while they come in step with those of a
+   later round. It joins that round after `_IN_STEP_FOR_S` of that or at the acquisition's end, or at once if both
+   began after a long pause.
+3. Half of the ports begin an acquisition alone only if they have sent the frame before it. Otherwise they may be
+   sending counted shots under other numbers, so their frames are strays, and the fall that led to them is forgotten.
+   That is known at once if the other half sends the same timestamps at the same time.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from beamloop.adapters.files.sls_numbering import TICK_DRIFT
+from beamloop.adapters.sls.header import TICKS_HZ, Part
+from beamloop.science.lost_packets import ROWS_A_PACKET
+
+JUMP_S = 0.3  # Timestamps that count from so much later after a gap may be those of another acquisition.
+_PACE_SHOWN_S, _CATCHING_UP_S = 0.5, 0.1  # A backlog gains more than the second within the first.
+_IN_STEP_S, _IN_STEP_FOR_S = 0.05, 1.0  # A backlog that is draining is not in step for so long.
+_LONG_PAUSE_S = 10.0
+
+Position = tuple[int, int]
+"""How often the frame numbers had fallen, and the frame number."""
+START: Position = (0, -1)
+
+
+@dataclass
+class Pace:
+    """When a port's timestamp 0 would have come, by its parts since its acquisition began or its timestamps jumped."""
+
+    jumped: bool = False
+    origin: float = math.inf  # By the promptest part.
+    latest_origin: float = math.inf
+    first_origin: float = math.inf
+    first_s: float = math.inf  # The first timestamp, and the latest.
+    time_s: float = 0.0
+
+    def note(self, time_s: float, now: float) -> None:
+        if self.first_s == math.inf:
+            self.first_origin, self.first_s = now - time_s, time_s
+        self.origin = min(self.origin + TICK_DRIFT * abs(time_s - self.time_s), now - time_s)
+        self.latest_origin, self.time_s = now - time_s, time_s
+
+    def matches(self, other: "Pace") -> bool:
+        """Whether the two have sent alike timestamps at the same time."""
+        overlap = min(self.time_s, other.time_s) > max(self.first_s, other.first_s) - _IN_STEP_S
+        return overlap and abs(self.origin - other.origin) < _IN_STEP_S
+
+    @property
+    def heard_at(self) -> float:
+        return self.latest_origin + self.time_s
+
+    @property
+    def is_steady(self) -> bool:
+        return self.origin > self.first_origin - _IN_STEP_S
+
+    @property
+    def is_backlog(self) -> bool | None:
+        """Whether the parts come faster than they were taken. None until enough have come."""
+        if self.origin < self.first_origin - _CATCHING_UP_S:
+            return True
+        return False if self.time_s >= self.first_s + _PACE_SHOWN_S else None
+
+
+@dataclass
+class _Reach:
+    """The last position that a port has sent of an acquisition, or that its strays may stand for."""
+
+    position: Position = START
+
+
+@dataclass(eq=False)
+class Stretch:
+    """What one port has sent of one acquisition."""
+
+    follows: Position = START
+    round: int = 0
+    first_number: int = -1
+    number: int = -1
+    after_pause: bool = False
+    before: _Reach = field(default_factory=_Reach)  # That of the port's previous stretch.
+    reach: _Reach = field(default_factory=_Reach)
+    pace: Pace = field(default_factory=Pace)
+    ended: bool = False
+    stray: bool = False
+    misnumbered: bool = False  # Half of the ports send its shots at earlier positions.
+    model: "Stretch | None" = None  # One of a later round, with which it is in step.
+    in_step_since: float = math.inf
+
+    @property
+    def is_doubted(self) -> bool:
+        return self.misnumbered or self.model is not None
+
+    @property
+    def first(self) -> Position:
+        return self.round, self.first_number
+
+    @property
+    def at(self) -> Position:
+        return self.round, self.number
+
+    def is_forgotten(self, front: Position) -> bool:
+        """Whether the port's next stretch is placed as if this one had not been sent."""
+        return self.misnumbered or (self.stray and self.first > front)
+
+    def judge(self, front: Position, *, stray: bool) -> None:
+        """Note what became of one of its frames. `front` is the latest position that was no stray's."""
+        self.stray = stray and self.first > front
+        self.reach.position = front if self.stray else self.at
+
+    def is_numbered_beyond(self, other: "Stretch") -> bool:
+        """For one that sends the same shots. A port that only missed the start has the same numbers for them."""
+        if self.round != other.round:
+            return self.round > other.round and not self.is_in_step_with(other)
+        return self.first_number > other.number and other.pace.time_s > self.pace.first_s + _IN_STEP_S
+
+    def is_in_step_with(self, other: "Stretch") -> bool:
+        alike = self.first_number == other.first_number or abs(self.number - other.number) <= 1
+        return alike and self.pace.matches(other.pace)
+
+
+class Ports:
+    """`stretches` has the latest of each port."""
+
+    def __init__(self, n_ports: int) -> None:
+        self.stretches = [Stretch() for _ in range(n_ports)]
+        self._heard_at, self._resumed_at = math.inf, -math.inf
+
+    def advance(self, port: int, part: Part, front: Position, now: float) -> Position | None:
+        """None for what a packet that was overtaken has made the receiver send, and where the round is in doubt."""
+        it, whole = self.stretches[port], part.packet_number * ROWS_A_PACKET >= part.shape[1]
+        fell = part.frame_number <= it.number
+        if fell and part.frame_index and not it.ended and not whole:
+            return None
+        self._resumed_at = now if now > self._heard_at + _LONG_PAUSE_S else self._resumed_at
+        self._heard_at, time_s = now, part.timestamp / TICKS_HZ
+        if fell or it.ended or part.first_number != it.first_number:
+            if it.model and it.pace.is_steady and it.model.pace.is_steady:
+                it = it.model
+            follows = it.follows if it.is_forgotten(front) else it.at
+            it = self.stretches[port] = Stretch(
+                follows,
+                follows[0] + (part.frame_number <= follows[1]),
+                part.first_number,
+                after_pause=now < self._resumed_at + _IN_STEP_S,
+                before=it.reach,
+            )
+        elif (
+            part.packet_number
+            and part.frame_number > it.number + 1
+            and now - time_s > it.pace.latest_origin + JUMP_S
+        ):
+            it.pace, it.in_step_since = Pace(jumped=True), math.inf
+        it.number = part.frame_number
+        if part.packet_number:  # Otherwise it has no timestamp.
+            it.pace.note(time_s, now)
+        if any(other.first != it.first for other in self.stretches):
+            for other in self.stretches:
+                self._level(other, now)
+                if other.first > front and self._is_outvoted(other, front):
+                    other.misnumbered, other.reach.position = True, front
+        it.judge(front, stray=it.stray or it.misnumbered)
+        return None if it.is_doubted else it.at
+
+    def _is_outvoted(self, it: Stretch, front: Position) -> bool:
+        counted = (other for other in self.stretches if other.at >= front and not other.pace.is_backlog)
+        rivals = sum(it.pace.matches(other.pace) and it.is_numbered_beyond(other) for other in counted)
+        return 2 * rivals >= len(self.stretches)
+
+    def _level(self, it: Stretch, now: float) -> None:
+        others = filter(None, (it.model, *self.stretches))
+        it.model = next(
+            (other for other in others if other.round > it.round and it.is_in_step_with(other)), None
+        )
+        it.in_step_since = min(it.in_step_since, now) if it.model else math.inf
+        lasted = it.pace.heard_at >= it.in_step_since + _IN_STEP_FOR_S
+        if it.model and (lasted or (it.after_pause and it.model.after_pause)):
+            it.round, it.follows, it.model, it.pace.jumped = it.model.round, it.model.follows, None, False

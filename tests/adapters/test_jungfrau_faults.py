@@ -1,0 +1,123 @@
+"""The joiner under seeded faults of its ports. Every pixel names its shot, so a frame shows what it was joined from.
+
+No frame may mix two shots, and no shot may count twice. A failure names its seed in the test's id.
+"""
+
+import math
+from collections import Counter
+from random import Random
+
+import numpy as np
+import pytest
+
+from beamloop.adapters.dectris.messages import Image
+from beamloop.adapters.sls.acquisitions import Acquisitions
+from beamloop.adapters.sls.header import TICKS_HZ, Part
+from beamloop.adapters.sls.joiner import Joiner
+from beamloop.science.lost_packets import MISSING
+
+PERIOD_S = 0.02
+FAULTS = ("stall", "outage", "unplugged", "losses", "hiccup", "restart", "pause")
+
+
+class Story:
+    """Six acquisitions with some faults, and after a pause a sound one for which the frame number is set."""
+
+    def __init__(self, seed, n_faults):
+        self.random = random = Random(seed)
+        self.n_ports, self.set_back = random.choice([1, 2, 2, 4]), random.choice([0, 0.5, 1])
+        self.own_clocks, self.free_clock = random.random() < 0.3, random.random() < 0.3
+        self.plan, now = [], 1.0
+        for _ in range(6):
+            self.plan.append((now, count := random.choice([5, 30, 100, 200])))
+            now += count * PERIOD_S + random.choice([0.2, 1, 3, 12]) * random.uniform(1, 1.3)
+        self.plan.append((now + 40, 100))
+        self.faults = [self.fault() for _ in range(n_faults)]
+        self.shots = [(n, index) for n, (_, count) in enumerate(self.plan) for index in range(count)]
+
+    def fault(self):
+        random = self.random
+        kind, (began, count) = random.choice(FAULTS), random.choice(self.plan[:-1])
+        n_struck = self.n_ports if kind == "pause" else random.randint(1, self.n_ports)
+        start = began + random.uniform(-1, count * PERIOD_S)
+        end = start + random.choice([0.2, 1, 5, 20]) * random.uniform(0.5, 1)
+        return kind, random.sample(range(self.n_ports), n_struck), start, end
+
+    def during(self, port, now, *kinds):
+        """The start and end of each such fault that the port has at this moment."""
+        return [
+            (a, b) for kind, ports, a, b in self.faults if kind in kinds and port in ports and a <= now < b
+        ]
+
+    def sent(self):
+        """When each message leaves, its port, its header or None for an end, and its shot."""
+        random, numbers, shot, before = self.random, [5000] * self.n_ports, 0, 0.0
+        for began, count in self.plan:
+            for kind, ports, start, _ in self.faults:
+                if kind == "restart" and before <= start < began:
+                    numbers = [1 if port in ports else it for port, it in enumerate(numbers)]
+            if random.random() < self.set_back or began == self.plan[-1][0]:
+                numbers = [1] * self.n_ports
+            firsts, before = {}, began
+            leads = [random.uniform(0, 0.005) * (self.own_clocks and not self.free_clock) for _ in numbers]
+            for index in range(count):
+                now = began + index * PERIOD_S
+                for port, first in enumerate(numbers):
+                    if not self.during(port, now, "unplugged"):
+                        ticks = round((now - began * (not self.free_clock) + 0.001 + leads[port]) * TICKS_HZ)
+                        own = first + index, index - firsts.setdefault(port, index), 1, ticks, 0
+                        yield (
+                            now,
+                            port,
+                            Part(1, 3, 16, (1, self.n_ports), (1, 4), port, 0, *own),
+                            shot + index,
+                        )
+            numbers, shot = [it + count for it in numbers], shot + count
+            yield from ((now + PERIOD_S, port, None, None) for port in range(self.n_ports))
+
+    def arriving(self):
+        arrived = [0.0] * self.n_ports
+        for now, port, part, shot in self.sent():
+            lost = self.during(port, now, "losses") and self.random.random() < 0.3
+            lost = lost or any(now < start + 0.05 for start, _ in self.during(port, now, "hiccup"))
+            if not (lost or self.during(port, now, "outage")):
+                at = max(now + self.random.uniform(0, 0.004), arrived[port] + PERIOD_S / 10)
+                while held := self.during(port, at, "stall", "hiccup", "pause"):
+                    at = held[0][1]
+                arrived[port] = at
+                yield at, port, part, shot
+
+    def images(self):
+        joiner = Joiner(self.n_ports, (4 * self.n_ports, 1), 1 << 20)
+        acquisitions, now = Acquisitions(Random(0), self.n_ports, None), 0.0
+        messages = sorted(self.arriving(), key=lambda it: it[0])
+        for at, port, part, shot in [*messages, (messages[-1][0] + 5, 0, None, None)]:
+            while now + PERIOD_S < at:
+                now += PERIOD_S
+                for frame in () if self.during(0, now, "pause") else joiner.take(now, math.inf):
+                    yield from (it for it in acquisitions.messages(frame, now, now) if isinstance(it, Image))
+            if part is None:
+                joiner.end(port)
+            elif frame := joiner.open(port, part, at):
+                frame.pixels[port] = shot
+                joiner.close(frame, part, written=True)
+
+    def check(self):
+        saved = [it for it in self.images() if isinstance(it.pixels, np.ndarray)]
+        shots = [set(it.pixels.ravel().tolist()) - {MISSING} for it in saved]
+        assert not [it for it in shots if len(it) > 1], "mixed"
+        counts = Counter(min(it) for it in shots)
+        assert not [self.shots[shot] for shot, n in counts.items() if n > 1], "twice"
+        assert set(range(len(self.shots))[-100:]) <= counts.keys(), "the sound acquisition lacks frames"
+        assert not saved[-1].warnings, "a sound port stays masked"
+        times = [self.plan[n][0] + index * PERIOD_S for n, index in self.shots]
+        if len(self.faults) == 1:
+            [(_, ports, start, end)] = self.faults
+            spared = 2 * len(ports) <= self.n_ports
+            due = (shot for shot, at in enumerate(times) if spared or not start - 0.1 < at < end + 3)
+            assert not [self.shots[shot] for shot in due if shot not in counts], "lost"
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_no_frame_mixes_shots_and_no_shot_counts_twice(seed):
+    Story(seed, 1).check()
