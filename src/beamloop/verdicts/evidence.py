@@ -19,6 +19,7 @@ from beamloop.model.results import Interval
 from beamloop.verdicts.counts.dropouts import PER_FRAME, Dropouts, times_factor
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
 from beamloop.verdicts.counts.rates import hit_counts, yield_from
+from beamloop.verdicts.counts.stoppage import Stoppage
 from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
@@ -90,6 +91,7 @@ class Evidence:
     wait_s: float = UNSETTLED_S  # How long the stay must last to say anything of its level.
     left_out_s: float = 0.0  # The middle of a very long stay, which `mean.seconds` does not count.
     hidden_s: float = 0.0  # For this long an upset hid the level that `start` gives.
+    stoppage: Stoppage = field(default_factory=Stoppage)
 
     @property
     def seconds(self) -> float:
@@ -153,7 +155,7 @@ def weigh(
     `earlier` is what the steady epochs before have taught. `steps` are those that this epoch has shown so far.
     """
     if not tallies["frames"].any():
-        return Evidence(earlier)
+        return Evidence(earlier, wait_s=wait_for(upset_s))
     hits, repeat = hit_counts(tallies, earlier.repeat)
     with_data = np.flatnonzero(hits.trials)
     first, end, size = int(with_data[0]), int(with_data[-1]) + 1, len(tallies)
