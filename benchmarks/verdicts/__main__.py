@@ -17,7 +17,6 @@ import numpy as np
 
 from beamloop.ledger.judging.hutch_sample import compile_kernels
 from beamloop.ledger.judging.verdict_state import warm_up
-from beamloop.verdicts.shift.knob_memory import MOVES_TO_TRUST
 from benchmarks.verdicts.cases import (
     LONG_LAGS,
     ODD_SPEED,
@@ -55,9 +54,10 @@ SUITES = {
 ALLOWED_SHARE, REMADE_SHARE = 0.05, 0.01
 LATE_S, STEP_S = 15.0, 3.0
 DEADLINES_S = 2, 3, 5, 6
-FIRST_MOVES = (
-    5  # Of a whole shift. Their times are given apart, as are those of the others before a knob is trusted.
-)
+FIRST_MOVES, EARLY_MOVES = (
+    5,
+    10,
+)  # Of a shift. Their times are given apart, since the jet is still being learnt.
 
 
 def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
@@ -160,7 +160,7 @@ def main() -> int:
             how = options.seed, not options.centre_only, options.every_look, not options.whole_ledger
             jobs.append((suite, case, [pool.submit(play, case, run, *how) for run in runs]))
         for suite, case, runs in jobs:
-            apart = MOVES_TO_TRUST if suite == "shift-speed" else 0
+            apart = EARLY_MOVES if suite == "shift-speed" else 0
             changes = [change for run in runs for change in run.result()[apart:]]
             is_timed = all(change.due("yield_") for change in changes)
             row, met = (speed_row if is_timed else trust_row)(case, changes)

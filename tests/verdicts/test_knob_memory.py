@@ -6,7 +6,7 @@ import pytest
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.verdicts.shift.knob_memory import MOVES_TO_TRUST, KnobMemory, Moves
+from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves
 from tests.ledger.books import GRID, Hand
 from tests.verdicts.test_drift import go_on, level
 
@@ -42,22 +42,16 @@ def halved_for(seconds):
     return np.r_[level(USUAL / 2, seconds), level(USUAL, 5)]
 
 
-def test_each_knob_is_mistrusted_until_its_own_moves_have_been_calm():
+@pytest.mark.parametrize("factor", [1, 3], ids=["idle moves", "real changes"])
+def test_a_first_upset_gets_no_verdict_however_many_moves_have_made_none(factor):
     shift = Shift()
-    assert shift.called_s("jet_um", level(3 * USUAL, 6)) == 4.5
-    for _ in range(MOVES_TO_TRUST - 1):
-        shift.move("jet_um", level(3 * USUAL, 6))
-    assert shift.called_s("jet_um", level(USUAL, 6)) <= 2
-    assert shift.called_s("valve", halved_for(3)) == np.inf
-    assert shift.called_s("jet_um", level(3 * USUAL, 6)) <= 2
-
-
-def test_stays_that_are_too_short_to_show_an_upset_earn_no_trust():
-    shift = Shift()
-    for _ in range(2 * MOVES_TO_TRUST):
-        shift.move("jet_um", level(USUAL, 2))
-    shift.move("valve", level(USUAL, 10))
+    for share in [factor * USUAL, USUAL] * 12:
+        shift.move("jet_um", level(share, 6))
     assert shift.called_s("jet_um", halved_for(3)) == np.inf
+
+
+def test_a_change_by_an_undeclared_knob_is_called_as_its_wait_ends():
+    assert Shift().called_s("jet_um", level(3 * USUAL, 6)) == 4.5
 
 
 def test_a_declared_upset_gets_no_verdict_at_the_first_move_and_a_lasting_change_does():
@@ -201,16 +195,6 @@ def test_a_trial_waits_though_no_one_move_has_shown_an_upset(up, down, upset_s):
         shift.move("jet_um", np.r_[level(factor * 0.4, upset_s), level(0.4, 6)])
     assert shift.review.memory.trial_wait_s(["jet_um"]) == 3.2
     assert shift.review.memory.trial_wait_s(["jet_um", "valve"]) == 3.2
-
-
-def test_a_trial_waits_for_a_knob_that_has_only_moved_one_way():
-    shift = Shift()
-    for _ in range(MOVES_TO_TRUST):
-        shift.move("jet_um", level(USUAL, 6))
-    assert (shift.review.memory.upset_s(["jet_um"], 99), shift.review.memory.trial_wait_s(["jet_um"])) == (
-        0,
-        3.2,
-    )
 
 
 @pytest.mark.parametrize("at_first", [1, 0.8], ids=["begins late", "lasts longer"])

@@ -5,10 +5,6 @@ import pytest
 
 from tests.ledger.books import GRID, Hand, calm_review, finished, flags
 
-TOO_FEW = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The least wait for a verdict counts only slices with frames."
-)
-
 
 def seconds_to_call_a_surge(one_slice_in):
     review = calm_review()
@@ -25,6 +21,18 @@ def seconds_to_call_a_surge(one_slice_in):
     return np.inf
 
 
-@pytest.mark.parametrize("one_slice_in", [1, 2, pytest.param(5, marks=TOO_FEW)])
+@pytest.mark.parametrize("one_slice_in", [1, 2, 3, 5])
 def test_a_surge_is_called_within_three_seconds(one_slice_in):
     assert seconds_to_call_a_surge(one_slice_in) <= 3
+
+
+@pytest.mark.parametrize("upset", [1, 0.3, 3])
+@pytest.mark.parametrize("one_slice_in", [3, 5])
+def test_an_idle_move_is_not_called_from_the_few_slices_that_are_kept(one_slice_in, upset):
+    for phase in range(one_slice_in):
+        finished(review := calm_review(), 0, 0.1)
+        hand = Hand(review, 1, 1_000_000)
+        for tick in range(round(4 / GRID.slice_s)):
+            share, arrived = 0.1 * upset ** (tick * GRID.slice_s < 0.8), tick // 2 % one_slice_in == phase
+            hand.capture(flags(share, GRID.slice_s, tick), arrived)
+            assert hand.report().verdict.hit_rate not in ("better", "worse")

@@ -16,9 +16,18 @@ from benchmarks.verdicts.watch import play
 CALM = Setting(0.1)
 
 
-@pytest.mark.parametrize(("case", "by_s", "least"), [(0, 3, 11), (1, 16, 10), (2, 16, 7)])
+@pytest.mark.parametrize(("case", "by_s", "least"), [(0, 6, 11), (1, 16, 10), (2, 16, 7)])
 def test_changes_of_a_calm_jet_are_called_once_ten_moves_have_been_calm(case, by_s, least):
     changes = play(replace(SHIFT_SPEED[case], changes_a_run=22), run=3, seed=1, direct=True)[10:]
+    assert sum(change.time_s("yield_") <= by_s for change in changes) >= least
+    assert not any(change.wrong for change in changes)
+
+
+@pytest.mark.parametrize(("case", "by_s", "least"), [(0, 3, 11), (1, 16, 10), (2, 16, 7)])
+def test_changes_by_a_knob_that_is_declared_calm_are_called_from_the_sixth_move_on(case, by_s, least):
+    changes = play(replace(SHIFT_SPEED[case], changes_a_run=17, declared_s=1.2), run=3, seed=1, direct=True)[
+        5:
+    ]
     assert sum(change.time_s("yield_") <= by_s for change in changes) >= least
     assert not any(change.wrong for change in changes)
 

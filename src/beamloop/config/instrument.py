@@ -40,7 +40,7 @@ class KnobConfig(Section, frozen=True):
     # Whether frames that were taken at its different values belong to one data set. None: only `ALIGNMENT_KNOBS` do.
     alignment: bool | None = None
     # The longest that a move may upset the jet after `lag_s`. Verdicts wait for this long. None: it is learnt.
-    # A declaration makes the knob's first ten verdicts, and its trials, several times quicker. There is none by
+    # A declaration makes the knob's verdicts about twice as quick, and one of 0 its trials too. There is none by
     # default, since one that is too short gives false calls. Declare it if you know it. See journal/upsets-by-knob.md.
     upset_s: Seconds | None = None
     ioc: str | None = None  # The address of the IOC that has `pv`: see `split_ioc`.

@@ -89,7 +89,8 @@ class Evidence:
     steps: tuple[Step, ...] = ()
     jumps: tuple[Jump, ...] = ()  # That the move made.
     wait_s: float = UNSETTLED_S  # How long the stay must last to say anything of its level.
-    left_out_s: float = 0.0  # The middle of a very long stay, which `mean.seconds` does not count.
+    # What `mean.seconds` does not count: slices that were lost whole, and the middle of a very long stay.
+    left_out_s: float = 0.0
     hidden_s: float = 0.0  # For this long an upset hid the level that `start` gives.
     stoppage: Stoppage = field(default_factory=Stoppage)
 
@@ -200,7 +201,9 @@ def weigh(
     if sizes and jumps and step_s < max(PROMPT_S, wait_s):
         sizes[0] = 0.0
     start, hidden_s = replace(start, ends_at_step=bool(found)), 0.0
-    if UNSETTLED_S < wait_s <= mean.seconds:
+    # An upset wears off whether or not its frames arrive.
+    lost_s = np.count_nonzero(stay.tallies["blocked"] == 1) * slice_s
+    if UNSETTLED_S < wait_s <= mean.seconds + lost_s:
         start, hidden_s = _once_settled(start, stay, cuts, oldest, earlier, upset_s)
     elif step_s < SETTLING_S:
         start = _reaching_to(start, _log_values(whole.between(*bounds[1:3]).at_start(oldest, may_grow=False)))
@@ -219,11 +222,11 @@ def weigh(
     if places and (end - bounds[-2]) * slice_s < CONFIRM_S:
         # The last step may be a burst that was about to end, so the next call must also hold without it.
         last = _reaching_to(last, _log_values(whole.between(*bounds[-3:-1]).at_end(newest)))
-    if wait_s > UNSETTLED_S and mean.seconds < wait_s:
+    if wait_s > UNSETTLED_S and mean.seconds + lost_s < wait_s:
         # The stay may end while it is still upset, so the next call must also hold against the level before it.
         last = _reaching_to(last, earlier.log_values)
     kept = (*found[:1], *found[1:][1 - KEPT_STEPS :])
-    return Evidence(lessons, mean, start, last, kept, jumps, wait_s, hidden_s=hidden_s)
+    return Evidence(lessons, mean, start, last, kept, jumps, wait_s, lost_s, hidden_s)
 
 
 def _once_settled(

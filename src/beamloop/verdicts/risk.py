@@ -13,15 +13,10 @@ YIELD_SHARE_AFTER_A_FACTOR = SHARES["hit_rate"] + SHARES["yield"]
 # All tags together, until the verdict on all frames or a changed contrast shows that the move had an effect.
 TAGS_SHARE = 0.00125
 #
-# Two risks lie outside that sum, since no odds bound them. They are taken only where the jet or the knob does
-# something new, and `benchmarks.verdicts` measures that all together stay within `ALLOWED` on each jet.
-# 1. What the jet did unwatched, during a long move or a wait. That is drawn once, so a plain bound on it is valid.
-#    It may also have dropped out for longer than ever, which `counts.stoppage` then puts down to the move.
+# One risk lies outside that sum, since no odds bound it: what the jet did unwatched, during a long move or a wait. That
+# is drawn once, so a plain bound on it is valid. The jet may also have dropped out for longer than ever, which
+# `counts.stoppage` puts down to the move. `benchmarks.verdicts` measures that all together stay within `ALLOWED`.
 GAP_RISK = 0.015
-# 2. The first upset that holds, of a knob that has earned trust. Whatever the chance of an upset at each move, and
-#    however long the shift, at most this share of its moves are such. `knob_memory` has the two counts that ensure it.
-#    Real changes count among those moves, so the share of the moves without effect can be larger.
-FIRST_UPSETS_SHARE = 0.03
 
 # The quick statement (`so_far`). See journal/quick-statement.md.
 #

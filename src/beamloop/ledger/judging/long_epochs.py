@@ -124,7 +124,7 @@ def weigh_kept(
         mean=mean,
         steps=(*found[:1], *found[1:][1 - KEPT_STEPS :]),
         wait_s=wait_for(upset_s),
-        left_out_s=gap * slice_s,
+        left_out_s=ends.left_out_s + gap * slice_s,
     )
 
 

@@ -13,8 +13,8 @@ from beamloop.verdicts.counts.dropouts import SPELL_HALF_LIFE_S
 
 STRAY_SHARE = 0.02  # A slice has no jet if fewer of its frames with beam show a ring or a crystal.
 LONGER = 2.0  # Than the longest drop-out that has ended by itself.
-# The longer the time in which the jet stopped, the likelier that was chance. So it must have run this many times as long
-# before, and stay away as long.
+# The longer the time in which the jet stopped, the likelier that was chance. So it must have run this many times
+# as long before, and stay away as long.
 CLEAR_OF_THE_MOVE = 3.0
 LEAST_S = 4.0  # Any jet may be gone for this long.
 

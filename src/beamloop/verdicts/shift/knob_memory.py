@@ -1,7 +1,8 @@
 """How long each knob may upset the jet: what the site has declared, and what the knob's own moves have shown.
 
 Until it ends, an upset looks just like a real change. So a verdict waits for the longest upset that its move may have
-made. A knob without a declaration is presumed to make upsets until enough of its moves have made none.
+made. A knob without a declaration is presumed to make upsets, however many of its moves have made none: those say
+little about a move of another size or direction.
 
 A trial adds up many moves, so it is misled by upsets that are too small or too brief for a verdict to notice, if they
 differ between the two directions. Earlier moves cannot rule those out, since one that fades slowly hardly shows within
@@ -19,10 +20,8 @@ from typing import NamedTuple
 
 from beamloop.config.instrument import KnobConfig
 
-PRESUMED_UPSET_S = 3.2  # Of a knob that is not known to be calm.
-# A first upset after so many calm moves is called. `risk.FIRST_UPSETS_SHARE` bounds the share of such moves.
-# For any chance p of an upset, p (1 - p)^10 is under 3.6%.
-MOVES_TO_TRUST, REMEMBERED_MOVES = 10, 22
+PRESUMED_UPSET_S = 3.2  # Of a knob that is not declared to be calm.
+REMEMBERED_MOVES = 22
 # A jet seldom undoes a jump by itself within the first of these times, now and then within the second, and often later.
 PROMPT_S, LATE_S = 10.0, 30.0
 # Two holds are alike within this factor. Those over `LATE_S` need the second.
@@ -87,7 +86,7 @@ class KnobMemory:
         end = bisect_left(epochs := self._epochs.get(knob, []), epoch)
         moves = tuple(known[each] for each in epochs[max(end - REMEMBERED_MOVES, 0) : end])
         declared_s, shown_s = self._declared_s(knob), _longest_shown_s(moves)
-        is_calm = not shown_s and (declared_s is not None or len(moves) >= MOVES_TO_TRUST)
+        is_calm = not shown_s and declared_s is not None
         return max(declared_s or 0.0, shown_s, 0.0 if is_calm else PRESUMED_UPSET_S)
 
     def trial_wait_s(self, knobs: Sequence[str]) -> float:

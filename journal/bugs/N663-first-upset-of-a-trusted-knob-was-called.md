@@ -1,0 +1,18 @@
+# N663: the first upset of a trusted knob was called
+
+**State.** Fixed.
+
+**Found by.** A model that measured shifts of mostly real changes: see [smooth upsets](../smooth-upsets-and-the-level-after.md).
+
+**How it showed.** After ten moves of a knob without `upset_s`, a dip of 3 s was called "worse". If those moves were real changes, the only idle move of the shift had a false verdict.
+
+**Cause.** Ten moves without an upset cut the wait from 4.5 s to 1.2 s. That bounded first upsets among all moves, but the promise is about the moves without effect.
+
+**Fix.** That trust is deleted. Only a declaration shortens the wait, and what is learnt can only lengthen it.
+An upset that outlasts the wait is another matter (N664): until it ends, it gives the frames of a change.
+
+**Test.** `tests/verdicts/test_knob_memory.py::test_a_first_upset_gets_no_verdict_however_many_moves_have_made_none`.
+
+**Cost.** A twofold change by an undeclared knob takes about 5 s all shift long, where it took 2 s from the eleventh move on. `upset_s = 1.2` gives the 2 s. The quick statement does not wait.
+
+**What failed.** Earlier rules trusted a knob after five moves (9% false), or let the fears fade (10%).
