@@ -25,7 +25,7 @@ def _calls(record):
         if last["kind"] == "steady" and (against := last["verdict"]["against"]) is not None:
             before = record["final"][against]["setting"]
             is_upset = last["setting"]["valve"] == UPSETTING_VALVE
-            if truth := "upset" if is_upset else true_change(before, last["setting"]):
+            if truth := "upset" if is_upset else true_change(before, last["setting"], 3):
                 calls = {name: {it["verdict"]["so_far"][name]["call"] for it in results} for name in METRICS}
                 yield last["epoch"], truth, calls
 

@@ -292,13 +292,13 @@ def hit_rate_verdicts(record):
         if result["kind"] == "steady" and against in settings:
             truth = true_change(settings[against], result["setting"])
             shown[result["epoch"], against, truth].add(result["verdict"]["hit_rate"])
-    return {pair: answers for pair, answers in shown.items() if pair[2]}
+    return shown
 
 
 def verdicts_point_the_right_way(record):
     for (epoch, against, truth), answers in hit_rate_verdicts(record).items():
         if truth != "same" and answers - {truth, "undecided"}:
-            yield f"the hit rate of epoch {epoch} is three times {truth} than that of {against}, but was {answers}"
+            yield f"the hit rate of epoch {epoch} is {truth} than that of {against}, but was {answers}"
     kinds = {result["epoch"]: result["kind"] for result in record["final"]}
     for result in (view["result"] for view in _distinct(record)):
         verdict = result["verdict"]

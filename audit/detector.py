@@ -31,10 +31,10 @@ def chance_at(moves, at):
     return hit_chance(setting) / (3 if is_upset else 1)
 
 
-def true_change(before, after):
-    """Of the hit rate between two settings: `same`, threefold or more `better` or `worse`, or else None."""
+def true_change(before, after, factor=1):
+    """Of the hit rate between two settings: `same`, `better` or `worse` by at least this factor, or else None."""
     ratio = round(hit_chance(after) / hit_chance(before), 9)
-    return "same" if ratio == 1 else "better" if ratio >= 3 else "worse" if ratio <= 1 / 3 else None
+    return "same" if ratio == 1 else "better" if ratio >= factor else "worse" if ratio <= 1 / factor else None
 
 
 class Detector:

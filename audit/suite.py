@@ -7,7 +7,6 @@ import re
 import shutil
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -37,15 +36,12 @@ PLANS = {
     "disputes": ["sqlite"],
 }
 WITHOUT_A_PLAN = {"upgrade": ["--upgrade", "--rate-hz=400"], "random": ["--glimpses"]}
-_TAKING = threading.Lock()
 
 
 def audit(plan, store, seed, places, out):
     """Whether the run had no breach, and every breach that was then planted in its record was caught."""
     (folder := out / f"{plan}-{store}-{seed}").mkdir(parents=True)
-    with _TAKING:  # An upgrade starts eight processes at once, which would starve the lanes.
-        taken = [places.get() for _ in range(min(1 + (plan == "upgrade"), places.maxsize))]
-    cores, port = [core for own, _ in taken for core in own], taken[0][1]
+    cores, port = place = places.get()
     began_t, python = time.monotonic(), ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m"]
     options = [
         *WITHOUT_A_PLAN.get(plan, ["--plan", plan]),
@@ -61,8 +57,7 @@ def audit(plan, store, seed, places, out):
                 ["audit.planted", folder, "--own"],
             )
         )
-    for place in taken:
-        places.put(place)
+    places.put(place)
     if passed:
         shutil.rmtree(folder)
     found = ", ".join(re.findall(r"^(?:BREACH|MISSED) \w+", path.read_text(), re.MULTILINE))
@@ -80,9 +75,8 @@ def main():
     parser.add_argument("--cores-each", type=int, default=4)
     parser.add_argument("--only", default="", metavar="PATTERN", help="a regular expression for PLAN-STORE")
     options = parser.parse_args()
-    cores = sorted(os.sched_getaffinity(0))
-    places = queue.Queue(max(len(cores) // options.cores_each, 1))
-    for place in range(places.maxsize):
+    cores, places = sorted(os.sched_getaffinity(0)), queue.Queue()
+    for place in range(max(len(cores) // options.cores_each, 1)):
         places.put((cores[place * options.cores_each :][: options.cores_each], 14500 + 100 * place))
     runs = enumerate(((plan, store) for plan, stores in PLANS.items() for store in stores), options.seed)
     chosen = [(*run, seed) for seed, run in runs if re.match(options.only, "-".join(run))]

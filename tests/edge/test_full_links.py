@@ -3,6 +3,7 @@
 import asyncio
 
 import numpy as np
+import pytest
 
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
@@ -19,11 +20,14 @@ def test_results_stay_fresh_from_the_start_of_a_surge_and_every_link_is_used():
     assert hutch.hits_saved_per_s(3, 15) > 0.9 * 1500 / 5.6
 
 
-def test_a_node_leaves_a_partner_whose_link_alone_is_narrow():
+@pytest.mark.parametrize("seed", range(10))
+def test_a_node_leaves_a_partner_whose_link_alone_is_narrow(seed):
     def narrow_the_second(hutch):
         hutch.links.bytes_per_s[1] /= 10
 
-    hutch = Hutch(times=0.6, surge_s=1, calm_s=6, end_s=6, hit_bytes=10_000, prepare=narrow_the_second)
+    hutch = Hutch(
+        times=0.6, surge_s=1, calm_s=6, end_s=6, hit_bytes=10_000, prepare=narrow_the_second, seed=seed
+    )
     of_the_first = (hutch.lane_of.repeat(RUN_FRAMES)[: len(hutch.hit)] == 0) & (hutch.taken_s > 3)
     assert ((hutch.saved_s - hutch.taken_s)[of_the_first] < 1).mean() > 0.8
 

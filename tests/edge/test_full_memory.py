@@ -1,11 +1,13 @@
 """A lane whose memory is full of records, while the sender's ring still has the newest pixels."""
 
 import weakref
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import pytest
 
+from beamloop.edge.sending import reducing
 from tests.edge import overload
 from tests.edge.overload import RATE_HZ, Overload
 
@@ -108,3 +110,29 @@ def test_rows_are_saved_though_the_second_reading_fails(monkeypatch):
 def test_a_lane_with_memory_to_spare_holds_no_function_that_may_own_its_pixels(monkeypatch):
     run = from_a_short_ring(monkeypatch, 10 * LANE_BYTES)
     assert run.most_functions < 50 and not run.lost.any()
+
+
+def test_a_full_lane_holds_no_function_that_owns_much_memory(monkeypatch):
+    def offer_with_ballast(self, offer, run, info, _):
+        self.functions.add(function := lambda own=bytes(1 << 16): np.zeros((len(info), 16, 16), np.uint16))
+        self.most_functions = max(self.most_functions, len(self.functions))
+        offer(run, info, function)
+
+    monkeypatch.setattr(FromAShortRing, "_offer", offer_with_ballast)
+    assert from_a_short_ring(monkeypatch, LANE_BYTES).most_functions < 50
+
+
+def test_a_second_reading_that_differs_only_outside_the_sample_is_not_saved(monkeypatch):
+    pack_records, tickets = reducing.pack_records, set()
+
+    def other_pixels_the_second_time(ticket, digest, pieces):
+        if (first := int(pieces[0].rows["frame"][0])) in tickets:
+            pieces = [replace(it, bulk=b"x" * len(it.bulk)) for it in pieces]
+            changed.extend(frame for it in pieces if it.bulk for frame in it.rows["frame"])
+        tickets.add(first)
+        return pack_records(ticket, digest, pieces)
+
+    changed = []
+    monkeypatch.setattr(reducing, "pack_records", other_pixels_the_second_time)
+    run = surge(monkeypatch, 7, 3, 6)
+    assert changed and run.lost[changed].all()

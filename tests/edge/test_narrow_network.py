@@ -79,7 +79,11 @@ class Surge(Overload):
 def test_a_surge_costs_frames_and_delays_neither_commands_nor_what_comes_after(times, monkeypatch):
     run = Surge(times, monkeypatch)
     assert max(run.small_saves_s) < 0.05
-    assert run.saved_share(1, SURGE_S) * times > 0.9
+    # Rows go first. Where they need over a seventh of the network, those that were saved count towards its use.
+    rows_share = times * ROW.itemsize / (0.6 * HIT_BYTES)
+    rows_saved = (run.rows_saved_s < SURGE_S).sum() / (SURGE_S * RATE_HZ)
+    assert run.saved_share(1, SURGE_S) * times + rows_share * rows_saved * (rows_share > 1 / 7) > 0.9
+    assert (run.counted_s - run.frames / RATE_HZ).max() < 3
     assert run.copied_bytes < 1.1 * 3 * run.bytes_per_s * SURGE_S
     assert (run.delays_s(SURGE_S + 2) < 1).mean() >= 0.99
     assert [alarm.partition(":")[0] for alarm in run.alarms] == ["network"]

@@ -9,7 +9,6 @@ import pytest
 
 from beamloop.edge import node as edge
 from beamloop.edge.lane import Lane
-from beamloop.edge.sending import rows_ahead
 from beamloop.errors import Unreachable
 from beamloop.model.records import Kind, sent_tags
 from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, pixels_for, reducer_for_lane
@@ -96,8 +95,7 @@ def test_a_filling_disk_refuses_pixels_and_then_rows_and_still_takes_outcomes(th
     assert site.lost.keys() == set(range(4000, 7000))
 
 
-def test_rows_go_to_another_node_when_theirs_falls_silent(monkeypatch):
-    monkeypatch.setattr(rows_ahead, "MOST_SHARE", 1000)  # These hits are smaller than their rows.
+def test_rows_go_to_another_node_when_theirs_falls_silent():
     site = OneLane(edges=3)
 
     async def story():

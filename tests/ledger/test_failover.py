@@ -532,15 +532,18 @@ def test_a_loss_between_closed_and_final_shows_final_only_if_that_result_is_save
         if not saved and results[-1].epoch:
             await wiped.wait()
         await save(finals, results)
-        saved_epochs.update(it.epoch for it in results)
+        news = {it.epoch for it in results} - saved_epochs
+        saved_epochs.update(news)
+        if 1 in news:  # So that it is not shown before the loss.
+            await wiped.wait()
 
     def shown():
         return [(hutch.seen.results[it].state, hutch.seen.results[it].edge.missing) for it in (0, 1)]
 
     async def story():
         await some_epochs(hutch, 3, 1)
-        await hutch.until(lambda: hutch.seen.results[1].edge.missing == 8)
-        assert shown() == [("final", 9), ("closed", 8)] and (1 in saved_epochs) == saved
+        await hutch.until(lambda: hutch.seen.results[1].edge.missing == 8 and (1 in saved_epochs) == saved)
+        assert shown() == [("final", 9), ("closed", 8)]
         await forget_everything(hutch)
         assert shown() == [("final", 9), ("final" if saved else "closed", 8)]
         wiped.set()

@@ -208,3 +208,46 @@ def test_pixels_on_a_node_that_is_silent_for_a_while_are_not_lost(monkeypatch, l
         await hutch.until(lambda: pixels().one == len(AHEAD_HITS), 10)
 
     hutch.run(story)
+
+
+def test_first_copies_do_not_count_as_two_when_the_control_store_restarts(monkeypatch):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+
+    async def story():
+        await close_an_epoch_with_rows_ahead(hutch)
+        await writers[0].keep([frame_records(AHEAD)], apart=True)
+        await asyncio.sleep(4)
+        hutch.world.kill("store0")
+        hutch.world.start("store0")
+        await asyncio.sleep(10)
+        assert hutch.seen.results[0].edge.pixels.one == len(AHEAD_HITS)
+
+    hutch.run(story)
+
+
+def test_no_pixels_are_called_lost_while_two_nodes_that_may_have_saved_them_are_silent():
+    hutch = Hutch(edges=4, ledgers=1)
+
+    async def story():
+        await close_an_epoch_with_rows_ahead(hutch)
+        for name in "edge2", "edge3":
+            hutch.world.pause(name)
+        await asyncio.sleep(70)
+        assert hutch.seen.results[0].edge.pixels.pending == len(AHEAD_HITS)
+        hutch.world.resume("edge2")
+        await hutch.until(lambda: hutch.seen.results[0].edge.pixels.lost == len(AHEAD_HITS))
+
+    hutch.run(story)
+
+
+def test_hits_that_only_another_ledger_has_read_have_not_lost_their_pixels():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        earlier = hutch.seen.results[0]
+        await asyncio.sleep(1)
+        edge = result_above(earlier, hutch.seen.results[0]).edge
+        assert edge.pixels.pending == edge.hits - earlier.edge.hits > 0 == edge.pixels.lost
+
+    hutch.run(story)

@@ -23,7 +23,7 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, sealed
+from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, pixel_checksum, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
     MAX_BLOCK_BYTES,
@@ -41,8 +41,9 @@ from beamloop.edge.sending.dialling import Dialling
 from beamloop.edge.sending.lane_reducer import Build, LaneReducer
 from beamloop.edge.sending.losses import Losses
 from beamloop.edge.sending.outbox import Outbox
+from beamloop.edge.sending.ownership import Ownership
 from beamloop.edge.sending.ranking import ranked
-from beamloop.edge.sending.reducing import CallSharing, Overwritten, Reduced, reduce_blocks
+from beamloop.edge.sending.reducing import CallSharing, Overwritten, Reduced, read_and_sample, reduce_blocks
 from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
@@ -119,6 +120,7 @@ class Lane:
         self._sharing = CallSharing(self._threads, window_s)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._outbox.in_doubt_from = self._reducer.in_doubt_from
+        self._ownership = Ownership()
         self._offered = asyncio.Event()
         self._connections: dict[Channel, Connection] = {}
         self._alarms: tuple[str, ...] = ()
@@ -330,6 +332,9 @@ class Lane:
             self._outbox.reduced(block, None, self._host.now())
             return
         record, raw_bytes, block.fingerprint, buffer_reused = outcome
+        if block.evicted_checksum is not None and block.evicted_checksum != pixel_checksum(record):
+            self._give_up(block, _OVERWRITTEN)
+            return
         if buffer_reused:
             self._sharing.stop_until(math.inf)
         self._outbox.frame_bytes = raw_bytes // len(block.info)
@@ -339,7 +344,7 @@ class Lane:
             self._rows.add(block, record)
             if self._on_reduced:
                 self._on_reduced(block.run, block.reported_info)
-            elif callable(pixels) and not self._held.roomy:  # A function may own its pixels.
+            elif callable(pixels) and not self._held.roomy and self._ownership.owns_little(pixels):
                 self._held.readers[block.ticket] = pixels
 
     def _follow(self) -> None:
@@ -455,7 +460,10 @@ class Lane:
             return None
         try:
             async with asyncio.timeout(HUNG_AFTER_S):
-                pixels = await self._host.compute(content) if callable(content) else content
+                if callable(content):
+                    pixels, sample = await self._host.compute(read_and_sample, content)
+                else:
+                    pixels, sample = content, b""
             packed = sealed(pack(block.ticket, block.run, block.info, pixels))
             message = replace(packed.message, may_return=True, jungfrau_settings=block.jungfrau_settings)
             packed = packed._replace(message=message)
@@ -469,7 +477,7 @@ class Lane:
             block.content, Packed
         ):  # Another node has returned it, so its pixels may be in use again.
             return block.content
-        if block.fingerprint and fingerprint(pixels) != block.fingerprint:
+        if (sample := block.fingerprint or sample) and fingerprint(pixels) != sample:
             self._give_up(block, _OVERWRITTEN)
         self._age_out()
         if block.ticket not in self._held.unreduced:
@@ -507,7 +515,7 @@ class Lane:
             self._outbox.kept(channel, ticket, now)
         for ticket in answers.saved:
             if block := self._outbox.saved(channel, ticket, now):
-                self._rows.note_saved(block)
+                self._rows.discard(ticket)
                 self._on_saved(block.run, block.reported_info)
                 self._settled.set()
         if any(ticket in self._held.unreduced for ticket in answers.changed):

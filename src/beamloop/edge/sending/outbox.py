@@ -185,10 +185,12 @@ class Outbox:
         if ticket in self._awaited and ticket not in self.held.blocks:
             self.held.add(self._awaited.pop(ticket)[0])
         if block := self.held.unreduced.get(ticket):
+            is_news = not block.record_bytes
             self.held.add_record(block, record, now)
-        elif not any(it.owes_answer(ticket) or ticket in it.kept for it in self.channels):
+            return block if is_news else None
+        if not any(it.owes_answer(ticket) or ticket in it.kept for it in self.channels):
             self._send_again(ticket, now)  # Its record may be on this channel too, and is awaited no more.
-        return block
+        return None
 
     def refused(self, channel: Channel, ticket: int, now: float) -> None:
         channel.paused_until = now + PAUSE_AFTER_REFUSAL_S

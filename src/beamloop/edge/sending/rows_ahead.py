@@ -3,9 +3,6 @@
 No count or verdict needs pixels. So once a record is late, the rows of all that are unsaved go to an edge node alone,
 on a connection of their own. Hits and blanks go together. That settles nothing: a block is acknowledged, or reported
 lost, only as a whole. One lot is under way at a time, so lots grow when disks are slow.
-
-Pixels cannot be replaced either. Where hits are so small, or the shortage so deep, that rows would take over a seventh
-of the bottleneck, only those go that keep results fresh. They are chosen by frame number. The others wait.
 """
 
 import asyncio
@@ -21,15 +18,11 @@ from beamloop.edge.packing import Packed, join_rows, rows_alone
 from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, SYNCS_AN_ANSWER, BlockAnswers
 from beamloop.edge.sending.block import OVERHEAD_BYTES, Block
 from beamloop.edge.sending.outbox import Outbox
-from beamloop.edge.sending.send_order import RECENT_S
 from beamloop.errors import Refused
 from beamloop.net.calls import expect, keep_trying
 from beamloop.net.host import Connection, Host
-from beamloop.storage.rate_meter import RateMeter
 
 PERIOD_S = 0.1  # Between lots, while some rows have to wait. Each costs two syncs.
-MOST_SHARE, CATCH_UP_SHARE = 1 / 6, 1 / 16  # Of the bytes that are saved whole.
-SHARE_OVER_S = 3.0
 ON_ITS_WAY_FACTOR = 2.5  # A record that has left is late only after so many times the usual wait.
 MAX_LOT_BYTES = 4 << 20
 MAX_HELD_BYTES = 256 << 20  # Beyond it, the oldest rows are dropped.
@@ -48,11 +41,7 @@ class RowsAhead:
         self._host, self._outbox, self._nodes, self._lane, self._after_s = host, outbox, nodes, lane, after_s
         self._held: OrderedDict[int, Block] = OrderedDict()  # By ticket, oldest first.
         self._held_bytes = 0
-        self._made, self._saved = (
-            RateMeter(SHARE_OVER_S),
-            RateMeter(SHARE_OVER_S),
-        )  # Bytes of rows, and of records.
-        self._took_at = self._next_at = self._full_at = -math.inf
+        self._next_at = -math.inf
         self._patience_s = LEAST_PATIENCE_S
         self._failed_at: defaultdict[str, float] = defaultdict(lambda: -math.inf)  # By node.
         self._tickets = itertools.count()
@@ -63,7 +52,6 @@ class RowsAhead:
         rows.tags, rows.queued_at = block.tags, now
         self._held[rows.ticket] = rows
         self._held_bytes += rows.size_bytes + OVERHEAD_BYTES
-        self._made.note(now, rows.size_bytes)
         while (oldest := next(iter(self._held.values()))) is not rows and (
             self._held_bytes > MAX_HELD_BYTES or oldest.offered_at < now - self._outbox.held.records_kept_s
         ):
@@ -72,10 +60,6 @@ class RowsAhead:
     def discard(self, ticket: int) -> None:
         if rows := self._held.pop(ticket, None):
             self._held_bytes -= rows.size_bytes + OVERHEAD_BYTES
-
-    def note_saved(self, block: Block) -> None:
-        self.discard(block.ticket)
-        self._saved.note(self._host.now(), block.record_bytes)
 
     async def run(self) -> NoReturn:
         await keep_trying(self._converse, PERIOD_S / 2)
@@ -119,25 +103,13 @@ class RowsAhead:
 
     def _take(self) -> list[Block]:
         """The next lot. The newest are chosen first, so that results are fresh."""
-        now, lot = self._host.now(), []
-        made, saved = self._made.per_s(now), self._saved.per_s(now)
-        if self._outbox.takes_only_rows:
-            self._full_at = now
-        # Rows take nothing from pixels that are not being saved, or that wait for room on a disk.
-        free = not saved or now < self._full_at + LINGER_S
-        all_go = free or made <= MOST_SHARE * saved
-        room_bytes = MAX_LOT_BYTES
-        old_bytes = math.inf if free else CATCH_UP_SHARE * saved * min(now - self._took_at, LINGER_S)
+        now, lot, room_bytes = self._host.now(), [], MAX_LOT_BYTES
         for rows in reversed(self._held.values()):
-            if old := rows.queued_at < min(now - RECENT_S, self._took_at):
-                old_bytes -= rows.size_bytes
-            if room_bytes <= 0 or (old and (not all_go or old_bytes + rows.size_bytes <= 0)):
+            if room_bytes <= 0:
                 break
-            wanted = all_go or self._outbox.held.records.in_opening(rows)
-            if wanted and not self._outbox.left_since(rows.ticket, now - ON_ITS_WAY_FACTOR * self._after_s):
+            if not self._outbox.left_since(rows.ticket, now - ON_ITS_WAY_FACTOR * self._after_s):
                 lot.append(rows)
                 room_bytes -= rows.size_bytes
-        self._took_at = now
         self._next_at = now + PERIOD_S * (room_bytes > 0 and len(lot) < len(self._held))
         return lot
 

@@ -103,11 +103,6 @@ class SendOrder:
         for block in waiting:
             self.add(block)
 
-    def in_opening(self, block: Block) -> bool:
-        """Whether it has frames of the first `OPENING_S` of a period."""
-        first, last = (int(block.info["frame"][end]) % self._period_frames for end in (0, -1))
-        return first < self._opening_frames or last < first
-
     def least_useful(self, now: float) -> Block:
         """The furthest into its period. If the backlog is shrinking, into the oldest period."""
         return max(self._ends(self._periods[:1] if self.gaining(now) else self._periods), key=self._depth)

@@ -59,8 +59,6 @@ class InForce:
 
     async def ask_around(self) -> None:
         """Hear the control store and the other edge nodes, as far as they answer within `ASK_WITHIN_S`."""
-        if not self._cluster.nodes("agent"):  # Then nobody has committed any settings.
-            return
         edges = self._host.membership.members.known.read(self._cluster.nodes("edge"))
         questions = [self._ask_node(node) for node in edges if node.name != self._host.name]
         if self._cluster.nodes("store"):

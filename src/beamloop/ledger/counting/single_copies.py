@@ -22,6 +22,7 @@ from beamloop.model.records import BatchId, Kind, RowFlag, Table
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
+from beamloop.storage.copies import enough_answered
 
 LOOK_EVERY_S = 0.1
 ASK_EVERY_S = 1.0
@@ -83,7 +84,11 @@ class SingleCopies:
                 with suppress(BeamloopError):
                     await self._read_from(accounts.following.nodes[name], held.batches - wanted, wanted)
         before, self._place = self._place, place
-        return None if lasting - self._read else before
+        # Two silent nodes may be cut off with a lane, and be saving its pixels.
+        enough = enough_answered(
+            [name for name in accounts.following.nodes if name not in holdings], dispensable=()
+        )
+        return before if enough and not lasting - self._read else None
 
     async def _read_from(self, node: Node, others: BatchSet, wanted: BatchSet) -> None:
         async with aclosing(follow(self._host, node, others, [Kind.FRAMES])) as deliveries:

@@ -25,6 +25,7 @@ from beamloop.ledger.publishing.publisher import UPHELD_AT_ONCE, Publisher
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.saved_results import ResultSaver
 from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.copies import enough_answered
 
@@ -189,6 +190,8 @@ class LedgerLeader:
         while not (following.caught_up() and is_enough(following.down())):
             await asyncio.sleep(RETRY_S)
         single, until = reports.single(), self._host.now() + SECOND_REPORT_S
+        if single:  # A batch whose second copy was put off has never counted.
+            single -= BatchSet.union(it.deferred for it in (await self._edge_log.holdings()).values() if it)
         while (single := single - reports.accepted) and self._host.now() < until:
             await asyncio.sleep(RETRY_S)
         following.vouch(single)

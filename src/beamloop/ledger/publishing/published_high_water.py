@@ -125,6 +125,8 @@ def _counts_above(new: Result, old: Result) -> Result:
     if state == "final" and pixels.pending:  # They were saved once, so no sender holds them any more.
         warnings = with_pixels_lost(warnings, pixels.pending + pixels.lost)
         pixels = replace(pixels, pending=0)
+    elif state != "final":  # Hits that only another ledger has counted may yet be read.
+        pixels = replace(pixels, pending=pixels.pending + edge.hits - new.edge.hits)
     edge = replace(edge, pixels=_pixels_of(edge.hits, pixels))
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 
