@@ -4,6 +4,7 @@ import pytest
 from playwright.sync_api import expect
 
 import beamloop
+from tests.api.test_dashboard_commands import until
 
 pytestmark = pytest.mark.system
 
@@ -86,3 +87,20 @@ def test_an_aim_that_is_out_of_range_gets_a_sentence(opened):
         opened.click("#enough-aim button")
         expect(opened.locator("#enough-answer")).to_contain_text(words)
         opened.fill(f"#enough-aim [name={name}]", "")
+
+
+def test_a_trials_report_and_the_nodes_fade_while_the_api_is_silent(hutch, opened):
+    press(opened, "#try", "4", "dilution")
+    expect(opened.locator("#trial")).to_contain_text("Trying")
+    expect(opened.locator("#trial-report")).to_have_css("opacity", "1")
+    hutch.stop("api0")
+    for part in ("#trial-report", "#tuned", "#machines"):
+        expect(opened.locator(part)).to_have_css("opacity", "0.45")
+
+
+def test_stop_halts_the_motors_though_its_withdrawals_cannot_be_decided(hutch, opened):
+    hutch.stop("store0")
+    press(opened, "#move", "100")
+    expect(opened.locator("#reply")).to_contain_text("No answer yet")
+    opened.click("#stop")
+    until(opened, lambda: None in hutch.instrument.orders)

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 import beamloop
+from beamloop.api.client.transport import Transport
 from beamloop.api.wording.trial_wording import with_report
 from beamloop.errors import InputError
 from beamloop.model.results import Interval, Result, Verdict
@@ -62,3 +63,20 @@ def test_a_move_follows_a_trial_without_a_look(hutch):
         trial = client.try_setting(jet_um=0.01, max_moves=4)
         assert client.steer(jet_um=1).status == "accepted"
         assert client.last_command.epoch == trial.epoch
+
+
+def test_a_client_does_not_wait_for_an_api_that_hangs_to_show_that_it_is_there(hutch, monkeypatch):
+    exchange, hung, over, waited = Transport._exchange, "http://127.0.0.1:1", threading.Event(), []
+
+    def hang_on_holds(transport, url, path, body):
+        if url == hung and path.endswith("/hold"):
+            waited.append(threading.current_thread() is threading.main_thread())
+            over.wait(5)
+            raise TimeoutError
+        return exchange(transport, hutch.urls[0], path, body)
+
+    monkeypatch.setattr(Transport, "_exchange", hang_on_holds)
+    with beamloop.connect([hung, *hutch.urls]) as client:
+        ending = client.try_setting(jet_um=0.01, max_moves=4).ending
+    over.set()
+    assert ending == "limit" and waited and not any(waited)

@@ -1,6 +1,7 @@
 """What the motors do once a tune has been ended or has lost the beam, in virtual time."""
 
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +9,8 @@ from msgspec.structs import replace
 from beamloop.api.trials.trial_store import EndRequest
 from beamloop.api.trials.tuner import Tuner
 from beamloop.config.instrument import KnobConfig
-from beamloop.model.trials import Ring
+from beamloop.model.trials import Ring, Stay
+from beamloop.verdicts.tune.ranges import Ranges
 from tests.api.test_tuner import TuneBench
 from tests.control.bench import START
 
@@ -137,5 +139,90 @@ def test_a_ring_that_fades_with_distance_is_no_peak(bench, monkeypatch):
     async def story():
         await bench.begin(tune={"distance_mm": (50, 150)})
         assert await bench.ended(130) == ("no_peak", "old")
+
+    bench.run(story)
+
+
+def test_a_turn_back_by_hand_ends_it_though_no_agent_saw_the_knob_leave(bench):
+    async def story():
+        bench.instrument.move_s = 1.0
+        await bench.begin((20, 60), hold=True)
+        await bench.until(lambda: jet_um(bench) > 12)
+        bench.world.pause(await bench.active_agent())
+        bench.instrument.stop("hand")
+        bench.instrument.move_s = 0.1
+        bench.instrument.turn("jet_um", 0.0)
+        assert await bench.ended() == ("interrupted", "old")
+
+    bench.run(story)
+
+
+def test_a_new_series_does_not_repeat_a_turn_by_hand_from_before_it_began(bench):
+    async def story():
+        bench.instrument.turn("jet_um", 5.0)
+        assert (await bench.settled(0)).by_hand
+        bench.ledger.has_beam = False
+        await bench.begin(hold=True)
+        bench.instrument.restart()
+        await asyncio.sleep(2)
+        assert (bench.map.current.cause, bench.map.current.warnings) == ("restart", ())
+        bench.ledger.has_beam = True
+        await bench.follows_to(12)
+
+    bench.run(story)
+
+
+def test_it_waits_for_frames_that_are_late(bench):
+    ask, first_asked_s = bench.ledger.ask, {}
+
+    async def late(query, kind):
+        answer, now = await ask(query, kind), bench.world.now()
+        if now > first_asked_s.setdefault((query.epoch, query.end_slice), now) + 0.75:
+            return answer
+        return replace(answer, stay=Stay(answer.stay.captured, *[0] * 7, None))
+
+    bench.ledger.ask = late
+
+    async def story():
+        await bench.begin()
+        assert await bench.ended(130) == ("found", "new")
+
+    bench.run(story)
+
+
+def test_a_process_that_wakes_from_a_long_pause_does_not_resume_it(bench):
+    async def story():
+        await bench.holding()
+        bench.world.pause("other")
+        await asyncio.sleep(1.5)
+        bench.world.kill("api")
+        await asyncio.sleep(70)
+        positions, bench.ledger.at_um = bench.positions, 0
+        bench.world.resume("other")
+        assert (await bench.ended())[0] == "failed" and bench.positions == positions
+
+    bench.run(story)
+
+
+def test_a_fit_that_is_not_a_number_ends_the_tune_and_not_its_process(bench, monkeypatch):
+    curves = Ranges.curves
+    monkeypatch.setattr(
+        Ranges, "curves", lambda *given: {k: replace(it, width=math.nan) for k, it in curves(*given).items()}
+    )
+
+    async def story():
+        await bench.begin(hold=True)
+        assert (await bench.ended())[0] == "failed"
+
+    bench.run(story)
+
+
+def test_it_does_not_claim_the_setting_of_the_command_that_ended_it(bench):
+    async def story():
+        bench.ledger.has_beam = False
+        await bench.begin(hold=True)
+        await bench.change(set={"jet_um": 70.0})
+        await bench.ended()
+        assert "left" not in " ".join(bench.trial.report) and "came to rest at" in bench.trial.report[-1]
 
     bench.run(story)

@@ -334,3 +334,17 @@ def test_a_record_that_is_enabled_but_has_not_been_processed_since_is_moved():
         assert (await motors.read()).values == {"z": 1}
 
     with_motor(story)
+
+
+def test_a_target_that_a_person_gives_during_the_commit_is_not_overwritten():
+    async def story(ioc, motors):
+        async def commit():
+            await ioc.write("m.VAL", 7.0)
+            ioc.monitors["VAL"](7.0)
+
+        ioc.monitors["VAL"](0.0)
+        with pytest.raises(Refused, match="meanwhile"):
+            await motors.move({"z": 2.0}, commit)
+        assert ioc.fields["RBV"] == 7
+
+    with_motor(story)

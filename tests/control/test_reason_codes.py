@@ -49,7 +49,7 @@ def test_a_turn_by_hand_during_ones_own_move_is_news_in_any_words():
     async def story():
         before, after = await move_with_a_turn_by_hand(bench)
         assert after.warnings == ("readback: Reworded.",)
-        assert await sequel(bench.store, before, ["mine"]) == after.number - 1
+        assert await sequel(bench.store, before, ["mine"], bench.cluster.instrument.knobs) == after.number - 1
 
     bench.run(story)
 
@@ -136,7 +136,7 @@ def test_what_earlier_releases_stored_is_read_with_codes():
         before, after = await move_with_a_turn_by_hand(bench)
         old = replace(after, by_hand=(), warnings=("readback: dilution was changed to 8 by hand.",))
         await bench.store.commit({}, {epoch_key(old.number): msgspec.json.encode(old)})
-        assert await sequel(bench.store, before, ["mine"]) == after.number - 1
+        assert await sequel(bench.store, before, ["mine"], bench.cluster.instrument.knobs) == after.number - 1
 
     bench.run(story)
 

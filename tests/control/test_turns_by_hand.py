@@ -22,7 +22,7 @@ async def assert_turn_stands(bench):
     assert bench.instrument.actuations == []
     assert (bench.map.current.kind, bench.map.current.setting["jet_um"]) == ("steady", 30.0)
     assert bench.map.current.by_hand == ("jet_um",)
-    assert await sequel(bench.store, 0, ["move"]) < bench.map.current.number
+    assert await sequel(bench.store, 0, ["move"], bench.cluster.instrument.knobs) < bench.map.current.number
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -148,5 +148,58 @@ def test_a_turn_towards_the_target_of_a_move_that_was_never_sent_is_a_turn():
         bench.world.start("instrument")
         assert (await bench.settled(0)).by_hand == ("jet_um",)
         assert (await bench.decision("move")).failure_code == "outdated"
+
+    bench.run(story)
+
+
+def test_a_move_that_lies_in_a_paused_gateway_does_not_undo_a_turn(monkeypatch):
+    bench, move = Bench(agents=1), Devices.move
+
+    async def pause_and_move(*arguments):
+        monkeypatch.undo()
+        bench.world.pause("instrument")
+        await move(*arguments)
+
+    async def story():
+        monkeypatch.setattr(Devices, "move", pause_and_move)
+        await bench.send(id="move", set={"jet_um": 50.0})
+        await asyncio.sleep(0.15)
+        bench.instrument.turn("jet_um", 30.0)
+        await asyncio.sleep(0.2)
+        bench.world.resume("instrument")
+        await assert_turn_stands(bench)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(("ends_at", "is_news"), [(30.0, True), (2.0, False)])
+def test_a_turn_during_a_scripts_own_move_is_news_to_it_and_a_stall_is_not(ends_at, is_news):
+    bench = Bench(agents=1)
+
+    async def story():
+        await bench.send(id="move", set={"jet_um": 5.0})
+        await bench.until(lambda: bench.instrument.actuations)
+        bench.instrument.turn("jet_um", ends_at)
+        after = await bench.settled(0)
+        assert (
+            await sequel(bench.store, 0, ["move"], bench.cluster.instrument.knobs) == after.number - is_news
+        )
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="No readback shows the turn yet.")
+def test_a_move_does_not_undo_a_turn_within_the_readbacks_lag():
+    bench = Bench(agents=1, readback_lag_s=0.5)
+
+    async def story():
+        await asyncio.sleep(2)
+        read, before = bench.instrument.read, bench.instrument.read()
+        bench.instrument.read = lambda: before
+        bench.instrument.turn("jet_um", 30.0)
+        await bench.send(id="move", set={"jet_um": 5.0})
+        await asyncio.sleep(0.4)
+        bench.instrument.read = read
+        await assert_turn_stands(bench)
 
     bench.run(story)

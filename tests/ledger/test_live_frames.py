@@ -4,11 +4,13 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger.queries import live_frames
 from beamloop.ledger.queries.live_words import diagnose
 from beamloop.ledger.queries.messages import LiveAnswer, LiveQuery
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import BatchId, Kind, Records, RowFlag
 from beamloop.storage.batch import Lot
 from tests.ledger.hutch import Hutch, frame_records
@@ -81,3 +83,31 @@ def test_a_frame_is_offered_where_its_pixels_are_and_only_once_its_epoch_is_fina
         assert final[["stream", "sequence", "row"]].tolist() == [(7, 0, 0), (7, 0, 1), (7, 1, 0)]
         _, [(_, final)] = live_frames._joined(kept, [], [(epoch, 6)], 4)
         assert final["frame"].tolist() == [2, 3, 4, 5]
+
+
+def test_the_first_look_finds_frames_though_their_epoch_is_known_late(monkeypatch):
+    def trailing(run, frame, *more, **named):
+        return Watermark(run, max(frame - 2 * int(hutch.cluster.detector.rate_hz), 0), *more, **named)
+
+    hutch = Hutch()
+    hutch.cluster = replace(hutch.cluster, instrument=InstrumentConfig("", readback_lag_s=2.0))
+    monkeypatch.setattr("tests.ledger.hutch.Watermark", trailing)
+
+    async def story():
+        await asyncio.sleep(3)
+        assert (await hutch.ask(LiveQuery(), LiveAnswer)).view.state == "hits"
+
+    hutch.run(story)
+
+
+def test_the_words_on_a_transitions_frames_say_so():
+    hutch = Hutch()
+
+    async def story():
+        hutch.change("transition")
+        await asyncio.sleep(1)
+        assert (await hutch.ask(LiveQuery(), LiveAnswer)).view.words.startswith(
+            "Before the setting had settled"
+        )
+
+    hutch.run(story)

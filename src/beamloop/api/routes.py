@@ -171,7 +171,7 @@ def add_command_routes(routes: Routes, services: Services) -> None:
     ) -> Response:
         """The newest epoch up to which nothing has moved since this one, but by the commands with the ids in `own`."""
         async with _prompt_store():
-            return as_json(Sequel(await sequel(services.store, n, own)))
+            return as_json(Sequel(await sequel(services.store, n, own, services.cluster.instrument.knobs)))
 
     @routes.get("/exclusions", list[Exclusion])
     async def exclusions() -> Response:

@@ -2,6 +2,7 @@
 
 import math
 import signal
+from contextlib import suppress
 from typing import Annotated
 
 import typer
@@ -10,7 +11,7 @@ from beamloop.cli._options import Json, Url
 from beamloop.cli.steer import INTERRUPTED
 from beamloop.cli.trial import CUT_SHORT, print_trial
 from beamloop.errors import InputError
-from beamloop.model.trials import DEFAULT_MOVES_A_MINUTE, DEFAULT_SECONDS, MAX_MOVES_A_MINUTE, Trial
+from beamloop.model.trials import DEFAULT_MOVES_A_MINUTE, DEFAULT_SECONDS, MAX_MOVES_A_MINUTE, MISSED, Trial
 
 
 def tune(
@@ -61,10 +62,12 @@ def tune(
             print_trial(state, as_json)
             reported = True
             return
-        if announced != state.report[0]:
-            console.print(plain(f"{state.report[0]}.{' Ctrl-C ends it where it is.' * (not announced)}"))
-            announced = state.report[0]
-        status.update(plain(" ".join(state.report[1:])))
+        # An error here would cancel the tune. A closed terminal gives the first, and a closed pipe the second.
+        with suppress(OSError, SystemExit):
+            if announced != state.report[0]:
+                console.print(plain(f"{state.report[0]}.{' Ctrl-C ends it where it is.' * (not announced)}"))
+                announced = state.report[0]
+            status.update(plain(" ".join(state.report[1:])))
 
     with connect(url) as client:
         if not asked:
@@ -91,7 +94,8 @@ def tune(
             raise typer.Exit(INTERRUPTED) from None
         finally:
             signal.signal(signal.SIGTERM, usual)
-    has_held = hold and state.ending in ("interrupted", "cancelled") and state.tuning and state.tuning.best
+    by_a_person = state.ending in ("interrupted", "cancelled") and not state.reason.startswith(MISSED)
+    has_held = hold and by_a_person and state.tuning and state.tuning.best
     has_found = state.ending == "found" and state.kept == "new"
     raise typer.Exit(0 if has_found or has_held or state.state == "running" else CUT_SHORT)
 

@@ -150,6 +150,10 @@ class KnobReading(Message, frozen=True):
     separate_stops: bool = False  # The gateway has `stop_knobs`. `serve_knobs` fills it in.
 
 
+def stamps_of(reading: KnobReading) -> dict[str, str]:
+    return reading.stamps | {"": reading.stamp}
+
+
 class MoveKnobs(Message, frozen=True):
     term: int
     order: int
@@ -157,8 +161,11 @@ class MoveKnobs(Message, frozen=True):
     targets: Setting  # Absolute. Empty: stop everything.
     stamp: str  # Begins with that of a reading from before the order was first sent.
     only: tuple[str, ...] = ()  # Limits a stop to these knobs.
+    # The stamps of the reading that cleared a move, by knob, and the shared one under "". A turn by hand changes them.
+    cleared: dict[str, str] = {}
 
 
+TURNED_MEANWHILE = "A knob had been moved meanwhile, so the move was not made."
 HALT_PREFIX = "halt for "  # Before the id of an undecided stop.
 
 
@@ -402,6 +409,9 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
 
     async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:
         fence(request.term)
+        return read()
+
+    def read() -> KnobReading:
         reading = knobs.read()
         return msgspec.structs.replace(
             reading,
@@ -421,6 +431,8 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
                     "The gateway has restarted since the command was accepted, and may have carried it out already. "
                     "If it has not, send a new one."
                 )
+            if request.cleared and not request.cleared.items() <= stamps_of(read()).items():
+                raise Refused(TURNED_MEANWHILE)
             newest_order = order
             if request.targets:
                 latest_move = request.order

@@ -32,6 +32,9 @@ Ending = Literal[
 ]
 TunePhase = Literal["searching", "refining", "holding", "waiting"]
 
+# Begins the reason of a trial that a missed target has interrupted.
+MISSED = "A move did not lead to the setting asked for."
+
 
 class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Exactly one of `set`, `step` and `tune` is given. The old setting is that of `epoch`."""

@@ -26,6 +26,8 @@ def tune(
     yield from stubs.checkpoint()
     yield from stubs.abs_set(tuner, dict(ranges), wait=True)
     yield from stubs.checkpoint()  # Or resuming after a later pause would tune again.
+    if not tuner.best:
+        raise Refused("A pause has ended the tune, and the plan could not go back to begin it again.")
     return tuner.best
 
 

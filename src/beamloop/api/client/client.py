@@ -401,7 +401,11 @@ class Client:
         return self._noted(end_trial(self._post_trial, tune.request))
 
     def _post_trial(self, path: str, body: object) -> Trial:
-        return decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
+        # A trial would take its client for gone while that waited for an API process that hangs.
+        urgent = path.endswith(("/hold", "/cancel"))
+        return decoded(
+            self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body), everywhere=urgent), Trial
+        )
 
     def _noted(self, trial: Trial) -> Trial:
         if trial.state == "ended" and trial.epoch is not None:

@@ -7,7 +7,7 @@ from beamloop.config.instrument import KnobConfig, same_position
 from beamloop.control.instrument import Setting
 from beamloop.control.store import Store
 from beamloop.model.epochs import Epoch
-from beamloop.model.trials import Kept, Trial, has_won, trial_behind
+from beamloop.model.trials import MISSED, Kept, Trial, has_won, trial_behind
 
 
 class Course(AgentRecord):
@@ -72,7 +72,7 @@ class Course(AgentRecord):
                 )
                 if not is_right and self._is_own(epoch.cause):
                     notes = (it.partition(": ")[2] for it in epoch.warnings if it.startswith("readback: "))
-                    return " ".join(["A move did not lead to the setting asked for.", *notes])
+                    return " ".join([MISSED, *notes])
                 if not is_right or (self._is_tune and epoch.by_hand):
                     return "A knob was moved by hand."
                 expected = rested = expected if self.is_at(epoch.setting, expected) else rested

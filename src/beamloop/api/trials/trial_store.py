@@ -22,6 +22,7 @@ from beamloop.model.commands import RejectionCode
 from beamloop.model.trials import Ending, Trial, TrialRequest
 from beamloop.net.host import Host
 
+STALL_S = 3.0  # A running trial is saved far more often.
 BUSY_ROUNDING_S = 0.15
 RECALL_AGAIN_S = 5.0
 TURN_S = 5.0  # A process whose turn to begin a trial lasts longer is taken for dead.
@@ -48,6 +49,7 @@ class TrialStore:
         self._changed_s: dict[str, float] = {}
         self._earlier: dict[str, Trial | None] = {}
         self._silent_until_s = 0.0
+        self._behind_until_s = 0.0  # After a pause of this process, updates may have waited for any time.
         self.newest: Trial | None = None
         self.busy_s = (
             0.0  # When that trial last took a turn or had a move under way, on this process's clock.
@@ -57,11 +59,15 @@ class TrialStore:
         async with aclosing(self._store.watch(_NOW)) as updates:
             async for update in updates:
                 entries = (dict.fromkeys(self._copy) if update.whole else {}) | update.entries
+                if _NEWEST in entries and self._host.now() > self.saved_s + STALL_S and self._is_running:
+                    self._behind_until_s = self._host.now() + STALL_S
                 changed = [key for key, value in entries.items() if value != self._copy.get(key)]
                 self._changed_s |= dict.fromkeys(changed, self._host.now())
                 self._copy |= entries
                 if _NEWEST in changed and (trial := _decoded(entries[_NEWEST])):
-                    self._remember(trial, as_written=not update.whole)
+                    self._remember(
+                        trial, as_written=not update.whole and self._host.now() >= self._behind_until_s
+                    )
 
     def _remember(self, trial: Trial, *, as_written: bool) -> None:
         if (known := self.newest) and _precedes(trial, known):
@@ -71,6 +77,10 @@ class TrialStore:
             age_s = 0.0 if as_written and known else max(self._host.unix_time() - trial.busy_unix_s, 0.0)
             self.busy_s = self._host.now() - age_s
         self.newest = trial
+
+    @property
+    def _is_running(self) -> bool:
+        return self.newest is not None and self.newest.state == "running"
 
     @property
     def has_forgotten(self) -> bool:

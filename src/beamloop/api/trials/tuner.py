@@ -11,6 +11,7 @@ import statistics
 from collections import deque
 from typing import Any, NoReturn
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from scipy.optimize import nnls
@@ -258,4 +259,6 @@ class Tuner:
         return self._runner.trial.tuning or Tuning()
 
     def _note(self, **news: Any) -> None:
-        self._runner.trial = replace(self._runner.trial, tuning=replace(self._tuning, **news))
+        tuning = replace(self._tuning, **news)
+        msgspec.json.decode(msgspec.json.encode(tuning), type=Tuning)  # No process could read a stored NaN.
+        self._runner.trial = replace(self._runner.trial, tuning=tuning)

@@ -20,7 +20,10 @@ def tune_headline(trial: Trial, tuning: Tuning) -> Headline:
     if trial.new and trial.kept == "new":
         return Headline("undecided", f"Tuned to {left}", f"within {ranges}", of_trial=True)
     title = f"No peak found with {knobs}" if trial.ending == "no_peak" else f"Tuning {knobs} has ended"
-    where = f"; {'back' if trial.kept == 'old' else 'left'} at {left}" * bool(left)
+    where = (
+        f"; {'back' if trial.kept == 'old' else 'then' if _was_taken_over(trial) else 'left'} at {left}"
+        * bool(left)
+    )
     return Headline("undecided", title, f"within {ranges}{where}", of_trial=True)
 
 
@@ -70,8 +73,14 @@ def tune_report(trial: Trial, tuning: Tuning, since_left: bool) -> tuple[str, ..
     else:
         since = " They have been moved since." * since_left
         place = f"{setting_text(trial.setting)}, in epoch {trial.epoch}"
-        lines.append(f"{trial.reason} It made {spent}, and left the knobs at {place}.{since}")
+        rested = "the knobs then came to rest" if _was_taken_over(trial) else "left the knobs"
+        lines.append(f"{trial.reason} It made {spent}, and {rested} at {place}.{since}")
     return tuple(filter(None, lines))
+
+
+def _was_taken_over(trial: Trial) -> bool:
+    """Whether its last setting may be the doing of whoever ended it."""
+    return trial.ending == "interrupted"
 
 
 def tune_totals(results: Sequence[Result]) -> dict[int, str]:

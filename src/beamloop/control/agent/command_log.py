@@ -19,7 +19,7 @@ from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import command_words, who_sent, with_change
 from beamloop.control.agent.state import AgentState, LastStop, Order
 from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
-from beamloop.control.instrument import Setting
+from beamloop.control.instrument import TURNED_MEANWHILE, Setting
 from beamloop.control.reasons import Failure, Rejected, code_of, failure_of, lasting_failure, with_failure
 from beamloop.control.steering import command_key
 from beamloop.errors import InputError
@@ -176,7 +176,9 @@ class CommandLog:
         return self._head.move is not None and self._head.move.reply.order == order.order
 
     def on_ordered(self, order: Order, refusal: str) -> None:
-        failure = Failure("refused", refusal) if refusal else None
+        failure = (
+            Failure("outdated" if TURNED_MEANWHILE in refusal else "refused", refusal) if refusal else None
+        )
         if (move := self._head.move) and order.targets and move.failure_code:  # It was halted on its way.
             failure = failure_of(move)
         elif move and (order.targets != move.targets or move.state == "started"):

@@ -28,6 +28,7 @@ from beamloop.control.instrument import (
     RunPermit,
     Series,
     Setting,
+    stamps_of,
 )
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.calls import Caller, Done
@@ -46,6 +47,7 @@ class Devices:
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
         self._lags = GatewayLags(config, {}, "")
         self._gateway_stamp: str | None = None  # Of its latest reading. None while it does not answer.
+        self._gateway_stamps: dict[str, str] = {}  # All of its latest reading, as it gave them.
         self.numbering: Numbering | None = None  # Of the latest reading, if that counter may get a permit.
         self.images_trouble: str | None = None
         self.images = ImageCount(config.counter_lag_s, rate_hz)
@@ -130,10 +132,11 @@ class Devices:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
+        cleared = self._gateway_stamps
         if self._epics:
             await self._epics.check(by_epics)
         if by_gateway:
-            await self._tell_gateway(term, order._replace(targets=by_gateway))
+            await self._tell_gateway(term, order._replace(targets=by_gateway), cleared)
         if self._epics:
             await self._epics.move(by_epics, permit)
 
@@ -151,7 +154,7 @@ class Devices:
     async def stop_gateway(self, term: int, order: Order) -> None:
         only = tuple(name for name in order.only if name in self._gateway_knobs)
         if only or not order.only:
-            await self._tell_gateway(term, order._replace(only=only))
+            await self._tell_gateway(term, order._replace(only=only), {})
 
     async def halt(self, command: str, only: tuple[str, ...], permit: Permit) -> None:
         """Halts all knobs, or those in `only`, without an order. It starts no motion, so it may be repeated."""
@@ -186,7 +189,9 @@ class Devices:
         except BeamloopError:
             self._gateway_stamp = None
             raise
-        reading = checked_reading(self._config, reading, self._gateway_knobs)
+        stamps, reading = stamps_of(reading), checked_reading(self._config, reading, self._gateway_knobs)
+        watched = {name if name in stamps else "" for name in self._gateway_knobs}
+        self._gateway_stamps = {name: stamps[name] for name in sorted(watched)}
         self._lags.see(reading, Span(sent, self._host.now()))
         self._gateway_stamp = reading.stamp
         return reading
@@ -200,6 +205,6 @@ class Devices:
             self._counters.rotate(-1)
             raise
 
-    async def _tell_gateway(self, term: int, order: Order) -> None:
+    async def _tell_gateway(self, term: int, order: Order, cleared: dict[str, str]) -> None:
         if self._gateway:
-            await self._gateway.call(MoveKnobs(term, *order), Done, timeout_s=TIMEOUT_S)
+            await self._gateway.call(MoveKnobs(term, *order, cleared), Done, timeout_s=TIMEOUT_S)

@@ -75,6 +75,11 @@ class Sequencer:
         self.energy = KnobEnergy(cluster.instrument, head, steady=self.steady)
         self._cluster = cluster
         self._config = config = cluster.instrument
+        # The knobs that this transition has seen away from where they were, or that a predecessor has sent away.
+        sent = (
+            head.move if head.move and head.move.state == "started" and not head.move.failure_code else None
+        )
+        self._departed = set(sent.targets if sent else ())
         self._log = CommandLog(cluster, head, agent, now, timeline.unix_time)
         self._read_at = now
         self.counting = Counting(self, config, now)
@@ -87,7 +92,6 @@ class Sequencer:
         self._tried_order = head.order  # Moves up to this one may have been sent, unless they are withheld.
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
-        self._departed: set[str] = set()  # The knobs that this transition has seen away from where they were.
         self._separate_stops = False  # As the gateway last said.
         self._rests = SettleDetector(config, head.stamp)
         self._settled_order = 0  # Its transition may stay open, but what moves from then on is not its doing.

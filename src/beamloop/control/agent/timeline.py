@@ -32,6 +32,15 @@ def beat_before(term: int, mark: Watermark | None) -> int:
     return max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
 
 
+def continued(epoch: Epoch) -> Epoch:
+    """The epoch that goes on from this one without any motion. A turn by hand is news only once."""
+    if epoch.kind != "steady":
+        return epoch
+    turns = tuple(f"readback: {knob} was changed to " for knob in epoch.by_hand)
+    warnings = tuple(it for it in epoch.warnings if not it.startswith(turns))
+    return msgspec.structs.replace(epoch, cause="restart", by_hand=(), warnings=warnings)
+
+
 class Timeline:
     def __init__(
         self,
@@ -152,7 +161,7 @@ class Timeline:
     def make_room_for_dates(self) -> None:
         """An epoch whose list of clock times is full, or whose rate has changed, goes on as a new one."""
         if (epoch := self.epoch) and (times := self.dating.overflow(epoch, self.frame)):
-            self.begin(msgspec.structs.replace(epoch, cause="restart") if epoch.kind == "steady" else epoch)
+            self.begin(continued(epoch))
             self.epoch = self._unwritten[epoch.number + 1] = msgspec.structs.replace(
                 self.epoch, frame_times=times
             )

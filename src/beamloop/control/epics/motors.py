@@ -80,6 +80,14 @@ class Motor:
         return now < self._moved_at + (ON_TARGET_QUIET_S if on_target else self.knob.stall_s)
 
     @property
+    def target_seen(self) -> float:
+        """By its monitor. NaN if there is none yet."""
+        return self._anchors.get(("VAL", True), math.nan)
+
+    def has_new_target(self, former: float) -> bool:
+        return abs(self.target_seen - former) > self.knob.tolerance
+
+    @property
     def heading_for(self) -> float | None:
         """The target of the motion that its monitors show, if any."""
         return self._anchors.get(("VAL", True)) if self._anchors.get(("DMOV", True)) == 0 else None
@@ -148,10 +156,17 @@ class EpicsMotors:
 
     async def move(self, targets: Setting, permit: Permit) -> None:
         """`Unreachable` means that nothing was written."""
+        seen = {name: motor.target_seen for name, motor in self._motors.items()}
         former = {name: await self._records[name].target() for name in targets}
         for index, (name, target) in enumerate(targets.items()):
             try:
                 await permit()
+                if turned := [knob for knob, it in seen.items() if self._motors[knob].has_new_target(it)]:
+                    raise Refused(
+                        f"{' and '.join(turned)} had been moved meanwhile, so {name} was not moved."
+                    )
+                # Other records may be coupled to this one, and follow it.
+                seen = {knob: seen[knob] for knob in list(targets)[index + 1 :]}
                 self.in_flight_until = self._host.now() + IN_FLIGHT_S
                 self._motors[name].await_target(float(target), self._host.now())
                 await self._records[name].write_target(float(target))

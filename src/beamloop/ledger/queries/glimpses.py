@@ -53,6 +53,7 @@ class Glimpses:
         self._host, self._accounts, self._index = host, accounts, index
         self._agents = [node.address for node in cluster.nodes("agent")]
         self._arrived: deque[tuple[float, Lot]] = deque()
+        self._kept_s = SPAN_S + cluster.instrument.readback_lag_s  # Younger frames have no epoch yet.
         self._rows = 0  # In those.
         self._turn = asyncio.Lock()
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
@@ -66,11 +67,11 @@ class Glimpses:
         self._arrived.append((now := self._host.now(), lot))
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
-        while len(self._arrived) > 1 and (self._arrived[0][0] < now - SPAN_S or self._rows > most_rows):
+        while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
             self._rows -= len(self._arrived.popleft()[1].records.rows)
 
     def last_second(self) -> list[Lot]:
-        """The lots of frames that arrived in the last second in which any did."""
+        """The lots of frames that arrived in the last second in which any did, and in the readback's lag before it."""
         return [lot for _, lot in self._arrived]
 
     async def _answer(self, _: GlimpseQuery, __: memoryview) -> GlimpseAnswer:

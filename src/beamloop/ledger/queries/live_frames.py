@@ -54,6 +54,7 @@ class LiveFrames:
         self._host, self._accounts, self._last_second = host, accounts, last_second
         self._detector, rate_hz = cluster.detector, cluster.detector.rate_hz
         self._most_rows = math.ceil(np.clip(ENOUGH_FRAMES, SHORTEST_S * rate_hz, LONGEST_S * rate_hz))
+        self._waiting_rows = math.ceil(cluster.instrument.readback_lag_s * rate_hz)  # For their epoch.
         self._lots, self._rows = deque[Lot](), 0  # Since the last question. When full, the oldest go.
         self._frames: Table = np.empty(0, _FRAME)
         self._points: dict[tuple[int, int], _Point] = {}  # By epoch and place in it.
@@ -68,7 +69,7 @@ class LiveFrames:
             return
         self._lots.append(lot)
         self._rows += len(lot.records.rows)
-        while self._rows - len(self._lots[0].records.rows) >= self._most_rows:
+        while self._rows - len(self._lots[0].records.rows) >= self._most_rows + self._waiting_rows:
             self._rows -= len(self._lots.popleft().records.rows)
 
     async def _answer(self, _: LiveQuery, __: memoryview) -> LiveAnswer:
@@ -78,10 +79,15 @@ class LiveFrames:
             lots, self._lots, self._rows, self._asked_at = self._lots, deque(), 0, self._host.now()
             known = self._accounts.map
             ends = [(epoch, known.final_end(epoch)) for epoch in known.epochs[-RECENT_EPOCHS:]]
-            self._frames, parts = await self._host.offload(_joined, self._frames, lots, ends, self._most_rows)
+            self._frames, parts = await self._host.offload(
+                _joined, self._frames, lots, ends, self._most_rows, self._waiting_rows
+            )
         if not parts:
             return LiveAnswer(
-                LiveView("no_frames", "No frames: none has arrived lately. Is the detector armed?")
+                LiveView(
+                    "no_frames",
+                    "No frames: none has been counted lately. Is the detector armed, and do the nodes answer?",
+                )
             )
         for epoch, frames in parts:
             self._add_points(epoch, frames)
@@ -120,7 +126,9 @@ class LiveFrames:
         state, words = diagnose(
             lit, newest, min_peaks, false_peaks, sees_ring=reader.sees_solvent_ring(epoch)
         )
-        if age_s > STOPPED_AFTER_S + 1 / rate_hz:
+        if epoch.kind != "steady":
+            words = f"Before the setting had settled: {words}"
+        if age_s > STOPPED_AFTER_S + (1 + self._waiting_rows) / rate_hz:
             since = f"for {age_s:.0f} s" if age_s < UNKNOWN_AGE_S else "lately"
             state, words = (
                 "no_frames",
@@ -159,7 +167,7 @@ class LiveFrames:
 
 
 def _joined(
-    earlier: Table, lots: Iterable[Lot], ends: list[tuple[Epoch, int]], most: int
+    earlier: Table, lots: Iterable[Lot], ends: list[tuple[Epoch, int]], most: int, lag_rows: int = 0
 ) -> tuple[Table, list[tuple[Epoch, Table]]]:
     """The frames to keep, and the newest `most` whose epoch is final: each once, in order, by epoch.
 
@@ -175,7 +183,7 @@ def _joined(
             parts.insert(0, (epoch, frames.take(inside)))
             room -= len(inside)
     run, end = (ends[-1][0].run, ends[-1][1]) if ends else (-1, 0)
-    waiting = frames.compress((runs > run) | ((runs == run) & (numbers >= end)))[-most:]
+    waiting = frames.compress((runs > run) | ((runs == run) & (numbers >= end)))[-most - lag_rows :]
     return _together([*(part for _, part in parts), waiting]), parts
 
 

@@ -4,13 +4,14 @@ from beamloop.model.trials import Ring, Stay
 from beamloop.verdicts.tune.peak import Count
 
 COMPLETE_WITHIN_S, ANSWERED_WITHIN_S = 0.3, 1.0
+ENOUGH_INCLUDED = 0.25  # After the first of these times. With fewer, the frames may only be late.
 EARLIER_ANSWERS = 4  # The indexing rate of the reading before counts as so many answers.
 FAINTEST_RING = 0.02  # Photons a pixel. It is added to every ring, so that no ring at all is a flat curve.
 
 
 def is_readable(stay: Stay, age_s: float) -> bool:
     """Whether to stop waiting for the rows and outcomes of frames that were first asked for this long ago."""
-    complete = stay.included >= 0.9 * stay.captured or age_s >= COMPLETE_WITHIN_S
+    complete = stay.included >= (0.9 if age_s < COMPLETE_WITHIN_S else ENOUGH_INCLUDED) * stay.captured
     answered = stay.answered >= max(0.9 * stay.sampled, min(stay.hits, 1))
     return (complete and answered) or age_s >= ANSWERED_WITHIN_S
 

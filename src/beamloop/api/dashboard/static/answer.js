@@ -30,6 +30,7 @@ export function showFreshness(held, heldS, { connected, trouble }) {
     words = `⚠ ${connected ? "STALE" : "DISCONNECTED"}: ${why}`;
   }
   document.body.classList.toggle("stale", stale);
+  document.body.classList.toggle("unheard", stale && Boolean(held) && !connected);
   document.body.classList.toggle("frozen", Boolean(frozen));
   setText("freshness", words);
   document.title = `${stale ? "STALE" : frozen ? "YIELD STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;

@@ -18,7 +18,7 @@ from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.evidence import CaptureTimes, Span
 from beamloop.control.agent.state import AgentState
-from beamloop.control.agent.timeline import Timeline
+from beamloop.control.agent.timeline import Timeline, continued
 from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting, is_among, twin_of
 
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
@@ -276,9 +276,8 @@ class Counting:
             self._epochs.write(span.received)
         elif epoch is not None:
             # The new series began after the last counter reading, so the next readback vouches for all of it.
-            cause = "restart" if epoch.kind == "steady" else epoch.cause
             indexing = replace(epoch.indexing, replaced_ev=0.0, energy_from=energy_source(epoch.indexing))
-            timeline.begin(replace(epoch, cause=cause, indexing=indexing, tagging=self._head.tagging))
+            timeline.begin(replace(continued(epoch), indexing=indexing, tagging=self._head.tagging))
             self._epochs.write(span.received)
 
     def _name_run(self, series: Series, run: int) -> None:

@@ -1,0 +1,73 @@
+"""Each way to end a tune or a trial, at each stage of a move. Nothing moves afterwards, but a trial's way back."""
+
+import asyncio
+
+import pytest
+
+from beamloop.api.trials.trial_store import EndRequest
+from beamloop.control.agent.devices import Devices
+from beamloop.errors import Unreachable
+from tests.api.test_trial_runner import TrialBench
+from tests.api.test_tuner import TuneBench
+
+HALTING = ["stop", "stop without the store", "cancel"]
+
+
+async def end(bench, how):
+    match how:
+        case "command":
+            await bench.send(set={"dilution": 2.0})
+        case "hand":
+            bench.instrument.turn("dilution", 2.5)
+        case "cancel":
+            await bench.seen.ask_to_end(EndRequest(bench.trial.request.id, "cancelled", "It was cancelled."))
+        case "stop":
+            await bench.send(stop=True)
+        case _:
+            bench.world.pause("store0")
+            await bench.send(stop=True)
+            bench.world.resume("store0")
+
+
+@pytest.mark.parametrize("stage", ["unsent", "moving", "arrived"])
+@pytest.mark.parametrize("how", [*HALTING, "command", "hand"])
+@pytest.mark.parametrize("kind", ["tune", "hold", "trial", "quick"])
+def test_nothing_moves_after_the_end(kind, how, stage, monkeypatch, request):
+    is_tune = kind in ("tune", "hold")
+    if (is_tune, how, stage) == (False, "cancel", "unsent"):
+        reason = "A trial keeps its permit for the way back, so its waiting turn is made first."
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+    bench = TuneBench() if is_tune else TrialBench(agents=2, edges=2)
+    instrument, tried = bench.instrument, asyncio.Event()
+
+    async def unheard(*_):
+        tried.set()
+        raise Unreachable("The gateway does not answer.")
+
+    def own_moves():
+        return [targets for name, targets in instrument.actuations if targets and name.startswith("try-")]
+
+    async def story():
+        instrument.move_s = 4.0
+        if stage == "unsent":
+            monkeypatch.setattr(Devices, "move", unheard)
+        options = {kind: True} if kind in ("hold", "quick") else {}
+        await bench.begin((20, 60) if is_tune else {"jet_um": 20.0}, **options)
+        await bench.until(lambda: tried.is_set() or own_moves())
+        await asyncio.sleep(0.5)
+        if stage == "arrived":
+            await bench.settled(0)
+        before = own_moves()
+        await end(bench, how)
+        await asyncio.sleep(1)
+        monkeypatch.undo()
+        ending, kept = await bench.ended(60)
+        assert ending == ("cancelled" if how == "cancel" else "interrupted")
+        if how == "cancel" and not is_tune:
+            assert kept == "old" and own_moves() == before + [{"jet_um": 0.0}] * len(before)
+        else:
+            assert own_moves() == before
+            if stage == "moving":
+                assert (bench.trial.setting["jet_um"] < 15) == (how in HALTING)
+
+    bench.run(story)
