@@ -68,6 +68,8 @@ def test_nothing_moves_after_the_end(kind, how, stage, monkeypatch, request):
         else:
             assert own_moves() == before
             if stage == "moving":
-                assert (bench.trial.setting["jet_um"] < 15) == (how in HALTING)
+                assert (bench.trial.setting["jet_um"] < 15) == (
+                    how in HALTING or (is_tune and how == "command")
+                )
 
     bench.run(story)

@@ -1,6 +1,7 @@
 """What `beamloop tune` and a Bluesky tune make of a tune's states."""
 
 import errno
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -45,3 +46,14 @@ def test_a_plan_that_goes_on_after_its_tune_was_stopped_fails(hutch):
         for message in tune(Verdicts(client), REQUEST.tune):
             if message.command == "set":
                 message.obj.stop()
+
+
+def test_a_tune_that_waits_its_turn_does_not_begin_after_a_stop(hutch):
+    with beamloop.connect(hutch.urls) as client, beamloop.connect(hutch.urls) as colleague:
+        verdicts, stopped = Verdicts(client), threading.Event()
+        verdicts.begin(stopped.wait)
+        move = next(it for it in tune(verdicts, REQUEST.tune, max_seconds=5) if it.command == "set")
+        status = move.obj.set(*move.args)
+        colleague.steer(stop=True)
+        stopped.set()
+        assert "stopped before it began" in str(status.exception(60))

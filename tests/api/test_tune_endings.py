@@ -37,19 +37,23 @@ def test_a_turn_back_by_hand_ends_it(bench):
     bench.run(story)
 
 
-def test_a_cancel_halts_its_motor(bench):
+@pytest.mark.parametrize("after_a_command", [False, True])
+def test_a_cancel_halts_its_motor(bench, after_a_command):
     async def story():
         bench.instrument.move_s = 8
         await bench.begin((20, 60), hold=True)
         await bench.until(lambda: jet_um(bench) > 1)
+        if after_a_command:
+            await bench.send(set={"dilution": 2.0})
         await bench.seen.ask_to_end(CANCEL)
-        assert await bench.ended() == ("cancelled", "other")
+        assert (await bench.ended())[1] == "other" and (after_a_command or bench.trial.ending == "cancelled")
         assert jet_um(bench) < 10
 
     bench.run(story)
 
 
-def test_a_long_outage_of_the_agents_ends_a_resting_hold(bench):
+@pytest.mark.parametrize("api_fails_over", [False, True])
+def test_a_long_outage_of_the_agents_ends_a_resting_hold(bench, api_fails_over):
     async def story():
         await bench.holding()
         bench.ledger.is_stale = True
@@ -57,7 +61,10 @@ def test_a_long_outage_of_the_agents_ends_a_resting_hold(bench):
         agents = [node.name for node in bench.cluster.nodes("agent")]
         for name in agents:
             bench.world.kill(name)
-        await asyncio.sleep(75)
+        await asyncio.sleep(35)
+        if api_fails_over:
+            bench.world.kill("api")
+        await asyncio.sleep(40)
         bench.world.start(agents[0])
         assert (await bench.ended())[0] == "failed"
 
@@ -74,7 +81,8 @@ def test_a_stop_with_a_used_id_ends_it(bench):
     bench.run(story)
 
 
-def test_it_leaves_a_place_where_its_own_move_lost_the_beam(bench):
+@pytest.mark.parametrize("api_fails_over", [False, True])
+def test_it_leaves_a_place_where_its_own_move_lost_the_beam(bench, api_fails_over):
     ask, dark = bench.ledger.ask, []
 
     async def behind_a_pinhole(query, kind):
@@ -86,6 +94,9 @@ def test_it_leaves_a_place_where_its_own_move_lost_the_beam(bench):
 
     async def story():
         await bench.begin((-60, 60))
+        if api_fails_over:
+            await bench.until(lambda: any(abs(it - 12) > 13 for it in bench.positions))
+            bench.world.kill("api")
         assert await bench.ended(130) == ("found", "new")
         assert any(dark) and jet_um(bench) == pytest.approx(12, abs=1)
 
@@ -102,7 +113,8 @@ def test_an_error_ends_the_tune_and_not_its_process(bench, monkeypatch):
     bench.run(story)
 
 
-def test_without_a_monitor_a_hold_rests_while_the_frames_are_dark(bench):
+@pytest.mark.parametrize("dark_from_move", [None, 0, 1])
+def test_without_a_monitor_a_hold_rests_while_the_frames_are_dark(bench, dark_from_move):
     ask = bench.ledger.ask
 
     async def without_a_monitor(query, kind):
@@ -113,7 +125,13 @@ def test_without_a_monitor_a_hold_rests_while_the_frames_are_dark(bench):
     bench.ledger.ask = without_a_monitor
 
     async def story():
-        await bench.holding()
+        await bench.begin(hold=True)
+        if dark_from_move is not None:
+            await bench.until(lambda: len(bench.positions) == dark_from_move)
+            bench.ledger.has_jet = False
+            await bench.until(lambda: len(bench.positions) > dark_from_move)
+            bench.ledger.has_jet = True
+        await bench.follows_to(12)
         bench.ledger.has_jet = False
         await asyncio.sleep(2)
         positions = bench.positions
@@ -224,5 +242,24 @@ def test_it_does_not_claim_the_setting_of_the_command_that_ended_it(bench):
         await bench.change(set={"jet_um": 70.0})
         await bench.ended()
         assert "left" not in " ".join(bench.trial.report) and "came to rest at" in bench.trial.report[-1]
+
+    bench.run(story)
+
+
+def test_in_vacuum_a_hold_searches_for_a_jet_that_has_left_it_in_the_dark(bench):
+    ask = bench.ledger.ask
+
+    async def in_vacuum(query, kind):
+        bench.ledger.has_jet = abs(bench.map.epochs[query.epoch].setting["jet_um"] - bench.ledger.at_um) < 9
+        answer = await ask(query, kind)
+        dark = replace(answer.stay, ring=Ring(0.0, 0.01, 1.0, dark=True))
+        return answer if bench.ledger.has_jet else replace(answer, stay=dark)
+
+    bench.ledger.ask = in_vacuum
+
+    async def story():
+        await bench.holding()
+        await asyncio.sleep(60)
+        await bench.follows_to(-15, 90)
 
     bench.run(story)

@@ -39,7 +39,7 @@ class AgentRecord:
                 break
         self.head = decode_head(entries.get(HEAD_KEY))
         self.is_live, self._watermark = (
-            entries.get(WATERMARK_KEY) != self._watermark,
+            self._watermark not in (None, entries.get(WATERMARK_KEY)),
             entries.get(WATERMARK_KEY),
         )
 

@@ -80,6 +80,13 @@ class Tuning(Snapshot, frozen=True):
     curves: dict[str, TuneCurve] = {}
     moves: tuple[TuneMove, ...] = ()  # The newest, at most `MAX_MOVES_A_MINUTE`.
     uses_ring: bool = False  # The solvent ring has shown a peak too.
+    lit: tuple[dict[str, float], ...] = ()  # Where it last had beam.
+    dark: dict[
+        str, float
+    ] = {}  # A place that was dark once. It goes there again, since the beam may have blinked.
+    in_vacuum: bool = (
+        False  # That place was dark again. So dark frames may mean a missed jet, and it goes on.
+    )
 
 
 class Trial(Snapshot, frozen=True):

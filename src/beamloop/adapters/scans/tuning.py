@@ -45,7 +45,10 @@ class _Tuner:
     def set(self, ranges: Mapping[str, tuple[float, float]]) -> Status:
         self._unwanted.clear()
         self._verdicts.aborts.note_tune(self._unwanted)
-        self._status = self._verdicts.begin(lambda: self._tune(ranges))
+        decisions = (
+            self._client.count_decisions()
+        )  # It may wait behind a move, and a stop may come meanwhile.
+        self._status = self._verdicts.begin(lambda: self._tune(ranges, decisions))
         return self._status
 
     def stop(self, success: bool = True) -> None:
@@ -54,12 +57,12 @@ class _Tuner:
         if self._status:
             self._status.exception(None)
 
-    def _tune(self, ranges: Mapping[str, tuple[float, float]]) -> None:
+    def _tune(self, ranges: Mapping[str, tuple[float, float]], decisions: int) -> None:
         client = self._client
         if self._unwanted.is_set():
             return
         client.current()
-        state = client.tune(ranges, wait=False, **self._options)
+        state = client.tune(ranges, wait=False, decisions=decisions, **self._options)
         while state.state == "running" and not _holds(state):
             if self._unwanted.wait(LOOK_EVERY_S):
                 client.end_tune(state)

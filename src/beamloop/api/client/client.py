@@ -376,17 +376,20 @@ class Client:
         moves_a_minute: int = DEFAULT_MOVES_A_MINUTE,
         max_seconds: float = DEFAULT_SECONDS,
         progress: Callable[[Trial], object] = lambda _: None,
+        decisions: int | None = None,
         **knobs: tuple[float, float],
     ) -> Trial:
         """Find the best value of one or two knobs, each given as (low, high). With `hold`, follow it as it drifts.
 
         It waits for the end, and a hold only for its beginning, unless `wait` says otherwise. A tune needs no client,
         but an exception during the wait, such as that of Ctrl-C, ends it where it is. A hold has no `max_seconds`.
+        `decisions` is what `count_decisions` gave when the tune was asked for, if that was earlier.
         """
         fields = {
             "id": TUNE_PREFIX + secrets.token_hex(6),
             "tune": {**(ranges or {}), **knobs},
             "hold": hold,
+            "decisions": decisions,
             "moves_a_minute": moves_a_minute,
             "max_seconds": max_seconds,
         }
@@ -421,8 +424,9 @@ class Client:
         wait: bool = True,
     ) -> Trial:
         stops = self._sender.stops
+        if fields.get("decisions") is None:
+            fields["decisions"] = self._sender.count_decisions()
         fields |= {
-            "decisions": self._sender.count_decisions(),
             "epoch": max(self._sender.known_epoch(), 0) if epoch is None else epoch,
             "by": self._name,
             "experiment": self._sender.experiment,

@@ -37,6 +37,10 @@ NO_BEAM = "There is no beam."
 MOST_UNMADE_MOVES = 2  # In a row. The death of an agent may cost one.
 
 
+def _is_dark(stay: Stay) -> bool:
+    return bool(stay.ring and stay.ring.dark and not stay.hits + stay.no_jet_hits)
+
+
 class Tuner:
     """A `Policy`. `_at` is where the tuned knobs last came to rest, and `_next` the first slice that is unread."""
 
@@ -46,9 +50,6 @@ class Tuner:
         self._ranges = Ranges(self._request.tune)
         self._grid = Grid.at(services.cluster.detector.rate_hz)
         self._at: dict[str, float] = {}
-        self._lit = deque[dict[str, float]]([], LIT_PLACES)  # Where it last had beam.
-        # In vacuum, a beam that misses the jet looks like a closed shutter. Then dark frames are no reason to rest.
-        self._may_miss_in_the_dark = False
         self._next = -1, 0  # An epoch, and a slice of it.
         self._index_rate = 0.5
         self._since_move_s = math.inf
@@ -75,6 +76,9 @@ class Tuner:
                 is_inside = self._may_move and await self._move(inside)
                 continue
             await self._host.offload(tracker.take, reading, self._read_s - last_s)
+            if self._tuning.dark and self._tuning.lit and self._may_move:
+                await self._move(self._tuning.dark)
+                continue
             place = tracker.next_place(statistics.median(self._gaps_s)) if self._may_move else None
             self._show(tracker, reading)
             if place is not None and not tracker.has_ended:
@@ -129,18 +133,20 @@ class Tuner:
         while isinstance(found := await self._stay(span_s), str):
             if found == NO_BEAM:
                 here, dark_place = self._at, None
-                if self._has_left_the_light and self._has_a_spare_move and await self._move(self._lit[-1]):
+                if (
+                    self._has_left_the_light
+                    and self._has_a_spare_move
+                    and await self._move(self._tuning.lit[-1])
+                ):
                     dark_place = here
                     continue
             if found and found != self._tuning.resting:  # The jet may move while no frame shows it.
                 self._note(resting=found, curves=self._ranges.unconfirmed(self._tuning.curves))
             await self._services.feed.news(POLL_S)
         stay, seconds, has_cell = found
-        if not self._lit or self._lit[-1] != self._at:
-            self._lit.append(self._at)
+        self._note_light(stay, dark_place)
         self._index_rate = index_rate(stay, self._index_rate) if has_cell else 1.0
         if dark_place:
-            self._may_miss_in_the_dark = True
             nothing = Count(0.0, crystals_of(stay, self._index_rate).exposure * LONGEST_READING_S / seconds)
             return Reading(tuple(self._ranges.place(dark_place)), LONGEST_READING_S, math.inf, nothing)
         place, since_s = tuple(self._ranges.place(self._at)), self._since_move_s - seconds / 2
@@ -181,20 +187,32 @@ class Tuner:
         self._since_move_s += (end - first) * slice_s
         if stay.usable + stay.no_jet <= 0.05 * stay.captured:
             return NO_BEAM if stay.included > stay.captured / 2 else "Most frames are missing."
-        if stay.ring and stay.ring.dark and not stay.hits + stay.no_jet_hits:
-            self._may_miss_in_the_dark |= not (self._lit or self._tuning.best)  # It has begun in the dark.
-            if not self._may_miss_in_the_dark:
-                return NO_BEAM
+        if _is_dark(stay) and (self._tuning.lit or self._tuning.best) and not self._tuning.in_vacuum:
+            return NO_BEAM
         return stay, (end - oldest) * slice_s, here.has_cell
+
+    def _note_light(self, stay: Stay, dark_place: dict[str, float] | None) -> None:
+        """`stay` is of the present place. It has just come back from `dark_place`, if there is one."""
+        known = self._tuning
+        if _is_dark(stay):
+            if not known.lit and self._ranges.hold(self._at):
+                self._note(dark=self._at)
+            return
+        if known.lit[-1:] != (self._at,):
+            self._note(lit=(*known.lit[1 - LIT_PLACES :], self._at))
+        if known.dark in (self._at, dark_place):
+            self._note(dark={}, in_vacuum=known.dark == dark_place)
+        elif dark_place and not known.in_vacuum:
+            self._note(dark=dark_place)
 
     @property
     def _has_left_the_light(self) -> bool:
         """Whether a move may be what lost the beam. There is one peak, so a place between lit ones is lit too."""
-        if not self._lit:
+        if not self._tuning.lit:
             return False
         *lit, here = (
             [*(it[knob] / (high - low) for knob, (low, high) in self._request.tune.items()), 1.0]
-            for it in (*self._lit, self._at)
+            for it in (*self._tuning.lit, self._at)
         )
         return bool(nnls(np.transpose(lit), np.array(here))[1] > 1e-6)
 

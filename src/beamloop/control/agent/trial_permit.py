@@ -37,10 +37,10 @@ class Permit(msgspec.Struct, frozen=True):
         return self.valid and self.trial_id == trial_id
 
     def calls_off(self, move: Decision) -> bool:
-        """A trial's unsent move ends with its permit. A tune that gives the permit back also halts a running one."""
+        """A trial's unsent move ends with its permit. A tune's does so even if it is running."""
         if (trial_id := trial_behind(move.command.id)) is None or self.allows(trial_id):
             return False
-        return move.state == "accepted" or bool(tune_behind(move.command.id) and not self.interruption)
+        return move.state == "accepted" or tune_behind(move.command.id) is not None
 
     def is_interrupted_by(self, command: Command) -> bool:
         return self.valid and not command.edits_data_sets and trial_behind(command.id) is None
