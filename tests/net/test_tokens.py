@@ -3,10 +3,14 @@
 import shutil
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
+from beamloop.config.cluster import Node
+from beamloop.net.disk import FolderDisk
+from beamloop.net.stamps import SPARE_SUFFIX, STAMP_SUFFIX
 from beamloop.net.tokens import renew_tokens
-from beamloop.net.trust.credentials import make_credentials
+from beamloop.net.trust.credentials import DATA_FILE, make_credentials
 from tests.storage.site import Site
 
 
@@ -21,6 +25,20 @@ def test_a_change_of_data_gives_every_machine_the_same_new_tokens(tmp_path):
         renewed = [renew_tokens(replace(cluster, data=it)) for it in ("first", "./first/", "next", "next")]
         assert renewed == [False, False, True, False]
     assert tokens("a") == tokens("b") and len(tokens("a") - old) == 2
+
+
+@pytest.mark.parametrize(("data", "renewed"), [("first", False), ("next", True)])
+def test_an_upgrade_keeps_the_tokens_only_with_the_data_that_they_served(tmp_path, data, renewed):
+    keys = make_credentials(tmp_path / "keys").folder
+    (keys / DATA_FILE).unlink()  # Release 0.5 wrote none.
+    old = (keys / "steer.token").read_text()
+    cluster = Site().cluster
+    nodes = (*cluster.node, Node("door", "api", "127.0.0.1:9990"))
+    cluster = replace(cluster, node=nodes, credentials="keys", folder=str(tmp_path), data=data)
+    FolderDisk(tmp_path / "first/door").replace("first-1" + SPARE_SUFFIX)
+    FolderDisk(tmp_path / data / "door").replace(f"{data}-1{STAMP_SUFFIX}")
+    assert [renew_tokens(cluster), renew_tokens(cluster)] == [renewed, False]
+    assert ((keys / "steer.token").read_text() != old) == renewed
 
 
 def test_the_shipped_service_may_write_the_tokens_beside_its_cluster_file():

@@ -5,17 +5,18 @@ They follow from the hutch's secret and the experiment's folder, so every machin
 
 import hmac
 import logging
-from pathlib import PurePosixPath
+from pathlib import Path, PurePosixPath
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.file import replace_file
 from beamloop.errors import InputError
-from beamloop.net.access import credentials_of
+from beamloop.net.access import credentials_of, folder_of
+from beamloop.net.stamps import SPARE_SUFFIX, files_in
+from beamloop.net.trust.credentials import DATA_FILE
 from beamloop.net.trust.ranks import Trust
 
 log = logging.getLogger(__name__)
 
-DATA_FILE = "tokens.data"  # The `data` of the tokens. Without it, they are taken for the present one's.
 OWNER_FILE = (
     "tokens.experiment"  # Names the experiment of the tokens. Without it, they are the cluster's first one's.
 )
@@ -35,17 +36,10 @@ def renew_tokens(cluster: Cluster) -> bool:
         return False
     owner_file, data_file = credentials.folder / OWNER_FILE, credentials.folder / DATA_FILE
     data = f"{PurePosixPath(cluster.data)}\n".encode()
-    if not data_file.exists():
-        try:
-            replace_file(data_file, data)
-        except OSError as error:  # The tokens are still right, so the API may serve.
-            log.warning(
-                "Cannot write %s: %s. A change of `data` will keep the tokens.", data_file, error.strerror
-            )
     first = (*cluster.earlier_experiments, cluster.experiment)[0]
     try:
         owner = owner_file.read_text().strip() if owner_file.exists() else first
-        if owner == cluster.experiment and (not data_file.exists() or data_file.read_bytes() == data):
+        if owner == cluster.experiment and _claim(cluster, data_file, data):
             return False
         for name in "view.token", "steer.token":
             purpose = f"beamloop: {name} of {cluster.experiment_path}".encode()
@@ -58,4 +52,20 @@ def renew_tokens(cluster: Cluster) -> bool:
             f"The tokens in {credentials.folder} are an earlier experiment's, and cannot be replaced: "
             f"{error.strerror}. Let this user write there, or copy the folder from a machine that has the new ones."
         ) from None
+    return True
+
+
+def _claim(cluster: Cluster, data_file: Path, data: bytes) -> bool:
+    """Whether the tokens belong to this `data`, or now do because they were unused."""
+    if not data_file.exists():
+        # Release 0.5 noted no `data`. Its tokens belong to this one only if an API node has served it here.
+        folders = (folder_of(cluster, node.name) for node in cluster.nodes("api"))
+        if not any(name.endswith(SPARE_SUFFIX) for folder in folders for name in files_in(folder)):
+            return False
+    elif (noted := data_file.read_bytes()).strip():
+        return noted == data
+    try:
+        replace_file(data_file, data)
+    except OSError as error:  # The tokens are still right, so the API may serve.
+        log.warning("Cannot write %s: %s. A change of `data` may keep the tokens.", data_file, error.strerror)
     return True
