@@ -68,7 +68,7 @@ Recounter = Callable[[Part, frozenset[str]], Awaitable[Recounted]]  # It is told
 
 async def audit_cluster(snapshot: Snapshot, progress: Callable[[str], None]) -> Audit:
     """On all cores, unless there is too little to repay the start of their processes."""
-    host, cluster, epoch_map, results, due, _ = snapshot
+    host, cluster, epoch_map, results, due, *_ = snapshot
     frames = sum(result.edge.coverage.included for result in results.values())
     count = min(len(os.sched_getaffinity(0)), frames // PART_FRAMES, MOST_PROCESSES)
     holders, reader = snapshot.holders, reader_for(cluster)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.file import read_cluster
 from beamloop.control import epoch_map
-from beamloop.control.log.contents import OPENED_KEY, SEQUENCE_KEY
+from beamloop.control.log.contents import COMPARED_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
@@ -40,6 +40,8 @@ class Snapshot(NamedTuple):
     # Of a running cluster: the watermark when the tool began, which the results have had time to reach.
     due: Watermark | None = None
     silent: frozenset[str] = frozenset()  # The edge nodes that may know of later epochs, and did not answer.
+    # The hutch is stopped, or started without the archive. Only the archive can tell that from a backup.
+    may_be_backup: bool = False
 
     @property
     def holders(self) -> list[Node]:
@@ -151,7 +153,7 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
             for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
                 snapshot.map.apply(_of_the_map(writes), None)
         snapshot = snapshot._replace(silent=frozenset(silent))
-    return snapshot
+    return snapshot._replace(may_be_backup=True)
 
 
 async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S) -> dict[str, bytes]:
@@ -159,7 +161,8 @@ async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S)
     while True:
         try:
             return await store.read(
-                keys=[SEQUENCE_KEY, OPENED_KEY], prefixes=[epoch_map.PREFIX, RESULTS_PREFIX]
+                keys=[SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY, COMPARED_KEY],
+                prefixes=[epoch_map.PREFIX, RESULTS_PREFIX],
             )
         except (Unreachable, Refused) as error:
             if host.now() > began_s + patience_s:
@@ -177,4 +180,5 @@ def _decoded(host: Host, cluster: Cluster, entries: dict[str, bytes]) -> Snapsho
     results = (decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX))
     if epochs.rate_hz:  # The file may have been edited since.
         cluster = replace(cluster, detector=replace(cluster.detector, rate_hz=epochs.rate_hz))
-    return Snapshot(host, cluster, epochs, {result.epoch: result for result in results})
+    unchecked = entries.get(RUN_FLOOR_KEY, b"0") != entries.get(COMPARED_KEY, b"0")
+    return Snapshot(host, cluster, epochs, {it.epoch: it for it in results}, may_be_backup=unchecked)

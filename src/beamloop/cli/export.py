@@ -18,7 +18,9 @@ def export(
     experiment: Experiment = None,
     without: Annotated[
         list[str] | None,
-        typer.Option(metavar="NODE", help="Succeed though this edge node is silent. May be repeated."),
+        typer.Option(
+            metavar="NODE", help="Succeed though this edge or archive node is silent. May be repeated."
+        ),
     ] = None,
     file_format: Annotated[
         str, typer.Option("--format", metavar="cxi|nxmx", help="With nxmx, add masters that DIALS reads.")

@@ -57,7 +57,7 @@ class Exported(NamedTuple):
     unpublished: list[int]  # Epochs without a result.
     by_others: int  # So many hits were written by an earlier export, or by one that ran beside this.
     tables_kept: bool  # The folder's tables are further than the results are now.
-    not_read: list[str]  # The silent edge nodes that the user does without.
+    not_read: list[str]  # The silent nodes that the user does without.
     disputed: int  # Those that share their numbers with other frames. They are written only with pixels.
     without_pixels: int  # Hits that are only listed, because their pixels are not saved.
     data_sets: list[Path]  # Their folders.
@@ -75,7 +75,7 @@ async def export(
     nxmx: bool = False,
     sensor: Sensor | None = None,
 ) -> Exported:
-    """Write the epochs with these `numbers`, or those of `run`, or all. The edge nodes in `without` may be silent.
+    """Write the epochs with these `numbers`, or those of `run`, or all. The nodes in `without` may be silent.
 
     A folder that was once given `nxmx`, or a `sensor` with it, keeps that.
     """
@@ -86,10 +86,11 @@ async def export(
     # Before the map is read, so that neither can be ahead of it because of a faster export.
     earlier, table = list(receipts.receipts_in(folder)), read_csv(folder / "epochs.csv")
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
-        edges = [node.name for node in snapshot.cluster.nodes("edge")]
-        if others := sorted({*without} - {*edges}):
+        holders = [node.name for node in snapshot.holders]
+        if others := sorted({*without} - {*holders}):
             raise InputError(
-                f"--without names {others[0]}, but the edge nodes in service are {', '.join(edges)}."
+                f"--without names {others[0]}, but the edge and archive nodes in service are "
+                f"{', '.join(holders)}."
             )
         with ExitStack() as stack:
             source = stack.enter_context(closing(Source(snapshot)))
@@ -158,7 +159,7 @@ async def export(
         [it.number for it in listed if it.number not in source.results],
         max(sum(written.values()) - sum(it.written_here for it in used), 0),
         tables_kept,
-        sorted(source.silent_edges),
+        sorted(source.unheard),
         sum(receipt.disputed for its in done.values() for receipt in its),
         sum(receipt.without_pixels for its in done.values() for receipt in its),
         data_sets,
@@ -237,7 +238,7 @@ def _require_whole(
         if number not in failures
         for lack in _lacks(number, its, source.results.get(number))
     ]
-    if unheard := sorted(source.silent_edges - {*without}):
+    if unheard := sorted(source.unheard - {*without}):
         hold = "hold" if len(unheard) > 1 else "holds"
         short.append(f"any hits that only {' and '.join(unheard)} {hold}, which did not answer")
     if source.unread:

@@ -116,6 +116,13 @@ class Source:
     def silent(self) -> frozenset[str]:
         return frozenset(self._ranges.silent)
 
+    @property
+    def unheard(self) -> set[str]:
+        """The silent nodes that may hold hits of which no other node knows."""
+        archives = {node.name for node in self.cluster.nodes("archive")}
+        hidden = self._snapshot.may_be_backup and len(archives & self.silent) >= min(2, len(archives))
+        return self.silent_edges | (archives & self.silent if hidden else set())
+
     async def ask_all_nodes(self) -> None:
         await self._ranges.probe()
         self._asked_all_at = self._host.now()

@@ -30,6 +30,7 @@ OPENED_KEY = "agent/opened"  # `Entry.opened`, for the terms of this opening.
 FOLLOWS_KEY = "agent/follows"  # The newest earlier opening that this one knew of.
 APPLIED_KEY = "agent/applied"  # The `place` of the last entry that an opening has written to the store.
 RUN_FLOOR_KEY = "agent/run-floor"  # New runs lie above it.
+COMPARED_KEY = "agent/compared"  # The run floor of the last start that read all that the archive had.
 CLAIMED_RUN_KEY = "counter/claim"  # Only in a gateway's note: see `own_permit`.
 MEMBERS_KEY = "members"
 

@@ -28,6 +28,7 @@ from beamloop.control.agent.state import HEAD_KEY, AgentState
 from beamloop.control.epoch_map import EPOCH_PREFIX, WATERMARK_KEY, map_writes
 from beamloop.control.log.contents import (
     APPLIED_KEY,
+    COMPARED_KEY,
     FOLLOWS_KEY,
     OPENED_KEY,
     RUN_FLOOR_KEY,
@@ -62,7 +63,7 @@ class Restorer:
         self.seal = seal
         self._host, self._cluster, self._store, self._witness = host, cluster, store, witness
         self._patience_s = WAIT_FOR_ALL_S
-        self._awaited_archive = False
+        self._awaited_archive = self._read_archive = False
 
     async def attempt(self) -> None:
         """Try once to restore and open the store. It stays sealed if somebody else has come between."""
@@ -122,7 +123,8 @@ class Restorer:
         return bool(archives_of(self._host, self._cluster))
 
     async def _caught_up(self) -> bool:
-        return await caught_up_with_archive(self._host, self._cluster, self._witness)
+        self._read_archive = await caught_up_with_archive(self._host, self._cluster, self._witness)
+        return self._read_archive
 
     async def _claim(self, held: dict[str, bytes], testimony: ControlLogContents) -> int | None:
         """The term above which this opening counts on. The store has it before any edge node is fenced with it."""
@@ -180,6 +182,8 @@ class Restorer:
                 noted[APPLIED_KEY] = applied
             await self._witness.save(Entry(floor, 0, 0, noted, int(held.get(OPENED_KEY, 0)), now * leapt))
         opening = {**lease.ending_all(held, floor), **map_writes([], mark), **floors}
+        if self._read_archive:
+            opening[COMPARED_KEY] = b"%d" % run_floor
         if await self._store.commit(
             ours | {SEQUENCE_KEY: sequence}, opening | {SEAL_KEY: None, RESULTS_HEAD_KEY: None}
         ):
