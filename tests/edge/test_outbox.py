@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from beamloop.edge.packing import Packed
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
 from tests.storage.site import info_for
@@ -65,3 +66,33 @@ def test_a_spare_node_that_was_given_too_much_is_used_again_at_once():
             free_at[channel] = max(free_at[channel], now) + 0.04
             answers.append((free_at[channel], channel, block.ticket))
     assert saved > 0.8 * 4 / 0.04
+
+
+def with_one_channel():
+    outbox, channel = Outbox(5.0, 1 << 20), Channel(0, credit_bytes=1 << 30, troubled=False)
+    outbox.channels.append(channel)
+    outbox.add(block := Block(0, 1, info_for(0, 1), None, 0, 0.0))
+    return outbox, channel, block
+
+
+def test_a_record_is_not_sent_again_while_its_node_saves_others_over_a_full_network():
+    outbox, channel, block = with_one_channel()
+    outbox.reduced(block, Packed(None, [memoryview(b"record")]), 0.0)
+    assert outbox.assign([channel], 0.0)
+    for now in range(1, 20):
+        outbox.hear(0, 0.0, now, saturated=False, crossing=True)
+        outbox.saved(channel, now, now)
+        outbox.find_overdue(now)
+    assert not outbox.resent_blocks
+    outbox.find_overdue(25.0)
+    assert outbox.resent_blocks == 1
+
+
+def test_a_block_that_is_handed_back_again_after_it_was_dropped_is_no_news():
+    outbox, channel, block = with_one_channel()
+    assert outbox.assign([channel], 0.0)
+    outbox.channels.append(other := Channel(1, unanswered={0: 0.0}))
+    too_large = Packed(None, [memoryview(bytes(2 << 20))])
+    assert outbox.returned(channel, 0, too_large, 1.0) is block
+    assert not outbox.age_out(1.0)
+    assert outbox.returned(other, 0, too_large, 1.1) is None

@@ -252,3 +252,23 @@ def test_a_lane_keeps_few_connections_but_finds_the_last_nodes_standing():
     site.world.run(story())
     assert site.saved_at.keys() == site.offered_at.keys()
     assert site.slowest_s() < 0.4
+
+
+def test_a_raw_block_whose_buffer_is_used_again_just_after_it_was_read_is_not_acknowledged():
+    site, buffer = Site(), np.zeros((1, *SHAPE), np.uint16)
+
+    async def story():
+        await site.start(lanes=1)
+        (lane,) = site.lanes
+
+        async def read_and_overwrite(function, *arguments):
+            read = function(*arguments)
+            buffer[:] += 1
+            return read
+
+        lane._host.compute = read_and_overwrite
+        lane.offer(1, info_for(0, 1), lambda: buffer)
+        await site.flush()
+
+    site.world.run(story())
+    assert not site.saved_at and "changed" in site.lost[0]

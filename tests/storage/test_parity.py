@@ -83,3 +83,10 @@ def test_what_cannot_be_mended_is_left_as_it_is():
 
 def test_the_parity_of_a_full_segment_takes_under_two_percent():
     assert parity_bytes(64 << 20) < 0.02 * (64 << 20)
+
+
+@pytest.mark.parametrize("sector", range(8))
+def test_the_longest_run_of_bad_sectors_is_mended_wherever_in_a_page_it_begins(sector):
+    data, parity = written(1 << 20)
+    first, length = 5 * PAGE_BYTES + 512 * sector, len(data) // 64
+    assert mend(data[:first] + bytes(length) + data[first + length :], parity) == data

@@ -60,3 +60,19 @@ def test_trimming_leaves_a_stored_file_on_two_edge_nodes():
     assert site.fewest_copies() == 0
     stored = [it.records() for node in site.edges for it in site.batches_on(node.name)]
     assert [bytes(it.bulk) for it in stored if it.kind == Kind.WITNESS] == [content] * 2
+
+
+def test_the_archive_gives_pixels_back_to_an_edge_that_has_room():
+    site = Site(archives=2)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        await asyncio.sleep(3)
+        for node in site.edges:
+            site.world.wipe(node.name)
+            site.world.start(node.name)
+        await asyncio.sleep(20)
+
+    site.world.run(story())
+    assert site.fewest_copies() >= 2

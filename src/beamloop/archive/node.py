@@ -226,7 +226,7 @@ class Archive:
         return share_of(name, sorted([name, *peers.by_name]), sorted([name, *others]), batches)
 
     async def _restore(self) -> None:
-        """When both edge copies of a batch are gone, give its rows and peaks back. Repair there makes the second."""
+        """When both edge copies of a batch are gone, give it back. Repair there makes the second."""
         # A batch that a partner has only just pulled may be newer than this node's last news from the edge.
         known = self.storage.log.whole.copy()
         await asyncio.sleep(ASK_TIMEOUT_S + 2 * poll_period_s(len(self._sources)))
@@ -249,9 +249,15 @@ class Archive:
                 return
         else:
             self._away_since = math.inf
-        for gone, whole in ((witness, True), (others, False)):
-            while batches := await self.storage.log.read(gone, pixels=whole, max_bytes=RESTORE_BYTES):
-                parts = [part for batch in batches for part in batch.trimmed().parts()]
+        # Pixels go back only if they are surely gone, and as far as the node would not trim them again.
+        spare_bytes = 0.0 if silent else min(one.spare_bytes for one in answers)
+        for gone, always_whole in ((witness, True), (others, False)):
+            while batches := await self.storage.log.read(
+                gone, pixels=(whole := always_whole or spare_bytes > 0), max_bytes=RESTORE_BYTES
+            ):
+                spare_bytes -= sum(batch.header.size_bytes for batch in batches)
+                kept = batches if whole and spare_bytes >= 0 else [batch.trimmed() for batch in batches]
+                parts = [part for batch in kept for part in batch.parts()]
                 await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=TRANSFER_TIMEOUT_S)
                 gone -= BatchSet.of(batch.header.id for batch in batches)
 

@@ -238,9 +238,12 @@ class Outbox:
         patience_s = min(max(3 * self._latency_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
         for channel in self.channels:
             route = self.routes[channel.node]
-            busy_s = SATURATED_PATIENCE_S if route.saturated or route.narrow(now) else MOST_PATIENCE_S
+            is_short = route.saturated or route.narrow(now)
+            busy_s = SATURATED_PATIENCE_S if is_short else MOST_PATIENCE_S
             deadline = now - (patience_s if route.silent_s(now) > patience_s else busy_s)
             for ticket in [ticket for ticket, sent_at in channel.unanswered.items() if sent_at < deadline]:
+                if is_short and route.saved_at > deadline and ticket not in self.held.unreduced:
+                    continue  # The node is saving others, and a record can wait its turn.
                 block = self.held.unreduced.get(ticket) if channel.silenced_by(ticket) else None
                 if block and block.on_last_try:
                     continue  # The node speaks again, or its connection ends.

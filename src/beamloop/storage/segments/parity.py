@@ -22,6 +22,7 @@ from beamloop.net.wire import Buffer, as_bytes
 PAGE_BYTES = 4096  # A disk's sector.
 PAGES_A_GROUP = 64
 MOST_GROUPS = 256
+SECTOR_BYTES = 512
 MOST_GUESSES = 1 << 18  # For one file; they hold the GIL. Damage that needs more is left to the other copy.
 
 _START = struct.pack("<4sH2x", b"BPAR", 1)
@@ -148,6 +149,8 @@ def mend(data: bytes, parity: bytes) -> bytes:
 
 def _mend_group(wrong: list[tuple[_Bytes, int]], errors: _Bytes, allowance: Iterator[int]) -> None:
     """`errors` is the XOR of what is wrong with these pages. Each page that is mended leaves less to guess at."""
+    if len(wrong) == 2 and _mend_ends(*wrong[0], errors):
+        wrong = wrong[1:]
     effort = 0
     while wrong and effort <= 4:
         left = []
@@ -158,6 +161,16 @@ def _mend_group(wrong: list[tuple[_Bytes, int]], errors: _Bytes, allowance: Iter
                 errors ^= page ^ right
                 page[:] = right
         effort, wrong = 0 if len(left) < len(wrong) else effort + 1, left
+
+
+def _mend_ends(page: _Bytes, checksum: int, errors: _Bytes) -> bool:
+    """The longest run of bad sectors may take the end of this page, and the start of the next of its group."""
+    for first in range(SECTOR_BYTES, PAGE_BYTES, SECTOR_BYTES):
+        guess = np.concatenate([page[:first], page[first:] ^ errors[first:]])
+        if xxhash.xxh3_64_intdigest(guess.data) == checksum:
+            page[:], errors[first:] = guess, 0
+            return True
+    return False
 
 
 def _guess(
