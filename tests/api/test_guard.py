@@ -84,18 +84,23 @@ def test_off_loopback_viewing_and_steering_need_tls_and_their_own_tokens(secure)
         assert operator.steer(jet_um=1).status == "accepted"
 
 
-@pytest.mark.parametrize("credentials", [False, True])
-def test_on_loopback_another_user_may_view_but_steers_only_with_the_token(tmp_path, monkeypatch, credentials):
+@pytest.mark.parametrize(
+    ("credentials", "untrue"), [(False, "is_own_user"), (True, "is_own_user"), (True, "kernel_tells_users")]
+)
+def test_on_loopback_whoever_is_not_known_as_the_owner_needs_a_token(
+    tmp_path, monkeypatch, credentials, untrue
+):
     beamline = Beamline(tmp_path, secure=credentials)
     with beamline, httpx.Client(base_url=beamline.ready().urls[0].replace("https", "http")) as http:
         assert http.post("/api/v1/commands", content=COMMAND, headers=JSON).status_code == 200
-        monkeypatch.setattr("beamloop.api.guard.is_own_user", lambda *_: False)
-        assert http.get("/api/v1/epochs").status_code == 200
+        monkeypatch.setattr(f"beamloop.api.guard.{untrue}", lambda *_: False)
+        assert http.get("/api/v1/epochs").status_code in (401, 403)
         assert http.post("/api/v1/commands", content=COMMAND, headers=JSON).status_code in (401, 403)
         assert len(beamline.received) == 1
         if keys := beamline.credentials:
             for token, status in (keys.view_token, 403), (keys.steer_token, 200):
                 headers = JSON | {"authorization": f"Bearer {token}"}
+                assert http.get("/api/v1/epochs", headers=headers).status_code == 200
                 assert http.post("/api/v1/commands", content=COMMAND, headers=headers).status_code == status
 
 

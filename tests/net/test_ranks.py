@@ -120,6 +120,15 @@ def test_without_credentials_a_node_admits_only_its_own_user(monkeypatch):
     assert uvloop.run(answered(*story)) == 0
 
 
+@pytest.mark.xfail(
+    strict=True, reason="Without a secret or the kernel's word, nothing tells the owner from others."
+)
+def test_without_credentials_nobody_unknown_is_admitted(monkeypatch):
+    monkeypatch.setattr(local_user, "_user_of", lambda *_: None)
+    monkeypatch.setattr(local_user, "kernel_tells_users", lambda: False)
+    assert uvloop.run(answered(RealHost("a"), RealHost("b"), next(free_addresses()))) == 0
+
+
 @needs_users
 def test_a_socket_that_is_closed_or_belongs_to_another_is_not_taken_for_roots():
     with socket.create_server(("127.0.0.1", 0)) as listener:

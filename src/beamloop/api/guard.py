@@ -1,6 +1,6 @@
 """Who may ask what. Every request passes here before any route sees it.
 
-**On loopback** anyone may view. The user who runs the cluster may steer, and others need the steering token.
+**On loopback** the user who runs the cluster, and root, need no token. Others need one as they do off loopback.
 The remaining danger is a web page in the operator's browser. It cannot steer,
 because a browser names the page's origin on every POST. It cannot pose as this server by pointing its own name
 at 127.0.0.1, because the browser then sends that name as the host. Nor can it show the dashboard in a frame.
@@ -22,7 +22,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from beamloop.api.schema import problem
 from beamloop.config.api import names_loopback
-from beamloop.net.trust.local_user import is_own_user
+from beamloop.net.trust.local_user import is_own_user, kernel_tells_users
 
 T = TypeVar("T")
 
@@ -53,6 +53,11 @@ class Guard:
         else:
             await self._app(scope, receive, send)
 
+    def _is_owner(self, scope: Scope) -> bool:
+        if not scope["client"] or (self._tokens and not kernel_tells_users()):
+            return False
+        return is_own_user(scope["client"], scope["server"])
+
     def _refusal(self, scope: Scope, headers: Headers) -> Response | None:
         host, steering = headers.get("host", ""), scope["method"] not in _READS
         if self._loopback and not names_loopback(host):
@@ -63,12 +68,10 @@ class Guard:
             steering and headers.get("sec-fetch-site", "same-origin") != "same-origin"
         ):
             return problem(403, "Pages from another address may not use this API.")
-        if not self._loopback or (
-            steering and not (scope["client"] and is_own_user(scope["client"], scope["server"]))
-        ):
+        if not (self._loopback and self._is_owner(scope)):
             if self._tokens is None:
                 return problem(
-                    403, "This cluster has no credentials, so only the user who runs it may steer."
+                    403, "This cluster has no credentials, so only the user who runs it may use it."
                 )
             if refusal := _token_refusal(self._tokens, headers, steering):
                 return refusal

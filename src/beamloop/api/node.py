@@ -32,8 +32,8 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
     with listening_socket(node.address) as listener:
         loopback = is_loopback(listener)
         tls = None if loopback else _required_credentials(cluster, node)
-        guard = Guard(make_app(services, trials, live), _tokens(cluster, loopback), loopback)
-        if loopback and not kernel_tells_users():
+        guard = Guard(make_app(services, trials, live), tokens := _tokens(cluster, loopback), loopback)
+        if loopback and not tokens and not kernel_tells_users():
             log.warning(
                 "This kernel does not say who holds a connection, so every user of the machine can steer."
             )
