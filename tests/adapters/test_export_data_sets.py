@@ -19,7 +19,7 @@ from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.nxmx import Sensor
 from beamloop.adapters.export.pixel_flags import DEAD, SATURATED
 from beamloop.adapters.export.render import Subject
-from beamloop.adapters.export.run import _write_newest_data_sets
+from beamloop.adapters.export.run import _sensor_of, _write_newest_data_sets
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
 from beamloop.adapters.export.source import Hits
 from beamloop.adapters.files import open_frames
@@ -251,7 +251,9 @@ def test_a_slow_export_writes_the_data_sets_by_the_map_of_its_end(exported, tmp_
     (early := EpochMap()).apply(map_writes(EPOCHS[:1], None), None)
     at_start = Snapshot(RealHost("export"), exported.cluster, early, {}, due=True)
     export = shutil.copytree(exported.folder, tmp_path / "export")
-    folder = asyncio.run(_write_newest_data_sets(at_start, export, None))[0]
+    _sensor_of(export, True, None)  # Another export has asked for masters meanwhile.
+    folder = asyncio.run(_write_newest_data_sets(at_start, export))[0]
+    assert list(folder.glob("masters/*/*.h5"))
     assert json.loads((folder / "data_set.json").read_text())["epochs"] == [0, 1, 2]
 
 

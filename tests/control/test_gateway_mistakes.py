@@ -58,3 +58,8 @@ def test_the_only_gateway_is_named_as_lacking_a_spare():
     gateways = [NodeReport(name, "gateway", "ready") for name in ("detector", "detector1")]
     assert "the only gateway" in " ".join(lacking_spares(gateways[:1]))
     assert not list(lacking_spares(gateways))
+
+
+def test_a_standby_gateway_on_the_same_machine_is_no_spare():
+    gateways = [NodeReport(name, "gateway", "ready", machine="det") for name in ("detector", "detector1")]
+    assert "frames may be lost" in " ".join(lacking_spares(gateways))

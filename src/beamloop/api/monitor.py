@@ -12,6 +12,7 @@ from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster, machine_of
 from beamloop.config.members import Member, Stage
 from beamloop.control.earlier.folders import handed_over_folders
+from beamloop.model.addresses import split_address
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.centre_reports import AskCentre, CentreNode, CentreNodes
@@ -72,6 +73,11 @@ class Monitor:
                 *worker_reports(self._listed_workers, workers),
             ]
             machines = {it.name: machine_of(it) for it in self._members.known.with_all(self._cluster).node}
+            machines |= {
+                name: split_address(it)[0]
+                for (name, role), it in self._addresses().items()
+                if role == "gateway"
+            }
             self._reports = [replace(it, machine=machines.get(it.name, it.machine)) for it in self._reports]
             if has_moved:
                 self._reports = [_replaced(it) for it in self._reports]

@@ -38,5 +38,7 @@ def lacking_spares(nodes: Sequence[NodeReport]) -> Iterator[str]:
             "store" in here and 2 * left.count("store") <= stores
         ):
             yield f"Results and steering wait while {machine} is stopped."
-    if sum(node.role == "gateway" for node in nodes) == 1:
-        yield "No frame is counted, and frames may be lost, while the machine of the only gateway is stopped."
+    gateways = [node.machine or node.name for node in nodes if node.role == "gateway"]
+    if len({*gateways}) == 1:
+        whose = "the only gateway" if len(gateways) == 1 else "the gateway and its standby"
+        yield f"No frame is counted, and frames may be lost, while the machine of {whose} is stopped."

@@ -82,7 +82,7 @@ def _build_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
     for build in builds:
         names = ", ".join(node.name for node in nodes if node.build == build)
         yield plain(f"Build {build}: {names if len(builds) > 1 else 'every node that answers'}.")
-    if len({node.machine for node in nodes if isinstance(node.machine, str)}) < 2:
+    if len({node.machine for node in nodes if isinstance(node.machine, str) and node.role != "gateway"}) < 2:
         return
     if waiting := waits_for(nodes):
         yield plain(f"Stop no further machine. Wait for {waiting}.", "yellow")

@@ -58,6 +58,8 @@ class PartExporter:
             if not taken:
                 return None
             older = self._receipts.of(part)
+            if older and older.basis.flags:  # Another export may have asked for masters since this one began.
+                self._flags = self.pixels
             subject = self.subject_of(part := self._as_far_as(older, part))
             held = await self._source.locate(part)
             basis = Basis(

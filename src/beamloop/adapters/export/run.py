@@ -128,7 +128,7 @@ async def export(
                 exporter.drop_placed()
                 progress("Writing the data sets")
                 data_sets = (
-                    await _write_newest_data_sets(snapshot, folder, sensor)
+                    await _write_newest_data_sets(snapshot, folder)
                     if pixels or (folder / DATA_SETS).exists()
                     else []
                 )
@@ -166,7 +166,7 @@ async def export(
     )
 
 
-async def _write_newest_data_sets(snapshot: Snapshot, folder: Path, sensor: Sensor | None) -> list[Path]:
+async def _write_newest_data_sets(snapshot: Snapshot, folder: Path) -> list[Path]:
     """Exports take turns to read the map and write by it, so a slow one never undoes what a later one wrote."""
     while True:
         with locked(folder / receipts.FOLDER / "turn.lock") as taken:
@@ -177,7 +177,7 @@ async def _write_newest_data_sets(snapshot: Snapshot, folder: Path, sensor: Sens
                     folder,
                     epochs,
                     now.cluster.instrument,
-                    sensor,
+                    _sensor_of(folder, False, None),
                     exclusions,
                     now.cluster.detector.polarisation,
                 )
