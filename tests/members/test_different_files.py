@@ -11,8 +11,12 @@ from msgspec.structs import replace
 from beamloop.archive import node as archive
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control import agent_node
+from beamloop.control.earlier.folders import RealEarlierFolders
+from beamloop.deploy.experiments import KEPT_FILE, delete
 from beamloop.edge import node as edge
+from beamloop.net.disk import FolderDisk
 from beamloop.net.members import EarlierList
+from beamloop.net.members_file import FILE, encode_members
 from tests.control.test_lost_hutch import Site, run_stamped, run_store
 from tests.control.test_one_history import CENTRE, HUTCH
 from tests.members.test_changes import ChangingSite, node_of
@@ -67,7 +71,10 @@ class SiteAfterARetirement(Site):
         )
         members = MemberList(tuple(Member(node_of(name), Stage.RETIRED) for name in retired))
         self.folders = SimpleNamespace(
-            lists=lambda: [EarlierList("first", "first-1", members)], names=list, deleted=list
+            lists=lambda: [EarlierList("first", "first-1", members)],
+            names=list,
+            deleted=list,
+            lists_of_deleted=list,
         )
 
     def up(self, *names):
@@ -111,8 +118,22 @@ def test_a_silent_node_that_was_never_retired_or_that_the_edge_lists_again_is_wa
     assert not site.run_given
 
 
-@pytest.mark.xfail(strict=True, reason="An edge node's file may have been given that line on purpose.")
 def test_an_experiment_begins_though_an_edge_nodes_file_lists_it_too():
     site = SiteAfterARetirement(["agent0", "agent1", "edge0"], ["edge9"], retired=["edge9"])
+    site.known_after_a_start()
+    assert site.run_given
+
+
+def test_an_experiment_begins_though_the_one_with_the_retirement_was_deleted(tmp_path):
+    site = SiteAfterARetirement(["agent0", "agent1"], ["edge9"], retired=["edge9"])
+    disk, second = (
+        FolderDisk(tmp_path / "data/edge0"),
+        replace(site.cluster, folder=str(tmp_path), experiment="b"),
+    )
+    disk.replace("data-1.experiment")
+    disk.replace(FILE, encode_members(site.folders.lists()[0].members))
+    delete(second, "default")
+    site.folders = RealEarlierFolders(second, "edge0", lambda it: replace(second, experiment=it), KEPT_FILE)
+    assert not site.folders.lists()
     site.known_after_a_start()
     assert site.run_given

@@ -12,8 +12,8 @@ from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster, machine_of
 from beamloop.config.members import Member, Stage
 from beamloop.control.earlier.folders import handed_over_folders
-from beamloop.model.addresses import split_address
 from beamloop.errors import BeamloopError
+from beamloop.model.addresses import split_address
 from beamloop.net.calls import Caller
 from beamloop.net.centre_reports import AskCentre, CentreNode, CentreNodes
 from beamloop.net.experiment import OtherExperiment

@@ -22,6 +22,7 @@ from beamloop.config.members import MemberList
 from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
 from beamloop.net.access import experiments_here, members_here
+from beamloop.net.members_file import encode_members
 from beamloop.net.stamps import DELETED_PREFIX, files_in, prevailing
 
 log = logging.getLogger(__name__)
@@ -146,9 +147,9 @@ def delete(current: Cluster, name: str) -> list[Path]:
     with ExitStack() as locks:
         if not _lock_folders(cluster, locks):
             raise InputError(f"The experiment {name} is running here, or is being read. Stop that first.")
-        identities = {*experiments_here(cluster).values()}
+        identities, members = {*experiments_here(cluster).values()}, members_here(cluster)
         with suppress(OSError):  # A full disk has room for that afterwards.
-            _mark_deleted(current, identities)
+            _mark_deleted(current, identities, members)
         try:
             # The kept file goes last, since it says which folders are the nodes'.
             for part in sorted(_parts(cluster), key=lambda part: part.name == KEPT_FILE):
@@ -159,16 +160,16 @@ def delete(current: Cluster, name: str) -> list[Path]:
                 part.unlink(missing_ok=True)
             with suppress(OSError):  # It stays if somebody keeps other files in it.
                 cluster.experiment_folder.rmdir()
-            _mark_deleted(current, identities)
+            _mark_deleted(current, identities, members)
         except OSError as error:
             raise InputError(f"Cannot delete {error.filename}: {error.strerror}.") from None
     return links
 
 
-def _mark_deleted(current: Cluster, identities: set[str]) -> None:
+def _mark_deleted(current: Cluster, identities: set[str], members: MemberList) -> None:
     (folder := current.path(current.data) / EXPERIMENTS_FOLDER).mkdir(exist_ok=True)
     for identity in identities:
-        (folder / (DELETED_PREFIX + identity)).touch()
+        (folder / (DELETED_PREFIX + identity)).write_bytes(encode_members(members))
 
 
 def _naming(text: str, current: Cluster, name: str) -> str:

@@ -1,7 +1,8 @@
 """A node learns its experiment, and stamps its folder, before it takes up its role.
 
 A node with an empty disk asks the others. The first edge node draws a new identity only once every edge node and most
-store nodes have said that they know none. It may lose its disk at any moment and draw another, so no node but an edge
+store nodes have said that they know none. It does without an edge node that its own file alone lists, since its machine
+may have missed a `retire`. It may lose its disk at any moment and draw another, so no node but an edge
 node takes its word alone. Only an archive node asks the compute centre, so an archive that was left
 behind cannot draw the next team into its experiment.
 """
@@ -18,8 +19,9 @@ from typing import NoReturn
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, machine_of
 from beamloop.control.log import watermarks
 from beamloop.deploy.roles import Run
-from beamloop.errors import Unreachable
+from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.access import folder_of, hutch_experiments_here
+from beamloop.net.calls import Caller
 from beamloop.net.disk import FolderDisk
 from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
@@ -39,6 +41,7 @@ log = logging.getLogger(__name__)
 
 ASK_EVERY_S = 0.1
 WAIT_FOR_ALL_S = 0.2
+COMPARE_FILES_AFTER_S = 3.0
 STAMP_EVERY_S = 0.25
 _ROLES_WITH_DATA = ("edge", "archive", "store", "ledger")
 
@@ -136,6 +139,7 @@ class _Joining:
             if peer.address and peer != node and (node.role == "archive" or peer.role not in REMOTE_ROLES)
         }
         self._heard: dict[str, str] = {}  # The experiment of each peer that answers. Empty if it knows none.
+        self._listed: dict[str, tuple[str, ...]] = {}  # The edge nodes in the file of each other edge node.
         self._tried: set[str] = set()
         self._disk_trouble = ""
         self._founding = False
@@ -174,10 +178,13 @@ class _Joining:
     def _may_found(self) -> bool:
         edges, stores = self._cluster.nodes("edge"), self._cluster.nodes("store")
         answering = [self._node, *(self._peers[address] for address in self._heard)]
+        needed = [
+            it for it in edges if not self._listed or any(it.name in its for its in self._listed.values())
+        ]
         return (
             self._node == edges[0]
             and not any(self._heard.values())
-            and all(edge in answering for edge in edges)
+            and all(edge in answering for edge in needed)
             and 2 * sum(store in answering for store in stores) > len(stores)
         )
 
@@ -186,14 +193,23 @@ class _Joining:
             self._heard[address] = experiment
 
     async def _keep_asking(self, address: str) -> NoReturn:
-        """The handshake is the whole question."""
+        """The handshake tells the peer's experiment."""
         while True:
             try:
                 (await self._host.connect(address)).close()
             except Unreachable:
                 self._heard.pop(address, None)
             self._tried.add(address)
+            if self._host.now() > self._began + COMPARE_FILES_AFTER_S and self._heard.get(address) == "":
+                await self._ask_for_edges(address)
             await asyncio.sleep(ASK_EVERY_S * max(1, len(self._peers) / 20))
+
+    async def _ask_for_edges(self, address: str) -> None:
+        if self._peers[address].role == "edge" and [self._node] == self._cluster.nodes("edge")[:1]:
+            with closing(Caller(self._host, address)) as caller, suppress(BeamloopError):
+                health = await caller.call(HealthRequest(), Health, timeout_s=COMPARE_FILES_AFTER_S)
+                if health.listed_edges:
+                    self._listed[address] = health.listed_edges
 
     async def _stamp(self, experiment: str) -> bool:
         """Whether the node may go on. One that stores nothing need not wait for a failing disk."""
@@ -212,7 +228,9 @@ class _Joining:
         with closing(connection):
             while isinstance((packet := await connection.receive()).message, HealthRequest):
                 gauges = {JOINING_GAUGE: self._host.now() - self._began}
-                connection.send(Health(ready=False, gauges=gauges, alarms=self._alarms()), call=packet.call)
+                edges = tuple(node.name for node in self._cluster.nodes("edge"))
+                health = Health(ready=False, gauges=gauges, alarms=self._alarms(), listed_edges=edges)
+                connection.send(health, call=packet.call)
 
     def _alarms(self) -> tuple[str, ...]:
         silent = [

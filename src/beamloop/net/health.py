@@ -59,6 +59,7 @@ class Health(Message, frozen=True):
     ] = {}  # From an agent, by the name of each node that is being added or retired.
     build: str = ""  # `answer_health` fills in these two.
     newest_format: int = 1  # Of the stored formats that the build knows.
+    listed_edges: tuple[str, ...] = ()  # Those in the cluster file of a node that has not joined yet.
 
 
 def with_process_news(health: Health) -> Health:

@@ -12,6 +12,7 @@ node may draw. It puts the time into `IDENTITY.drawn`, and holds a lock on that 
 first edge node starts, or the file is missing, its start counts as the first.
 
 A deleted experiment leaves `.deleted-IDENTITY` among the experiments, or repair would take that for a lost disk.
+It holds the list of members, which tells a machine with an old cluster file who was retired.
 """
 
 import re

@@ -17,7 +17,7 @@ from beamloop.net.access import experiments_here, folder_of, host_in, members_he
 from beamloop.net.disk import FolderDisk
 from beamloop.net.host import Opened
 from beamloop.net.members import EarlierList
-from beamloop.net.members_file import FILE, encode_members, members_in
+from beamloop.net.members_file import FILE, decode_members, encode_members, members_in
 from beamloop.net.stamps import DELETED_PREFIX, STAMP_SUFFIX, experiments_of, files_in, stamp_among
 
 
@@ -63,6 +63,13 @@ class RealEarlierFolders:
     def deleted(self) -> list[str]:
         names = files_in(self._running.path(self._running.data) / EXPERIMENTS_FOLDER)
         return sorted(it.removeprefix(DELETED_PREFIX) for it in names if it.startswith(DELETED_PREFIX))
+
+    def lists_of_deleted(self) -> list[MemberList]:
+        found = []
+        for path in (self._running.path(self._running.data) / EXPERIMENTS_FOLDER).glob(f"{DELETED_PREFIX}*"):
+            with suppress(OSError, InputError):
+                found += [decode_members(noted)] if (noted := path.read_bytes()) else []
+        return found
 
     def lists(self) -> list[EarlierList]:
         folders, found = folders_of_earlier(self._running, self._node), []

@@ -71,8 +71,9 @@ async def level(
 async def retired_before(host: Host, edges: Sequence[Node]) -> list[Node]:
     """The nodes that these know to have been retired from an earlier experiment."""
     answers = await asyncio.gather(*(_ask(host, node) for node in edges))
-    entries = (entry for answer in answers if answer for it in answer.lists for entry in it.members.entries)
-    return [entry.node for entry in entries if entry.stage == Stage.RETIRED]
+    lists = [it.members for answer in answers if answer for it in answer.lists]
+    lists += [it for answer in answers if answer for it in answer.of_deleted]
+    return [entry.node for it in lists for entry in it.entries if entry.stage == Stage.RETIRED]
 
 
 async def _ask(host: Host, node: Node) -> EarlierLists | None:

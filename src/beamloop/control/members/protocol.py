@@ -61,6 +61,7 @@ class AskEarlierLists(Message, frozen=True):
 class EarlierLists(Message, frozen=True):
     name: str
     lists: list[EarlierList]
+    of_deleted: list[MemberList] = []
 
 
 class TellEarlier(Message, frozen=True):
@@ -137,8 +138,11 @@ def hear_members(
         )
 
     async def lists(_: AskEarlierLists, __: memoryview) -> EarlierLists:
-        folders = host.earlier_folders
-        return EarlierLists(host.name, await host.offload(folders.lists) if folders else [])
+        if not (folders := host.earlier_folders):
+            return EarlierLists(host.name, [])
+        return await host.offload(
+            lambda: EarlierLists(host.name, folders.lists(), folders.lists_of_deleted())
+        )
 
     async def save(request: TellEarlier, _: memoryview) -> Done:
         for name, changed in request.changes.items():

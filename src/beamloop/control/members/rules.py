@@ -90,13 +90,13 @@ def unknown_to_some(
 def only_in_old_files(
     known: MemberList, files: Mapping[str, Sequence[Node]], edges: Sequence[Node]
 ) -> list[Node]:
-    """Edge nodes without an entry that some file lists, but that of none of `edges`. Two of those must answer."""
+    """Edge nodes without an entry that some file lists, and that of one of `edges` lacks. Two of those must answer."""
     of_edges = [{node.name for node in files[it.name]} for it in edges if files.get(it.name)]
     lines = {node.name: node for listed in files.values() for node in listed if node.role == "edge"}
     return [
         node
         for name, node in lines.items()
-        if len(of_edges) >= COPIES and not known.entry(name) and not any(name in its for its in of_edges)
+        if len(of_edges) >= COPIES and not known.entry(name) and not all(name in its for its in of_edges)
     ]
 
 
