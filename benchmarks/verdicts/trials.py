@@ -161,7 +161,7 @@ def run_trial(design: Callable, row: Row, seed: int, number: int, *, quick: bool
     unread = deque()
     now_s, read_s, moves, at_new, false, misnamed = 0.0, 0.0, 0, False, False, False
     while not trial.ending:
-        turn = trial.next_turn(now_s, moves, move_s + wait_s)
+        turn = trial.next_turn(now_s, moves, move_s, wait_s)
         if turn:
             moved, at_new = turn.is_new != at_new, turn.is_new
             now_s += move_s if moved or getattr(trial, "waits_without_a_move", True) else 0
@@ -203,6 +203,11 @@ def rows(traces: list[Path]) -> list[Row]:
         "down 20%, back over 6 s": replace(usual, upset=-0.22, upset_s=(6, 6)),
         "down 20%, back over 15 s": replace(usual, upset=-0.22, upset_s=(15, 15)),
         "down 30%, back over 30 s": replace(usual, upset=-0.36, upset_s=(30, 30)),
+        "down 10%, back over 30 s": replace(usual, upset=-0.105, upset_s=(30, 30)),
+        "halved, back over 15 s": replace(usual, upset=-0.69, upset_s=(15, 15)),
+        "halved, back over 30 s": replace(usual, upset=-0.69, upset_s=(30, 30)),
+        "halved, back over 30 s, on 16% over 29 s": replace(drifting, upset=-0.69, upset_s=(30, 30)),
+        "sinks by 30% in 5 s, and returns": replace(usual, upset=-0.36, upset_s=(5, 5), upset_shape="swells"),
         "down 10%, back over 2 s": replace(usual, upset=-0.105, upset_s=(2, 2)),
         "down 5%, back over 2 s": replace(usual, upset=-0.05, upset_s=(2, 2)),
         "down 20% for 3 s": replace(usual, upset=-0.22, upset_s=(3, 3), upset_shape="holds"),
@@ -222,6 +227,7 @@ def rows(traces: list[Path]) -> list[Row]:
     knobs = {
         "undeclared": {"declared_s": None},
         "after 50 moves": {"declared_s": None, "earlier_moves": 50},
+        "declares 0": {"declared_s": 0.0},
         "declares 0.3 s": {"declared_s": 0.3},
         "declares 1.2 s": {"declared_s": 1.2},
         "declares 1.2 s and has made 50 moves": {"declared_s": 1.2, "earlier_moves": 50},
@@ -232,6 +238,8 @@ def rows(traces: list[Path]) -> list[Row]:
             for name, jet in one_sided.items()
             for side in ("new", "old")
         ),
+        Row("calm: twofold", usual, factor=2),
+        Row("calm: 50%", usual, factor=1.5),
         Row("to new only, halved: 20%", one_sided["halved, back over 1 s"], factor=1.2, upsets_at=(True,)),
         *(Row(f"calm, moves of {it} s: 20%", replace(usual, move_s=it), factor=1.2) for it in (0.1, 0.5)),
         Row("16% over 29 s: 20%", drifting, factor=1.2),

@@ -145,9 +145,27 @@ def test_earlier_moves_add_no_false_verdicts_after_a_slow_upset():
     assert moved <= fresh
 
 
-@pytest.mark.xfail(strict=True, reason="N650: within a wait and a stay, a slow upset hardly fades.")
 @pytest.mark.parametrize("quick", [False, True])
 def test_a_slow_upset_is_seldom_taken_for_a_change(quick):
     row = ROWS[f"undeclared, {SLOW_UPSET}"]
     trials = [run_trial(Alternation, row, 7, n, quick=quick) for n in range(100)]
     assert np.mean([it.untrue if quick else it.false for it in trials]) <= 0.05
+
+
+@pytest.mark.parametrize("name", ["halved, back over 30 s", "sinks by 30% in 5 s, and returns"])
+def test_a_deep_or_swelling_upset_is_seldom_taken_for_a_change(name):
+    row = ROWS[f"undeclared, to new only, {name}"]
+    assert np.mean([run_trial(Alternation, row, 7, n).false for n in range(60)]) <= 0.05
+
+
+def test_long_stays_confirm_a_twofold_change_within_the_default_limit():
+    row = ROWS["undeclared, calm: twofold"]
+    assert np.mean([run_trial(Alternation, row, 7, n).right for n in range(60)]) >= 0.8
+
+
+@pytest.mark.xfail(
+    strict=True, reason="N651: a knob that declares upset_s = 0 gets no waits and no long stays."
+)
+def test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change():
+    row = ROWS["declares 0, to old only, down 20%, back over 2 s"]
+    assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(20)]) <= 0.05

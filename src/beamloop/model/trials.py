@@ -12,7 +12,7 @@ import msgspec
 
 from beamloop.model.results import Interval, Snapshot, Verdict
 
-DEFAULT_SECONDS, DEFAULT_MOVES = 120.0, 60
+DEFAULT_SECONDS, DEFAULT_MOVES = 180.0, 60
 DEFAULT_MOVES_A_MINUTE, MAX_MOVES_A_MINUTE = 40, 60
 COMMAND_PREFIX = "try-"
 TUNE_PREFIX = "tune-"  # A tune's id begins so. Then an epoch's cause alone shows that a tune opened it.

@@ -51,7 +51,7 @@ class Turns:
         here = runner.course.epochs[0]
         end_slice = runner.counted_frames // grid.slice_frames + 1
         while turn := self._alternation.next_turn(
-            runner.elapsed_s + SLACK_S, runner.trial.moves, self._move_s + self._wait_s
+            runner.elapsed_s + SLACK_S, runner.trial.moves, self._move_s, self._wait_s
         ):
             rate_hz = runner.course.epochs[-1].rate_hz or grid.rate_hz
             slice_s = grid.slice_frames / rate_hz

@@ -10,9 +10,11 @@ first does, with limits that reach to what the recurring drop-outs would make of
 Which setting gave more during the trial is a statement of its own, with a risk of its own. It rests on the second test.
 
 An upset that follows the moves in one direction only would look like a change. So a stay begins only after a *wait*
-that outlasts it. The frames of the waits show whether the difference is still fading.
+that outlasts a brief one. A slow one is ruled out by *confirming* turns: once the coins have an answer, the trial stays
+for long at each setting, until the difference has shown that it does not fade. Those turns can never make an answer.
 """
 
+import math
 from operator import add
 from random import Random
 from typing import Literal, NamedTuple
@@ -26,7 +28,9 @@ from beamloop.model.results import Call, Interval, Verdict
 from beamloop.model.trials import Side, Stay, TrialRequest
 from beamloop.verdicts.counts import dropouts
 from beamloop.verdicts.headline import headline
-from beamloop.verdicts.trial.randomisation import RatioTest, Reading
+from beamloop.verdicts.mixture import Floats
+from beamloop.verdicts.trial.fading import Fading, Moment
+from beamloop.verdicts.trial.randomisation import LOG_RATIOS, RatioTest, Reading
 
 YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005  # Together, `risk.ALLOWED`.
 GAVE_MORE_RISK = 0.05
@@ -42,15 +46,15 @@ LEAST_USABLE_SHARE = 0.1  # A test leaves a pair out if it takes in less of a st
 NOTABLE_SHARE = 0.1
 COMPLETE_WITHIN_S = 2.0
 READ_WITHIN_S = 8.0  # After this, a stay is taken as it is, and what is unknown about it widens the interval.
-_WITHHELD = (
-    "The difference may be only an upset from the moves. If it is, declare a longer upset_s for the knob."
-)
+LONGEST_CONFIRMING_S = 30.0  # At one setting.
+_WITHHELD = "The difference may be only an upset from the moves. It takes more time to show whether it lasts."
 _SIDES: dict[int, Side | None] = {-1: "old", 0: None, 1: "new"}
 
 
 class Turn(NamedTuple):
     is_new: bool
     stay_s: float
+    confirms: bool = False  # No coin has chosen it.
 
 
 class _Readings(NamedTuple):
@@ -69,8 +73,13 @@ class Alternation:
         self._yields = RatioTest(YIELD_RISK, 0.1)
         self._yields_with_dropouts = RatioTest(WITH_DROPOUTS_RISK, 0.1)
         self._resolutions = RatioTest(RESOLUTION_RISK, 0.02)
-        self._second: Turn | None = None
-        self._waits: dict[bool, Stay] = {}  # Before each setting's newest stay.
+        self._fadings = Fading(0.1), Fading(0.02), Fading(0.1)  # In the order of `_Readings`.
+        self._planned: list[Turn] = []
+        self._newest = Turn(False, 0.0)  # That was handed out.
+        self._is_withheld = False  # Only the fear of an upset stands in the way of the next answer.
+        self._wait_s = self._time_s = 0.0
+        self._held_s = [0.0, 0.0]  # The longest that each setting has been kept. Old, new.
+        self._moved_s: float | None = None
         self._indexed, self._seconds, self._move_s = 1.0, 0.0, 0.0
         self._stays: tuple[list[Stay], list[Stay]] = [], []  # Old, new.
         self._in_order: list[tuple[Turn, Stay]] = []
@@ -78,30 +87,42 @@ class Alternation:
         self.verdict = Verdict(request.epoch)
         self.gave_more: Side | None = None  # Withdrawn if later pairs no longer support it.
 
-    def next_turn(self, elapsed_s: float, moves: int, move_s: float) -> Turn | None:
+    def next_turn(self, elapsed_s: float, moves: int, move_s: float, wait_s: float = 0.0) -> Turn | None:
         """None once another pair and a last move, or any answer, may not fit in the limits.
 
-        `move_s` is how long a move takes, with the wait after it.
+        A move takes `move_s`, and `wait_s` passes between it and the stay.
         """
-        if second := self._second:
-            self._second = None
-            return second
-        limit_s, self._move_s = self._request.max_seconds, move_s
-        wanted_s = max(ENOUGH_INDEXED * self._seconds / self._indexed, move_s / 2, elapsed_s / FEWEST_STAYS)
-        stay_s = max(SHORTEST_STAY_S, min(wanted_s, limit_s / FEWEST_STAYS, LONGEST_STAY_S))
-        needed_s = max(elapsed_s + 2 * stay_s + 3 * move_s, least_time_s(move_s))
-        if moves + 3 > self._request.max_moves or needed_s > limit_s:
+        self._move_s, self._wait_s = move_s, wait_s
+        self._planned = self._planned or self._plan(elapsed_s, moves)
+        if not self._planned:
             return None
+        self._newest = self._planned.pop(0)
+        return self._newest
+
+    def _plan(self, elapsed_s: float, moves: int) -> list[Turn]:
+        limit_s, gap_s = self._request.max_seconds, self._move_s + self._wait_s
+        wanted_s = max(ENOUGH_INDEXED * self._seconds / self._indexed, gap_s / 2, elapsed_s / FEWEST_STAYS)
+        stay_s = max(SHORTEST_STAY_S, min(wanted_s, limit_s / FEWEST_STAYS, LONGEST_STAY_S))
+        fitting = int((limit_s - elapsed_s - self._move_s) / (gap_s + stay_s))
+        if moves + 3 > self._request.max_moves or fitting < 2 or least_time_s(gap_s) > limit_s:
+            return []
+        if self._is_withheld:
+            count, here = (
+                min(fitting, 2 * math.ceil(LONGEST_CONFIRMING_S / (gap_s + stay_s)) + 1),
+                self._newest.is_new,
+            )
+            return [Turn(here == (turn < count // 2), stay_s, confirms=True) for turn in range(count)]
         new_first = self._random.random() < 0.5
-        self._second = Turn(not new_first, stay_s)
-        return Turn(new_first, stay_s)
+        return [Turn(new_first, stay_s), Turn(not new_first, stay_s)]
 
     def record(self, turn: Turn, stay: Stay, wait: Stay | None = None) -> None:
         """Give the stays in the order of their turns, each with the counts of the wait before it, if it had one."""
-        if wait is not None:
-            self._waits[turn.is_new] = wait
-        self._stays[turn.is_new].append(stay)
+        self._follow_the_fading(turn, stay, wait)
         self._in_order.append((turn, stay))
+        if turn.confirms:
+            self._judge()
+            return
+        self._stays[turn.is_new].append(stay)
         self._indexed += stay.hits * stay.indexed / max(stay.answered, 1)
         self._indexed += _indexed_range(*astuple(stay.screened))[0]
         self._seconds += turn.stay_s
@@ -109,23 +130,45 @@ class Alternation:
             return
         tests = self._yields, self._resolutions, self._yields_with_dropouts
         stays = _readings(self._stays[False][-1], self._stays[True][-1])
-        waits = _readings(self._waits[False], self._waits[True]) if self._waits else _Readings()
-        for test, of_stays, of_waits in zip(tests, stays, waits, strict=True):
+        for test, of_stays in zip(tests, stays, strict=True):
             if of_stays:
-                test.add(*of_stays, 2 * (turn.stay_s + self._move_s))
-                if of_waits:
-                    test.add_waits(*of_waits)
+                test.add(*of_stays, 2 * (turn.stay_s + self._move_s + self._wait_s))
         self.pairs += stays.yields_with_dropouts is not None
         self._judge()
 
+    def _follow_the_fading(self, turn: Turn, stay: Stay, wait: Stay | None) -> None:
+        self._time_s += self._move_s
+        if turn.is_new != (bool(self._in_order) and self._in_order[-1][0].is_new):
+            self._moved_s = self._time_s
+        for part, length_s in (wait, self._wait_s), (stay, turn.stay_s):
+            middle_s = self._time_s + length_s / 2
+            # The trial does not know when the move before its first was made.
+            if wait and part and self._moved_s is not None:
+                moment = Moment(turn.is_new, middle_s, middle_s - self._moved_s, length_s)
+                for fading, reading in zip(self._fadings, _readings_of_one(part), strict=True):
+                    if reading:
+                        fading.add(moment, reading.value)
+            self._time_s += length_s
+        self._held_s[turn.is_new] = max(self._held_s[turn.is_new], self._time_s - (self._moved_s or 0.0))
+
     def _judge(self) -> None:
-        (yields, on_dropouts), resolutions = self._yield_ratio(), self._resolutions.interval()
-        yield_ = _call(yields, self._config.rate_margin, ("worse", "better"))
-        resolution = _call(resolutions, self._config.resolution_margin, ("better", "worse"))
-        self.gave_more = _SIDES[self._yields_with_dropouts.direction(GAVE_MORE_RISK)]
+        of_yields, of_resolutions, with_dropouts = (
+            it.limits() if self._wait_s else None for it in self._fadings
+        )
+        by_coins, counted, on_dropouts = self._yield_ratio()
+        sharpness = self._resolutions.interval()
+        yields = _reaching(by_coins, with_dropouts if counted else of_yields)
+        resolutions = _reaching(sharpness, of_resolutions)
+        (yield_, resolution), unconfirmed = self._calls(yields, resolutions), self._calls(by_coins, sharpness)
+        lead = self._yields_with_dropouts.direction(GAVE_MORE_RISK)
+        may_fade = bool(lead and with_dropouts is not None and (lead * with_dropouts).min() <= 0)
+        self.gave_more = None if may_fade else _SIDES[lead]
+        self._is_withheld = (self._request.quick and may_fade) or (
+            unconfirmed[0] != "undecided" and unconfirmed != (yield_, resolution)
+        )
         if self.ending == "gave_more":
             yield_ = resolution = "undecided"
-        on_upsets = _WITHHELD * self._yields_with_dropouts.may_be_an_upset(GAVE_MORE_RISK)
+        on_upsets = _WITHHELD * (not self.ending and (may_fade or self._is_withheld))
         self.verdict = Verdict(
             self._request.epoch,
             yield_=yield_,
@@ -134,17 +177,24 @@ class Alternation:
             change={name: it for name, it in (("yield", yields), ("resolution", resolutions)) if it},
             detail=" ".join(filter(None, (on_dropouts, on_upsets, self._doubts()))),
             frames=sum(each.usable for each in self._stays[True]),
+            held_s=round(min(self._held_s), 1),
         )
 
-    def _yield_ratio(self) -> tuple[Interval | None, str]:
-        """New over old, and what is to be said about the drop-outs."""
+    def _calls(self, yields: Interval | None, resolutions: Interval | None) -> tuple[Call, Call]:
+        return (
+            _call(yields, self._config.rate_margin, ("worse", "better")),
+            _call(resolutions, self._config.resolution_margin, ("better", "worse")),
+        )
+
+    def _yield_ratio(self) -> tuple[Interval | None, bool, str]:
+        """New over old, whether the drop-outs count in that, and what is to be said about them."""
         old, new = self._dropouts(is_new=False), self._dropouts(is_new=True)
         ratio = self._yields_with_dropouts.interval() if old.off_s or new.off_s else None
         counted = ratio is not None and (dropouts.surely_differ(new, old) or not ratio.low <= 1 <= ratio.high)
         if not counted and (ratio := self._yields.interval()):
             factor = (1 - new.share) / (1 - old.share)
             ratio = Interval(ratio.value * factor, ratio.low * min(factor, 1), ratio.high * max(factor, 1))
-        return ratio, dropouts.sentence({"new": new.share, "old": old.share}, counted=counted)
+        return ratio, counted, dropouts.sentence({"new": new.share, "old": old.share}, counted=counted)
 
     def _dropouts(self, *, is_new: bool) -> dropouts.Dropouts:
         """The recurring drop-outs at one setting. Each stay takes the place of a slice."""
@@ -272,6 +322,20 @@ def _readings(old: Stay, new: Stay) -> _Readings:
     if (old.usable or new.usable) and _counts(whole_old) and _counts(whole_new):
         with_dropouts = yield_of(whole_old, shared), yield_of(whole_new, shared)
     return _Readings(yields, resolutions, with_dropouts)
+
+
+def _readings_of_one(stay: Stay) -> tuple[Reading | None, ...]:
+    """In the order of `_Readings`."""
+    whole = _with_dropouts(stay)
+    with_jet = (yield_of(stay), resolution_of(stay)) if _counts(stay) else (None, None)
+    return *with_jet, yield_of(whole) if _counts(whole) else None
+
+
+def _reaching(ratio: Interval | None, log_ratios: Floats | None) -> Interval | None:
+    if ratio is None or log_ratios is None:
+        return ratio
+    low, high = np.exp(log_ratios.clip(LOG_RATIOS[0], LOG_RATIOS[-1])).tolist()
+    return Interval(ratio.value, min(ratio.low, low), max(ratio.high, high))
 
 
 def _call(ratio: Interval | None, margin: float, directions: tuple[Call, Call]) -> Call:

@@ -8,8 +8,7 @@ of at most a (Ville's inequality). The stakes affect only how soon a real change
 There is a gambler for each direction and each candidate ratio, who first divides that ratio out. The interval holds the
 ratios whose gamblers have not grown rich.
 
-The coins cannot tell a change from an upset that follows the moves in one direction only. So every answer must also
-hold without what may be left of such an upset.
+The coins cannot tell a change from an upset that follows the moves in one direction only. That is left to `fading`.
 """
 
 import math
@@ -29,9 +28,6 @@ SWING_ERRORS, SWING_TIMES_S = 3.0, (3.0, 30.0)
 SWING_ODDS = 15.0  # How much likelier the pairs must be if the mean lies elsewhere, to rule a ratio out.
 SWING_WITH_EFFECT = 0.1  # The weight of each such swing beside a real effect, where none has 1.
 _SCATTERS = np.geomspace(0.1, 10, 14)  # Of one pair, in usual errors.
-# A ratio that has faded since the waits after the moves may yet fade by this many times as much.
-# See journal/upsets-in-trials.md.
-FURTHER_FADING = 10.0
 
 
 class Reading(NamedTuple):
@@ -52,7 +48,6 @@ class RatioTest:
         self._log_wealth = np.zeros((2, len(BOLDNESS), len(LOG_RATIOS)))
         self._pairs = np.zeros((0, 2))  # Old, new.
         self._lengths_s: list[float] = []
-        self._waits = np.zeros(2)  # The sums of the values between the moves and the stays. Old, new.
 
     def add(self, old: Reading, new: Reading, seconds: float = 2.0) -> None:
         """Give the pairs in their order, each with the time that it took."""
@@ -65,10 +60,6 @@ class RatioTest:
         self._bet(np.array([new.low / half - old.high * half, old.low * half - new.high / half]) / unit)
         self._pairs = np.vstack([self._pairs, (old.value, new.value)])
 
-    def add_waits(self, old: Reading, new: Reading) -> None:
-        """Give what came between the moves and the stays of a pair. It can withhold an answer, and never make one."""
-        self._waits += old.value, new.value
-
     def interval(self) -> Interval | None:
         """An end that is still open is that of `LOG_RATIOS`."""
         if not len(self._pairs):
@@ -78,7 +69,7 @@ class RatioTest:
         low = LOG_RATIOS[np.flatnonzero(too_low).max(initial=0)] + 1e-9
         high = LOG_RATIOS[np.flatnonzero(too_high).min(initial=len(LOG_RATIOS) - 1)] - 1e-9
         old, new = self._pairs.sum(axis=0).tolist()
-        reached = np.r_[low, high, self._without_an_upset(), self._means_of_a_swing()]
+        reached = np.r_[low, high, math.log(new / old), self._means_of_a_swing()]
         return Interval(new / old, math.exp(reached.min()), math.exp(reached.max()))
 
     @property
@@ -94,24 +85,10 @@ class RatioTest:
         of later pairs, and so need not rule out a swing. The bets favour the setting that leads more often, which
         need not be the one with the larger sum. So the sums must agree.
         """
-        lead = self._lead(risk)
-        return lead if lead and (lead * self._without_an_upset()).min() > 0 else 0
-
-    def may_be_an_upset(self, risk: float) -> bool:
-        """Whether only the fear of an upset keeps `direction` at 0."""
-        return self._lead(risk) != self.direction(risk)
-
-    def _lead(self, risk: float) -> int:
         if (ratio := self.measured) is None:
             return 0
         higher, lower = np.exp(np.minimum(self._log_wealth[:, :, _EQUAL], 50)).mean(axis=1) >= 2 / risk
         return int(higher and ratio > 1) - int(lower and ratio < 1)
-
-    def _without_an_upset(self) -> Floats:
-        """Log ratios that span those which the measured one may come to once an upset is over."""
-        measured = _log_ratio(self._pairs.sum(axis=0))
-        faded = measured - _log_ratio(self._waits) if self._waits.all() else 0.0
-        return np.asarray(measured + np.array([0.0, FURTHER_FADING * faded]))
 
     def _bet(self, leads: np.ndarray) -> None:
         self._log_wealth += np.log1p(MOST_STAKED * np.tanh(BOLDNESS * leads[:, None]))
@@ -153,7 +130,3 @@ class RatioTest:
 
         elsewhere = density(likelihood * np.where(swings, SWING_WITH_EFFECT, 1), (2 * size) ** 2)
         return np.asarray(LOG_RATIOS[SWING_ODDS * density(likelihood * swings, 0.0) > elsewhere])
-
-
-def _log_ratio(sums: Floats) -> float:
-    return math.log(sums[1] / sums[0])
