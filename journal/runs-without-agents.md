@@ -134,3 +134,18 @@ Moved from the manual, as it stood before release 0.5.0.
 
 While the agents or the control store are away, `serve_counter` does that itself after 0.5 s, for up to 10 series a second, provided
 that an agent has read it since it started. Runs only rise, and some are left out when another counter takes over.
+
+## One register in place of all this
+
+Permits, blocks, claims and the agents' clocks still left N628 to N631. They are deleted. The edge nodes now keep a register of each series' run
+(`control/log/run_register.py`), which agent and counters both ask. `serve_counter` learns its host from `listen`, so programs written for 0.5.0 gain it unchanged.
+
+| Option | Outcome |
+|---|---|
+| Frames are saved under the series' own id | Not built. Every stored batch, index and export has a run of 31 bits |
+| A block for each start of a counter | Not built. It does not tell a second gateway which run a series has (N628) |
+| A register that needs all edge nodes but one | Not built. A dead rack would stop saving |
+| A register in which each number has a home node | Chosen. Any two nodes can give some numbers, and two racks never the same |
+| Counters may use it from the first moment | Failed in about 130 tests. The first series got its run before the knobs had settled, and began in a transition. An agent now opens it once it has counted a reading |
+
+The epoch for a run that the map has passed is built too. It is closed, and the newest epoch is continued behind it, so only look-ups by frame needed a sorted list.

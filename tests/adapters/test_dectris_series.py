@@ -12,7 +12,7 @@ from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
-from beamloop.control.instrument import series_id
+from beamloop.control.series_ids import series_id
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import BLANK, Beamline, frames
 

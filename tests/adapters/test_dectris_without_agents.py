@@ -66,8 +66,8 @@ def test_a_gateway_that_restarts_in_the_outage_carries_on_the_run_that_it_gave()
     beamline.run(story)
 
 
-def test_a_gateway_that_cannot_hear_its_rival_holds_its_images():
-    """The rival may be the one that the agent reads, and then the series would have two runs."""
+def test_a_gateway_that_cannot_hear_its_rival_gives_a_series_the_same_run():
+    """The rival is the one that the agent reads."""
     beamline = Dealt()
 
     async def story():
@@ -122,6 +122,10 @@ class Marked(Beamline):
         self.sockets, self.series_by_run = defaultdict(deque), defaultdict(set)
 
     start_gateway = Dealt.start_gateway
+
+    def alarms(self):
+        """As the edge nodes' reducer."""
+        return []
 
     def reduce(self, run, frames, info):
         self.series_by_run[run] |= {it.item() for it in frames}
@@ -238,6 +242,23 @@ def test_a_standby_takes_over_with_two_dead_edge_nodes_though_the_others_once_re
     beamline.run(story)
 
 
+def test_a_standby_takes_over_with_two_dead_edge_nodes_though_the_others_have_just_restarted():
+    beamline = Marked(standby=True)
+    more = (Node(name, "edge", f"{name}:1", threads=1) for name in ("edge2", "edge3"))
+    beamline.cluster = replace(beamline.cluster, node=(*beamline.cluster.node, *more))
+
+    async def story():
+        await beamline.send([1], "gateway")
+        for name in ("edge0", "edge1", "edge2", "edge3", "gateway"):
+            beamline.world.kill(name)
+        for name in ("edge0", "edge1"):
+            beamline.world.start(name)
+        await beamline.send([2], "standby")
+        await beamline.until(lambda: len(beamline.runs) == 2)
+
+    beamline.run(story)
+
+
 def test_a_gateway_that_wakes_with_an_old_permit_reuses_no_run_of_its_successor():
     beamline = Marked(standby=True)
     world = beamline.world
@@ -313,20 +334,27 @@ def test_a_forgotten_series_of_a_gateway_is_counted_from_its_first_image():
     beamline.run(story)
 
 
-def test_a_forgotten_series_that_is_saved_too_late_for_an_epoch_is_reported_and_found_for_export():
+@pytest.mark.parametrize("restarted", [None, "ledger", "agent"])
+def test_a_forgotten_series_is_counted_though_it_is_saved_after_the_next(restarted):
     beamline = Marked()
 
     async def story():
         await forget_held_series(beamline, saved=[])
-        await asyncio.sleep(6)
+        if restarted:
+            beamline.world.kill(restarted)
+            beamline.world.start(restarted)
+        await beamline.until_included(3)
+        await beamline.send([4], "gateway")
+        await beamline.until_included(4)
         host = beamline.world.host("operator")
         health = await Caller(host, "ledger:1").call(HealthRequest(), Health, timeout_s=1)
-        assert any(it.startswith("identity: lane 6") and "lie in no epoch" in it for it in health.alarms)
+        assert not any(it.startswith("identity") for it in health.alarms)
         known = epoch_map.EpochMap(beamline.cluster.detector.rate_hz)
         known.apply(await open_store(host, beamline.cluster).read(prefixes=[epoch_map.PREFIX]), None)
+        assert known.locate(2, 0).out_of_turn and not known.locate(3, 0).out_of_turn
         epochs = [replace(it, end_frame=known.final_end(it)) for it in known.epochs]
         ranges = RangeReader(host, beamline.cluster.nodes("edge"))
-        assert [it[:3] for it in await find_unplaced(ranges, epochs, 100, BatchSet())] == [(2, 0, 1)]
+        assert not await find_unplaced(ranges, epochs, 100, BatchSet())
 
     beamline.run(story)
 
@@ -364,7 +392,6 @@ def test_an_experiment_begins_with_run_1_though_its_agent_is_slow_to_start(monke
     beamline.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Only the lost disk said which run the series had.")
 def test_a_series_keeps_its_run_though_its_gateway_forgets_it_in_an_outage():
     beamline = Marked()
 

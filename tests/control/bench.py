@@ -65,11 +65,12 @@ class Instrument:
         self.motions, self.armings, self.actuations = [], [Arming()], []
         self.move_s, self.stalls_at = 0.3, None
         self.own_stamps = True  # Otherwise all knobs share one.
+        self.edges = ()
         self.extra = lambda series: series
 
     async def serve(self, host):
         router = Router()
-        serve_counter(router, lambda: [*map(self.extra, self.series())], self.assign)
+        serve_counter(router, lambda: [*map(self.extra, self.series())], self.assign, self.edges)
         serve_knobs(router, self)
         async with host.listen("instrument:1", router):
             await asyncio.Future()
@@ -169,6 +170,7 @@ class Bench:
         programs = {"store": run_store, "agent": agent_node.run, "edge": self.edge, "archive": archive.run}
         for node in self.cluster.node:
             self.world.start(node.name, lambda host, node=node: programs[node.role](host, self.cluster, node))
+        self.instrument.edges = self.cluster.nodes("edge")
         self.world.start("instrument", self.instrument.serve)
         client = self.world.host("client")
         self.store, self.steering = open_store(client, self.cluster), Steering(client, self.cluster)

@@ -4,7 +4,8 @@ import pytest
 
 from beamloop.control.agent.evidence import Span
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.instrument import Series, series_id
+from beamloop.control.instrument import Series
+from beamloop.control.series_ids import series_id
 
 
 def readings(story, seconds, lag_s=0.3):

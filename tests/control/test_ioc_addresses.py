@@ -19,7 +19,7 @@ from beamloop.control import agent_node
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import AFRESH_AFTER_S, Channels
-from beamloop.control.instrument import serve_counter
+from beamloop.control.instrument import ReadCounter, serve_counter
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import InputError, Unreachable
 from beamloop.net.calls import Router
@@ -75,7 +75,7 @@ def test_a_gateway_is_neither_read_nor_written_to_and_the_alarms_name_it(beamlin
                     await devices.read_knobs(1)
                 with pytest.raises(Unreachable, match=refusal):
                     await devices.move(1, MOVE, permitted)
-                await devices.read_counter(())
+                await devices.read_counter(ReadCounter())
                 assert refusal in devices.images_trouble
                 assert await client.read("test:plain.VAL") == [0]
 

@@ -177,6 +177,7 @@ def test_a_stray_sender_among_the_runs_that_are_left_out_holds_up_no_series():
     async def story():
         log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
         await take_away(bench, AWAY[1])
+        await arm(bench, 3)
         for run, frame in ((3, 0), (3, 10**12), (4, 1 << 62), (10**6, 0)):
             await log.save(frame_records(np.array([frame]), run, hit=False))
         await lose_counter(bench)
@@ -283,9 +284,6 @@ def test_forgotten_series_are_found_after_everything_has_restarted():
     bench.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N630: a counter that has just started has no permit."
-)
 @pytest.mark.parametrize("away", AWAY[:2], ids="+".join)
 def test_a_counter_that_restarts_in_an_outage_numbers_its_next_series(away):
     bench = Bench()
@@ -300,9 +298,6 @@ def test_a_counter_that_restarts_in_an_outage_numbers_its_next_series(away):
     bench.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N629: the map takes no run that it has passed."
-)
 def test_a_forgotten_series_gets_an_epoch_though_it_is_saved_after_the_next_was_counted():
     bench = Bench()
     bench.check = lambda: None  # Nobody saw the last counts.

@@ -127,14 +127,14 @@ def test_a_node_ends_when_it_hears_of_a_later_format_and_its_folder_is_refused_f
     site = Site(edges=1)
 
     async def role(host, *_):
-        host.membership.members.learn(MemberList(stored_format=2))
+        host.membership.members.learn(MemberList(stored_format=99))
         await asyncio.sleep(60)
 
     host = site.world.host("edge0")
     host.membership.enter("one")
-    with pytest.raises(InputError, match="stored format 2"):
+    with pytest.raises(InputError, match="stored format 99"):
         site.world.run(as_member(role, host, site.cluster, site.edges[0]))
-    with pytest.raises(InputError, match="stored format 2"):
+    with pytest.raises(InputError, match="stored format 99"):
         decode_members(host.disk.read(FILE))
 
 

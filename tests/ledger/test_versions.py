@@ -13,6 +13,7 @@ from beamloop.ledger.counting.recount import Counts, Recount
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import BatchId, Reason
 from beamloop.refine import protocol
+from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import READER, Hutch, answer_for, frame_records, is_hit
 from tests.ledger.test_failover import lose_a_final_epoch
 from tests.ledger.test_tally import GRID, epoch
@@ -48,7 +49,7 @@ def test_the_ledger_and_the_recount_agree_in_any_order_and_coverage_never_falls(
         else:
             tally.take(BatchId(7, sequence), BATCHES[step])
             recount.add(BatchId(7, sequence), BATCHES[step])
-        for batch in tally.take_reached():  # As the ledger reads them again.
+        for batch in tally.take_reached(BatchSet()):  # As the ledger reads them again.
             tally.take(batch, BATCHES[order[batch.sequence]])
         tally.fold()
         totals = tally.books[0].totals

@@ -14,7 +14,8 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import InputError
 
 # Raise it with any change that earlier builds must not meet. Use that only once `stored_format` has come so far.
-NEWEST_FORMAT = 1
+NEWEST_FORMAT = 2
+OUT_OF_TURN_FORMAT = 2  # The first in which an epoch may be `out_of_turn`.
 
 
 class Stage(IntEnum):

@@ -138,7 +138,9 @@ class Agent:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._hear_other_past(sequencer))
-                await self._tenure.run(cluster, mover, self._witness)
+                await self._tenure.run(
+                    cluster, mover, self._witness, lambda: self._steward.raise_format(needs_all=False)
+                )
         finally:
             self._tenure = None
 

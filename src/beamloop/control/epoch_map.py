@@ -15,7 +15,7 @@ The frame rate cuts frames into slices and gives them their durations, so it is 
 
 import asyncio
 import zlib
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections.abc import Callable, Sequence
 from contextlib import aclosing
 
@@ -126,6 +126,7 @@ class EpochMap:
         self._own_rate_hz = rate_hz
         self._renumbered: dict[int, int] = {}
         self.epochs: list[Epoch] = []  # `epochs[n].number == n`.
+        self._by_place: list[int] = []  # Their numbers, in the order of their frames.
         self.watermark: Watermark | None = None  # None until the detector has been armed.
         self.geometries: dict[str, str] = {}  # Their texts, by name.
         self.files: dict[str, list[BatchId]] = {}  # The batches of each stored file, by its name.
@@ -148,8 +149,14 @@ class EpochMap:
 
     def locate(self, run: int, frame: int) -> Epoch | None:
         """None for a frame whose epoch is not final yet, or which the detector never counted."""
-        index = bisect_right(self.epochs, (run, frame), key=lambda epoch: (epoch.run, epoch.first_frame)) - 1
-        if index < 0 or (epoch := self.epochs[index]).run != run or frame >= self.final_end(epoch):
+        for number in range(len(self._by_place), len(self.epochs)):
+            insort(self._by_place, number, key=lambda it: self.epochs[it].place)
+        index = bisect_right(self._by_place, (run, frame), key=lambda it: self.epochs[it].place) - 1
+        if (
+            index < 0
+            or (epoch := self.epochs[self._by_place[index]]).run != run
+            or frame >= self.final_end(epoch)
+        ):
             return None
         return epoch
 

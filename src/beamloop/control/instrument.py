@@ -4,21 +4,24 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 """
 
 import asyncio
-import math
 import secrets
 from collections import deque
-from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Collection, Sequence
+from contextlib import closing, suppress
 from typing import Protocol, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
 
-from beamloop.control.readable import RUN_LIMIT
+from beamloop.config.cluster import Node
+from beamloop.control.log.run_register import RunRegister
+from beamloop.control.readable import HIGHEST_OWN_RUN
+from beamloop.control.series_ids import is_among
 from beamloop.errors import BeamloopError, Refused
 from beamloop.model.header import DetectorHeader
 from beamloop.net.calls import Done, Router
 from beamloop.net.health import Health, answer_health
+from beamloop.net.host import Host
 from beamloop.net.wire import Message
 
 Setting: TypeAlias = dict[str, float | str]
@@ -28,9 +31,7 @@ BEHIND_KEPT_S = 0.15
 RUNS_A_SECOND = 10  # More than any detector is armed, on average. No counter assigns runs faster by itself.
 AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run.
 MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
-RUNS_A_BLOCK = 100  # A permit or a claim gives a shared counter so many.
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
-_START = "/start:"
 
 
 class Series(msgspec.Struct, frozen=True):
@@ -62,60 +63,21 @@ class Series(msgspec.Struct, frozen=True):
     recorded: bool = False
     # A recent frame's number, and how many seconds ago it was taken. It improves clock times and the rate.
     frame_age: tuple[int, float] | None = None
-    # `serve_counter` fills it in while it has a `RunPermit`: the only run that an agent may give it. 0: none.
+    # The run that it is about to be assigned. The agent fills it in from the register of runs.
     reserved_run: int | None = None
 
 
-def series_id(name: str, start: int) -> str:
-    """For counters that share a stream. `start` tells armings of one name apart, and is 0 if another counter got it."""
-    return f"{name}{_START}{start:x}"
-
-
-def is_of_a_stream(series: str) -> bool:
-    """Whether the counter that gave this id learns of a later series only when that arrives."""
-    return _START in series
-
-
-def twin_of(series: Series, known: Collection[str]) -> str | None:
-    """The newest of the `known` ids that another counter has given to the same arming."""
-    name, marked, start = series.id.rpartition(_START)
-    namesakes = [it for it in known if marked and it.startswith(name + _START)]
-    if series.rearmed or not namesakes:
-        return None
-    return namesakes[-1] if start == "0" or namesakes == [series_id(name, 0)] else None
-
-
-def is_among(series: Series, known: Collection[str]) -> bool:
-    """Whether one of the `known` ids is of the same arming."""
-    return series.id in known or twin_of(series, known) is not None
-
-
-def chosen_run(series: Series, runs: Mapping[str, int]) -> int:
-    """The run that this arming has in `runs`, under any id. 0 if it has none."""
-    return runs.get(series.id) or runs.get(twin_of(series, runs) or "", 0)
-
-
-class RunPermit(msgspec.Struct, frozen=True):
-    """Lets one start of one counter number its series, also while no agent can. All of it is committed."""
-
-    counter: str  # As `Numbering.counter`.
-    next_run: int  # No run from here on has been used, or will be by anybody else.
-    counted_run: int  # The newest that the epoch map has.
-    none_chosen: bool = False  # No agent has chosen a run for any series that lacks one.
-
-
 class Numbering(msgspec.Struct, frozen=True):
-    """What a counter says of the runs that it gives."""
+    """Only a counter of release 0.5 sends it, which may still choose runs by itself."""
 
     counter: str  # Differs whenever it may have forgotten some.
-    next_run: int  # All that it has reserved lie below. 0 until it has taken a permit.
-    knows_rivals: bool  # It assigns nothing by itself while another counter may serve the same detector.
 
 
 class ReadCounter(Message, frozen=True):
     # The ids of the series that the agent has come to. A restarted counter may not know that it has a run.
     current: tuple[str, ...] = ()
-    permit: RunPermit | None = None
+    run_floor: int | None = None  # The runs up to this one may have been used.
+    committed_run: int = 0  # The epoch map is stored at least up to this run.
 
 
 class CounterReading(Message, frozen=True):
@@ -201,88 +163,25 @@ class Knobs(Protocol):
         """Halt every knob."""
 
 
-class SharedCounter(Protocol):
-    """One of several counters that can serve the same detector."""
+class _Uncounted:
+    """The series that were assigned their runs without an agent. Each stays listed until one has committed it. Pure."""
 
-    def tenure(self) -> int:
-        """A number that differs each time that this counter takes over."""
-
-    def read_alone(self) -> Sequence[Series]:
-        """The series. Raises `Refused` unless it is known that no other counter serves."""
-
-    def assign_alone(self, series: str, run: int) -> None: ...
-
-    async def claim_block(self, counter: str, least_run: int, lacking: Sequence[Series]) -> int:
-        """The first of `RUNS_A_BLOCK` runs that no other counter will ever get. Raises `BeamloopError` otherwise."""
-
-
-class _Runs:
-    """The runs that a counter reserves for its series. Pure.
-
-    - Once it has a permit, every run comes from here. So agent and counter give a series the same, whoever is first.
-    - No number is reserved twice. A counter that restarts has another name, and needs a new permit.
-    - A series that the counter gave a run by itself stays listed until an agent has committed that run.
-    - A shared counter, which has a `tenure`, reserves only runs of its own blocks.
-    """
-
-    def __init__(self, tenure: int | None) -> None:
-        self.tenure = tenure
-        self.name, self.next_run = secrets.token_hex(8), 0
-        self._block_end = 0
-        self._reserved: dict[str, tuple[int, float]] = {}  # By series without a run: its run, and since when.
-        self._uncounted: dict[str, int] = {}  # The runs that it has assigned by itself.
+    def __init__(self) -> None:
+        self.runs: dict[str, int] = {}
         self._seen: dict[str, Series] = {}
 
-    @property
-    def has_free_run(self) -> bool:
-        return self.next_run > 0 and (self.tenure is None or self.next_run < self._block_end)
+    def add(self, series: Series, run: int) -> None:
+        self.runs[series.id], self._seen[series.id] = run, replace(series, run=run)
 
-    @property
-    def needs_block(self) -> bool:
-        return not (self.has_free_run or self._reserved)
+    def forget_up_to(self, committed_run: int) -> None:
+        self.runs = {name: run for name, run in self.runs.items() if run > committed_run}
 
-    def take(self, permit: RunPermit, listed: Sequence[Series]) -> None:
-        """The first permit waits while a series lacks a run, since an agent may have chosen one for it."""
-        if permit.counter != self.name or (
-            not (self.next_run or permit.none_chosen) and _lacking_runs(listed)
-        ):
-            return
-        self._uncounted = {name: run for name, run in self._uncounted.items() if run > permit.counted_run}
-        self._block_end = max(self._block_end, permit.next_run + RUNS_A_BLOCK)
-        used = [] if self.next_run else [it.run for it in listed if it.run and it.run < RUN_LIMIT]
-        if (next_run := max(permit.next_run, max(used, default=0) + 1)) > self.next_run:
-            self.next_run, self._reserved = next_run, {}
-
-    def with_reserved(self, listed: Sequence[Series], now: float) -> Sequence[Series]:
-        """Reserves a run for each series that lacks one, and returns the list as the agent must see it."""
-        if not self.next_run:
-            return listed
-        before, self._reserved = self._reserved, {}
-        for series in _lacking_runs(listed):
-            if series.id in before or self.has_free_run:
-                self._reserved[series.id] = before.get(series.id) or (self.next_run, now)
-                self.next_run += series.id not in before
+    def added_to(self, listed: Sequence[Series]) -> list[Series]:
         ids = {it.id for it in listed}
-        dropped = [it for it in self._seen.values() if it.id not in ids and it.run and self._uncounted]
+        dropped = [it for it in self._seen.values() if it.id not in ids and it.run and self.runs]
         whole = [*(replace(it, may_grow=not it.ended, unsaved_from=None) for it in dropped), *listed]
         self._seen = {it.id: it for it in whole}
-        runs = self._uncounted | {name: run for name, (run, _) in self._reserved.items()}
-        return [
-            it if it.run is not None and it.id not in runs else replace(it, reserved_run=runs.get(it.id, 0))
-            for it in whole
-        ]
-
-    def is_overdue(self, now: float) -> bool:
-        """Whether the oldest series that lacks a run has waited long enough for the agent."""
-        waited = any(now >= since + AGENT_WAIT_S for _, since in self._reserved.values())
-        return waited and len(self._uncounted) < MAX_UNCOUNTED_SERIES
-
-    def assign_oldest(self) -> tuple[str, int]:
-        """Returns the series and its run."""
-        name = next(iter(self._reserved))
-        self._uncounted[name] = run = self._reserved.pop(name)[0]
-        self._seen[name] = replace(self._seen[name], run=run)
-        return name, run
+        return whole
 
 
 def _lacking_runs(listed: Sequence[Series]) -> list[Series]:
@@ -293,6 +192,12 @@ def _lacking_runs(listed: Sequence[Series]) -> list[Series]:
     ]
 
 
+def _before_known(listed: Sequence[Series], known: Collection[str]) -> set[str]:
+    """The ids of the series that come before a known one. Only an agent assigns those again."""
+    last = max((n for n, it in enumerate(listed) if is_among(it, known)), default=0)
+    return {it.id for it in listed[:last]}
+
+
 class _Window:
     """The series of one reading. Those that had no room in an earlier one are late by the time that they waited."""
 
@@ -301,10 +206,16 @@ class _Window:
         # By id: the last reading from before it began, and its count when it last had no room.
         self._waited: dict[str, tuple[float, int]] = {}
 
-    def over(self, listed: Sequence[Series], current: Collection[str], now: float) -> tuple[Series, ...]:
-        counted = (n for n, it in enumerate(listed) if it.run is not None and not it.reserved_run)
-        with_run = max(counted, default=-1)
+    def over(
+        self, listed: Sequence[Series], current: Collection[str], now: float, uncounted: Collection[str] = ()
+    ) -> tuple[Series, ...]:
         reached = max((n for n, series in enumerate(listed) if series.id in current), default=-1)
+        counted = (
+            n
+            for n, it in enumerate(listed)
+            if it.run is not None and (n <= reached or it.id not in uncounted)
+        )
+        with_run = max(counted, default=-1)
         # The agent remembers the runs of one reading up to its current series, and would take older ones for new.
         first = max(min(with_run, len(listed) - MAX_SERIES), reached + 1 - MAX_SERIES, 0)
         before = now - _UNREAD_S if self._read_at is None else self._read_at
@@ -332,49 +243,48 @@ def serve_counter(
     router: Router,
     read: Callable[[], Sequence[Series]],
     assign: Callable[[str, int], None],
-    shared: SharedCounter | None = None,
+    edges: Sequence[Node] = (),
+    unasked: tuple[Callable[[], Sequence[Series]], Callable[[str, int], None]] | None = None,
 ) -> None:
     """`assign(series id, run)` is called for each series that `read` lists without a run.
 
-    Once an agent has read this counter, that also happens while the agents or the control store are away.
+    That also happens while the agents or the control store are away. The run then comes straight from the `edges`,
+    which are by default those of the cluster file that `host_in` was given. `unasked` replaces `read` and `assign`
+    where no agent has asked, for a counter that must know the difference.
     """
-    window, runs, read_at = _Window(), _Runs(None), -math.inf
-
-    def own_runs() -> _Runs:
-        nonlocal runs
-        if shared and shared.tenure() != runs.tenure:
-            runs = _Runs(shared.tenure())
-        return runs
+    window, uncounted = _Window(), _Uncounted()
+    run_floor: int | None = None
+    read_unasked, assign_unasked = unasked or (read, assign)
 
     async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
-        nonlocal read_at
-        listed, own, read_at = read(), own_runs(), asyncio.get_running_loop().time()
-        if request.permit:
-            own.take(request.permit, listed)
-        series = window.over(own.with_reserved(listed, read_at), request.current, read_at)
-        return CounterReading(series, Numbering(own.name, own.next_run, shared is not None))
+        nonlocal run_floor
+        run_floor, now = request.run_floor, asyncio.get_running_loop().time()
+        uncounted.forget_up_to(request.committed_run)
+        return CounterReading(window.over(uncounted.added_to(read()), request.current, now, uncounted.runs))
 
-    async def keep_assigning() -> None:
-        while True:
-            await asyncio.sleep(1 / RUNS_A_SECOND)
-            own, now = own_runs(), asyncio.get_running_loop().time()
-            if own.next_run and (now > read_at + 1 / RUNS_A_SECOND or own.is_overdue(now)):
+    async def assign_from(register: RunRegister, series: Series, listed: Sequence[Series]) -> None:
+        used = (it.run for it in listed if it.run and it.run <= HIGHEST_OWN_RUN)
+        run = await register.run_for(series, max(used, default=0), run_floor)
+        if any(it.id == series.id and it.run is None for it in read_unasked()):
+            assign_unasked(series.id, run)
+            uncounted.add(series, run)
+
+    async def keep_assigning(host: Host) -> None:
+        since: dict[str, float] = {}  # When each series that lacks a run was first seen.
+        old: set[str] | None = None  # A restarted counter may list series whose runs nobody remembers.
+        with closing(RunRegister(host, edges or host.membership.edges)) as register:
+            while True:
+                now = host.now()
                 with suppress(BeamloopError):
-                    own.with_reserved(shared.read_alone() if shared else read(), now)
-                    if own.is_overdue(now):
-                        (shared.assign_alone if shared else assign)(*own.assign_oldest())
-
-    async def keep_doing_without_permit() -> None:
-        waiting: list[Series] = []
-        while shared:
-            await asyncio.sleep(AGENT_WAIT_S)
-            own, waited, waiting = own_runs(), waiting, []
-            with suppress(BeamloopError):
-                waiting = _lacking_runs(shared.read_alone()) if own.needs_block else []
-                if waited and waiting:
-                    next_run = await shared.claim_block(own.name, own.next_run, waiting)
-                    if own.needs_block:
-                        own.take(RunPermit(own.name, next_run, 0, none_chosen=True), shared.read_alone())
+                    lacking = _lacking_runs(listed := uncounted.added_to(read_unasked()))
+                    if old is None and lacking:
+                        old = _before_known(listed, await register.newest_series())
+                    lacking = [it for it in lacking if it.id not in (old or ())]
+                    since = {it.id: since.get(it.id, now) for it in lacking}
+                    is_overdue = lacking and now >= since[lacking[0].id] + AGENT_WAIT_S
+                    if is_overdue and len(uncounted.runs) < MAX_UNCOUNTED_SERIES:
+                        await assign_from(register, lacking[0], listed)
+                await asyncio.sleep(now + 1 / RUNS_A_SECOND - host.now())
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:
         if any(series.id == request.series and series.run is None for series in read()):
@@ -384,8 +294,6 @@ def serve_counter(
     router.call(ReadCounter, answer_read)
     router.call(AssignRun, answer_assign)
     router.background.append(keep_assigning)
-    if shared:
-        router.background.append(keep_doing_without_permit)
     answer_health(router, Health)  # A gateway with more to report replaces this afterwards.
 
 

@@ -21,6 +21,7 @@ MAX_CELL_BYTES = 8192
 MAX_NAME_CHARS = 512  # Of a gateway's readback, stamp or series id.
 MAX_DISTANCE_MM = 1e6
 RUN_LIMIT = 1 << 31  # No lane sends frames under a run from here on.
+HIGHEST_OWN_RUN = RUN_LIMIT - (1 << 24)  # That a counter may list. Later runs need room above it.
 
 UNKNOWN_DISTANCE = "readback: Its `distance_mm` is not a distance, so its frames are part of no verdict."
 UNKNOWN_ENERGY = "readback: Its `photon_ev` is not an energy in eV, so its frames are part of no verdict."

@@ -77,7 +77,7 @@ class LedgerState:
         self.folded_at = self._host.now()
         if self.on_fold:
             self.on_fold()
-        if reached := self.tally.take_reached():
+        if reached := self.tally.take_reached(self.reports.accepted):
             self.following.await_again(reached & self.reports.accepted)
         # A pledge may be read long before the frames that it speaks of.
         if self.following.caught_up():

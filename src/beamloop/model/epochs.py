@@ -53,6 +53,13 @@ class Epoch(msgspec.Struct, frozen=True):
     rate_hz: float | None = None  # The measured frame rate. None if it is the cluster file's `rate_hz`.
     by_hand: tuple[str, ...] = ()  # The knobs that had changed without a command when its setting settled.
     header_knob_ev: float | msgspec.UnsetType = msgspec.UNSET  # Like `header_knob_mm`, for `photon_ev`.
+    # A transition for frames that turned up after the map had passed them. It is closed, and never the newest epoch.
+    out_of_turn: bool | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def place(self) -> tuple[int, int]:
+        """Where it begins in the order of all frames. Those that are not `out_of_turn` are numbered in that order."""
+        return self.run, self.first_frame
 
     @property
     def screening_rules(self) -> int:

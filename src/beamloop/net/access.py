@@ -70,6 +70,7 @@ def membership_of(cluster: Cluster, name: str) -> Membership:
     membership = Membership(cluster.experiment_path, experiment, secret)
     membership.archive_secret = credentials.archive_secret if credentials else b""
     membership.members.learn(members_here(cluster))
+    membership.edges = cluster.nodes("edge")
     return membership
 
 

@@ -17,6 +17,7 @@ log = logging.getLogger(__name__)
 M = TypeVar("M", bound=Message)
 Answer = Message | tuple[Message, list[Buffer]]
 
+UNKNOWN_REQUEST = "This node does not answer"  # Every release refuses one in these words.
 MAX_CALLS_AT_ONCE = 256  # For each connection. Beyond it, the connection is not read.
 
 
@@ -54,7 +55,7 @@ class Router:
         self._calls: dict[type[Message], Callable[[Any, memoryview], Awaitable[Answer]]] = {}
         self._sessions: dict[type[Message], Callable[[Any, Connection], Awaitable[None]]] = {}
         self.background: list[
-            Callable[[], Coroutine[Any, Any, None]]
+            Callable[[Host], Coroutine[Any, Any, None]]
         ] = []  # Run while a host listens with it.
 
     def call(self, kind: type[M], answer: Callable[[M, memoryview], Awaitable[Answer]]) -> None:
@@ -88,7 +89,7 @@ class Router:
             if (answer := self._calls.get(type(packet.message))) is None:
                 asked = packet.message
                 name = asked.name if isinstance(asked, UnknownMessage) else type(asked).__name__
-                raise Refused(f"This node does not answer {name}. Check the address, and the node's build.")
+                raise Refused(f"{UNKNOWN_REQUEST} {name}. Check the address, and the node's build.")
             reply = await answer(packet.message, packet.payload)
         except BeamloopError as error:
             note_corruption(error)
@@ -99,10 +100,10 @@ class Router:
 
 @contextmanager
 def running_background(
-    handler: object, spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[Any]]
+    host: Host, handler: object, spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[Any]]
 ) -> Iterator[None]:
     """Run a handler's `Router.background` for the length of the block. For `Host.listen`."""
-    tasks = [spawn(work()) for work in handler.background] if isinstance(handler, Router) else []
+    tasks = [spawn(work(host)) for work in handler.background] if isinstance(handler, Router) else []
     try:
         yield
     finally:

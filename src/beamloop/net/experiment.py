@@ -6,11 +6,12 @@ only to those whose cluster file names the same data folder.
 """
 
 import hmac
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
+from beamloop.config.cluster import Node
 from beamloop.errors import Unreachable
 from beamloop.net.members import Members
 
@@ -53,6 +54,7 @@ class Membership:
         # Called with the address and experiment of each peer that agrees, while this process knows none of its own.
         self.on_introduced: Callable[[str, str], None] = lambda _, experiment: self.enter(experiment)
         self.members = Members()
+        self.edges: Sequence[Node] = ()  # Those of the cluster file.
         self.archive_secret = b""
         self._secret = secret
         self._refused: dict[Badge, tuple[float, str]] = {}

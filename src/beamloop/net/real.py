@@ -145,7 +145,7 @@ class RealHost:
                 tune_for_frames(listener)
             accepting = spawn(self._accept(listener, handler, digest))
             try:
-                with running_background(handler, spawn):
+                with running_background(self, handler, spawn):
                     yield
             finally:
                 accepting.cancel()

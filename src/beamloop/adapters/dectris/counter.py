@@ -6,7 +6,6 @@ receivers, since one that is silent cannot tell a restarted gateway that it hold
 
 import asyncio
 import logging
-import math
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -27,10 +26,8 @@ from beamloop.adapters.dectris.protocol import (
     ReportSightings,
     SeriesKnown,
 )
-from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.config.cluster import Cluster
-from beamloop.control.agent.counter.own_permit import claim_block
-from beamloop.control.instrument import AGENT_WAIT_S, Series, serve_counter
+from beamloop.control.instrument import Series, serve_counter
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, answer_health
@@ -71,7 +68,6 @@ class Counter:
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
         self._stream = Lateness(config.counter_lag_s, cluster.detector.stream_delay_s)
         self._clock_alarm = ""
-        self._not_leading_at: dict[int, float] = {}  # By the place of each other gateway.
         self._lead = Lead(place, self._stream, host.random, copy, host.now())
         if not self._others:
             self._lead.lead_alone(host.now())
@@ -80,7 +76,13 @@ class Counter:
         self.router = Router()
         self.router.call(ReportSightings, lambda report, _: self._note(report))
         self.router.call(AskLead, self._state)
-        serve_counter(self.router, self._read, self._assign, self)
+        serve_counter(
+            self.router,
+            self._read,
+            self._assign,
+            cluster.nodes("edge"),
+            (self._read_unasked, self._assign_unasked),
+        )
         answer_health(self.router, self._health)
 
     async def keep_looking(self) -> None:
@@ -125,31 +127,11 @@ class Counter:
             raise Unreachable("None of its addresses answers.")
         return await self._others[leader].call(report, SeriesKnown, timeout_s=_REPORT_TIMEOUT_S)
 
-    def tenure(self) -> int:
-        return self._lead.book.id if self._lead.book else 0
+    def _read_unasked(self) -> list[Series]:
+        return self._lead.book_in_touch(now := self._host.now()).read(now)
 
-    def read_alone(self) -> list[Series]:
-        return self._sole_book().read(self._host.now())
-
-    def assign_alone(self, series: str, run: int) -> None:
-        self._sole_book().assign(series, run)
-
-    async def claim_block(self, counter: str, least_run: int, lacking: Sequence[Series]) -> int:
-        return await claim_block(self._host, self._cluster, counter, least_run, lacking, self._require_alone)
-
-    async def _require_alone(self) -> None:
-        asked_at = self._host.now()
-        await asyncio.gather(*map(self._ask, self._others))
-        self._sole_book(asked_at)
-
-    def _sole_book(self, since: float | None = None) -> SeriesBook:
-        """Raises `Refused` unless each other gateway has just been found to stand by, or to have no process."""
-        since = self._host.now() - AGENT_WAIT_S if since is None else since
-        if self._lead.book is None or any(
-            self._not_leading_at.get(n, -math.inf) < since for n in self._others
-        ):
-            raise Refused("Another gateway may be serving the counter.")
-        return self._lead.book
+    def _assign_unasked(self, series_id: str, run: int) -> None:
+        self._lead.book_in_touch(self._host.now()).assign(series_id, run)
 
     async def _note(self, report: ReportSightings) -> SeriesKnown:
         if (book := self._lead.book) is None:
@@ -176,18 +158,14 @@ class Counter:
                         log.warning("cannot write %s, so a restart may begin a new run: %s", name, error)
 
     async def _ask(self, place: int) -> LeadState | None:
-        asked_at = self._host.now()
         try:
-            state = await self._others[place].call(AskLead(), LeadState, timeout_s=ANSWER_WITHIN_S)
+            return await self._others[place].call(AskLead(), LeadState, timeout_s=ANSWER_WITHIN_S)
         except NotListening:
-            self._not_leading_at[place] = asked_at
             if self._lead.book:
                 self._lead.book.note_dead(place, self._host.now())
             return None
         except (Unreachable, Refused):
             return None
-        self._not_leading_at[place] = -math.inf if state.leading else asked_at
-        return state
 
     async def _state(self, _: AskLead, __: memoryview) -> LeadState:
         return self._lead.state(self._host.now())

@@ -40,10 +40,14 @@ class Lead:
             if now > self._asked_at + _ASKED_IN_VAIN_S:
                 self._asked_since = now
             self._asked_at = now
+        book, self._read_at = self.book_in_touch(now), now
+        return book
+
+    def book_in_touch(self, now: float) -> SeriesBook:
+        if self.book is None:
             raise Refused("This gateway is standing by.")
         if now > self._looked_at + _OUT_OF_TOUCH_S:
             raise Refused("This gateway was held up, and another may have taken over.")
-        self._read_at = now
         return self.book
 
     def lead_alone(self, now: float) -> None:

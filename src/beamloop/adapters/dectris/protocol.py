@@ -44,6 +44,7 @@ class ReportSightings(Message, frozen=True):
     hung_up: bool = False  # It has told of all that it will ever get.
     place: int | None = None  # Of its gateway, among the counter's addresses.
     lanes: tuple[int, int] | None = None  # The range of all that gateway's receivers.
+    ended: str = ""  # The latest series whose `end` it has told, perhaps to another book.
 
 
 class SeriesKnown(Message, frozen=True):

@@ -104,6 +104,7 @@ class Receiver:
             on_reduced=self._on_reduced,
         )
         self._held: list[_Held] = []
+        self._ended = ""
         self._counted: dict[str, int] = {}
         self._offered: dict[int, _Offered] = {}  # By the identity of the block's info, oldest first.
         self._trouble, self._troubled_at = "", -math.inf
@@ -178,7 +179,14 @@ class Receiver:
         oldest = self._oldest_unsaved()
         known = await self._tell(
             ReportSightings(
-                self._number, sightings, drained, self._counted, named, oldest, hung_up=self._hung_up
+                self._number,
+                sightings,
+                drained,
+                self._counted,
+                named,
+                oldest,
+                hung_up=self._hung_up,
+                ended=self._ended,
             )
         )
         possible = None
@@ -189,6 +197,8 @@ class Receiver:
             it.series_id, it.book, it.possible = series_id, known.book, it.possible or possible
             if it.sighting.images:
                 self._counted = {series_id: it.sighting.numbers[1] + 1}
+            if it.sighting.end:
+                self._ended = series_id
         held, self._held = self._held, []
         for it in held:
             if it.book != known.book:

@@ -28,7 +28,8 @@ from beamloop.adapters.dectris.protocol import (
     Sighting,
     Unsaved,
 )
-from beamloop.control.instrument import MAX_SERIES, Series, series_id
+from beamloop.control.instrument import MAX_SERIES, Series
+from beamloop.control.series_ids import series_id
 
 LEAST_LAG_S = 0.1
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's `max_adu`.
@@ -187,6 +188,8 @@ class SeriesBook:
             if (entry := self._by_id.get(name)) and seen > entry.count.seen:
                 entry.count.note_undated(seen)
                 entry.active_at = now
+        if (entry := self._by_id.get(report.ended)) and not entry.ended:
+            entry.ended, entry.active_at = True, now
         sighted = [self._note(sighting, progress, now) for sighting in report.sightings]
         if report.drained:
             progress.drained_at = now

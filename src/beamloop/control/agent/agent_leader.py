@@ -7,15 +7,16 @@ motor does not hold up the watermark.
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from typing import NamedTuple, NoReturn
 
 import msgspec
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.config.members import MemberList
+from beamloop.config.members import NEWEST_FORMAT, MemberList
 from beamloop.control import epoch_map, reduction
 from beamloop.control.agent import rules
 from beamloop.control.agent.catalogue import Catalogue
@@ -24,7 +25,7 @@ from beamloop.control.agent.committer import Committer, Stored
 from beamloop.control.agent.counter import saved_frames
 from beamloop.control.agent.counter.dating import Dating
 from beamloop.control.agent.counter.forgotten_series import ForgottenSeries
-from beamloop.control.agent.counter.run_permits import RunPermits
+from beamloop.control.agent.counter.numbering import SeriesNumbering
 from beamloop.control.agent.counter.timestamps import OutageDating
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
@@ -34,14 +35,16 @@ from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.agent.timeline import Timeline, beat_before
-from beamloop.control.instrument import chosen_run
+from beamloop.control.instrument import ReadCounter
 from beamloop.control.log.contents import MEMBERS_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
+from beamloop.control.log.run_register import RunRegister
 from beamloop.control.reasons import Failure, with_failure
+from beamloop.control.series_ids import chosen_run
 from beamloop.control.steering import SubmitCommand, command_key, read_decision
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import decode_stored
-from beamloop.errors import BeamloopError, InputError, NotListening, Refused, Unreachable
+from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch
 from beamloop.net.host import Host
@@ -80,6 +83,7 @@ async def resume(
         known.apply({key: it for key, it in change.writes.items() if key.startswith(epoch_map.PREFIX)}, None)
     head = decode_head(changes[-1].writes[HEAD_KEY] if changes else stored.head)
     head.make_readable()
+    head.first_format = head.first_format if known.current else NEWEST_FORMAT
     head.fit_held(cluster.instrument)
     _give_up_if_stale(head, cluster.instrument, host.unix_time(), is_halted=bool(halts))
     # A run is minted only together with its first epoch.
@@ -138,7 +142,7 @@ class AgentLeader:
         self._store = store
         self._term = term
         self._devices = devices
-        self._permits = RunPermits(sequencer, one_counter=devices.has_one_counter)
+        self._committed_run = 0
         devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
         self._read_now = asyncio.Event()  # A command waits for the next reading.
@@ -147,28 +151,41 @@ class AgentLeader:
         self._halts = halts
         self._decided_stops: deque[str] = deque(maxlen=MAX_WAITING_COMMANDS)  # The newest ids.
 
-    async def run(self, cluster: Cluster, mover: Mover, control_log: ControlLog) -> None:
-        forgotten = ForgottenSeries(self._host, cluster, self.sequencer, self._permits, control_log)
-        with closing(forgotten):
-            await self._run(cluster, mover, forgotten)
+    async def run(
+        self,
+        cluster: Cluster,
+        mover: Mover,
+        control_log: ControlLog,
+        raise_format: Callable[[], Awaitable[object]],
+    ) -> None:
+        with closing(RunRegister(self._host, cluster.nodes("edge"))) as register:
+            forgotten = ForgottenSeries(self._host, cluster, self.sequencer, register, control_log)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(forgotten.keep_searching_ahead())
+                tasks.create_task(forgotten.keep_searching_behind(raise_format, partial(self._note, "late")))
+                await self._start(tasks, cluster, mover, SeriesNumbering(self.sequencer, register), forgotten)
 
-    async def _run(self, cluster: Cluster, mover: Mover, forgotten: ForgottenSeries) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.committer.keep_committing())
-            if self.sequencer.changes.committed < 0:  # The rest takes an inherited head for committed.
-                await self.committer.flush()
-            tasks.create_task(mover.keep_surveying())
-            tasks.create_task(self._keep_reading(cluster, mover, forgotten))
-            tasks.create_task(
-                saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images)
-            )
-            tasks.create_task(self._keep_deciding(mover))
-            tasks.create_task(self.committer.keep_noting())
-            tasks.create_task(self.committer.keep_choosing_dispensable())
-            tasks.create_task(mover.keep_ordering())
-            tasks.create_task(forgotten.keep_telling_claims())
-            for name in self.sequencer.head.blockers:
-                tasks.create_task(mover.await_predecessor(name))
+    async def _start(
+        self,
+        tasks: asyncio.TaskGroup,
+        cluster: Cluster,
+        mover: Mover,
+        numbering: SeriesNumbering,
+        forgotten: ForgottenSeries,
+    ) -> None:
+        tasks.create_task(self.committer.keep_committing())
+        if self.sequencer.changes.committed < 0:  # The rest takes an inherited head for committed.
+            await self.committer.flush()
+        tasks.create_task(mover.keep_surveying())
+        tasks.create_task(self._keep_reading(cluster, mover, numbering, forgotten))
+        tasks.create_task(saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images))
+        tasks.create_task(self._keep_deciding(mover))
+        tasks.create_task(self.committer.keep_noting())
+        tasks.create_task(self.committer.keep_choosing_dispensable())
+        tasks.create_task(mover.keep_ordering())
+        tasks.create_task(numbering.keep_telling_floor())
+        for name in self.sequencer.head.blockers:
+            tasks.create_task(mover.await_predecessor(name))
 
     def alarms(self) -> list[str | None]:
         blocked = map(blocked_notice, self.sequencer.head.blockers)
@@ -206,7 +223,9 @@ class AgentLeader:
         except TimeoutError:
             raise Unreachable("The knobs have not been read since the command arrived.") from None
 
-    async def _keep_reading(self, cluster: Cluster, mover: Mover, forgotten: ForgottenSeries) -> NoReturn:
+    async def _keep_reading(
+        self, cluster: Cluster, mover: Mover, numbering: SeriesNumbering, forgotten: ForgottenSeries
+    ) -> NoReturn:
         outages = OutageDating(self._host, cluster, self.sequencer)
         if self.sequencer.timeline.epoch is None:
             await mover.surveyed.wait()  # The first epoch needs a reduction version.
@@ -214,7 +233,7 @@ class AgentLeader:
         while True:
             self.sequencer.changes.check_bound()
             began = self._host.now()
-            counted = await self._read_counter(mover, outages, forgotten)
+            counted = await self._read_counter(mover, outages, numbering, forgotten)
             await self._read_knobs()
             if self.sequencer.changes.uncommitted or (
                 counted and (self.sequencer.steady or began >= beat_at)
@@ -232,38 +251,36 @@ class AgentLeader:
                     await self._read_now.wait()
             self._read_now.clear()
 
-    async def _read_counter(self, mover: Mover, outages: OutageDating, forgotten: ForgottenSeries) -> bool:
-        sequencer, sent, sent_unix_s = self.sequencer, self._host.now(), self._host.unix_time()
+    async def _read_counter(
+        self, mover: Mover, outages: OutageDating, numbering: SeriesNumbering, forgotten: ForgottenSeries
+    ) -> bool:
+        sequencer, timeline, sent = self.sequencer, self.sequencer.timeline, self._host.now()
+        if timeline.epoch and not sequencer.changes.uncommitted:
+            self._committed_run = timeline.run
         try:
-            permit = self._permits.permit()
-            listed = await self._devices.read_counter(sequencer.counting.current_series, permit)
+            request = ReadCounter(sequencer.counting.current_series, numbering.floor, self._committed_run)
+            listed = await self._devices.read_counter(request)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
                 for series in listed:
                     if series.run is None and (run := chosen_run(series, sequencer.head.runs)):
                         await self._devices.assign(series.id, run)
         except BeamloopError as error:
-            if isinstance(error, NotListening):
-                self._permits.on_not_listening(self._host.now())
             self._note("counter", f"The frame counter cannot be read: {error}")
             return False
         self._note("images", self._devices.images_trouble)
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
-            return await self._read_counter(mover, outages, forgotten)
+            return await self._read_counter(mover, outages, numbering, forgotten)
+        numbering.end_old_permit(self._devices.numbering, span.received)
         try:
-            whole = await forgotten.added_to(listed, self._devices.numbering, span.received)
+            whole = await forgotten.added_to(await numbering.with_runs(listed))
         except Unreachable as error:
             self._note("counter", f"The next series waits. {error}")
             return False
-        if whole is None:
-            self._note("counter", "Counting waits until it is known which runs have been used.")
-            with self._permits.noting(self._devices.numbering, span, sent_unix_s):
-                self._permits.leave_to_counter(listed)
-            return False
         self._note("counter", None)
         await outages.prepare(whole, span)
-        with self._permits.noting(self._devices.numbering, span, sent_unix_s):
-            sequencer.counting.on_counter(whole, span)
+        sequencer.counting.on_counter(whole, span)
+        numbering.on_counted()
         self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
         self._note("step", sequencer.counting.counter_trouble)
         return True

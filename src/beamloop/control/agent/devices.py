@@ -8,7 +8,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.lags import GatewayLags
-from beamloop.control.agent.readings import checked_numbering, checked_reading, checked_series, checked_values
+from beamloop.control.agent.readings import checked_reading, checked_series, checked_values
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
@@ -25,7 +25,6 @@ from beamloop.control.instrument import (
     Numbering,
     ReadCounter,
     ReadKnobs,
-    RunPermit,
     Series,
     Setting,
     stamps_of,
@@ -42,13 +41,12 @@ class Devices:
         self._host = host
         self._config = config
         self._counters = deque(Caller(host, address) for address in config.counters)
-        self.has_one_counter = len(self._counters) == 1
         self._gateway = Caller(host, config.motors) if config.motors else None
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
         self._lags = GatewayLags(config, {}, "")
         self._gateway_stamp: str | None = None  # Of its latest reading. None while it does not answer.
         self._gateway_stamps: dict[str, str] = {}  # All of its latest reading, as it gave them.
-        self.numbering: Numbering | None = None  # Of the latest reading, if that counter may get a permit.
+        self.numbering: Numbering | None = None  # Of the latest reading.
         self.images_trouble: str | None = None
         self.images = ImageCount(config.counter_lag_s, rate_hz)
         self._channels: Channels | None = None
@@ -90,14 +88,12 @@ class Devices:
         """Start from the readback and the stamp of the last steady epoch."""
         self._lags = GatewayLags(self._config, readback, stamp)
 
-    async def read_counter(
-        self, current: tuple[str, ...], permit: RunPermit | None = None
-    ) -> tuple[Series, ...]:
+    async def read_counter(self, request: ReadCounter) -> tuple[Series, ...]:
         if self._channels is None or self._config.counter_pv is None:
-            return await self._list_series(ReadCounter(current, permit))
+            return await self._list_series(request)
         sent = self._host.now()
         images = await self._read_images(self._channels, self._config.counter_pv)
-        listed = await self._list_series(ReadCounter(current, permit))
+        listed = await self._list_series(request)
         return self.images.join(images, listed, Span(sent, self._host.now()))
 
     async def assign(self, series: str, run: int) -> None:
@@ -199,7 +195,7 @@ class Devices:
     async def _list_series(self, request: ReadCounter) -> tuple[Series, ...]:
         try:
             reading = await self._counters[0].call(request, CounterReading, timeout_s=TIMEOUT_S)
-            self.numbering = checked_numbering(reading.numbering, len(self._counters))
+            self.numbering = reading.numbering
             return tuple(map(checked_series, reading.series))
         except BeamloopError:
             self._counters.rotate(-1)

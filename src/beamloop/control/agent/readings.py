@@ -6,12 +6,11 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.instrument import KnobReading, Numbering, Series, Setting
-from beamloop.control.readable import MAX_NAME_CHARS, RUN_LIMIT, distance_in, shortened
+from beamloop.control.instrument import KnobReading, Series, Setting
+from beamloop.control.readable import HIGHEST_OWN_RUN, MAX_NAME_CHARS, RUN_LIMIT, distance_in, shortened
 from beamloop.errors import InputError, Refused
 from beamloop.science.geometry.layout import PHOTON_EV
 
-HIGHEST_OWN_RUN = RUN_LIMIT - (1 << 24)  # That a counter may list. Later runs need room above it.
 HIGHEST_FIRST_FRAME = 1 << 61
 MAX_LAG_S = 3600.0
 MAX_LATE_S = 1e12
@@ -84,14 +83,6 @@ def checked_reading(config: InstrumentConfig, reading: KnobReading, knobs: Colle
         stamp=shortened(reading.stamp + own_stamps),
         stamps={name: reading.stamps.get(name, reading.stamp) for name in knobs},
     )
-
-
-def checked_numbering(numbering: Numbering | None, counters: int) -> Numbering | None:
-    """None unless this counter can be trusted to number its series alone. `counters`: how many there are."""
-    if numbering is None or (counters > 1 and not numbering.knows_rivals):
-        return None
-    is_sound = len(numbering.counter) <= MAX_NAME_CHARS and 0 <= numbering.next_run <= HIGHEST_OWN_RUN
-    return numbering if is_sound else None
 
 
 def checked_series(series: Series) -> Series:

@@ -68,7 +68,7 @@ class LastStop(msgspec.Struct, frozen=True):
 
 
 class PermittedCounter(msgspec.Struct, frozen=True):
-    """The counter that may number its series. By `unix_s` it had used no run from `next_run` on."""
+    """The counter that an agent of release 0.5 let choose runs. By `unix_s` it had used none from `next_run` on."""
 
     name: str = ""
     next_run: int = 0
@@ -113,6 +113,7 @@ class AgentState(msgspec.Struct):
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
     counter: PermittedCounter = PermittedCounter()
+    first_format: int = 1  # The newest that the build knew which opened the first epoch.
     dispensable: tuple[Domain, ...] = ()  # Every failure domain that a watermark may still call so.
 
     @property

@@ -113,6 +113,20 @@ class Timeline:
         self.end()
         self.run, self.frame, self.counts = run, first_frame, Counts(self._config, first_frame)
 
+    def add_out_of_turn(self, late: Epoch) -> None:
+        """The newest epoch ends, and goes on as a new one after this."""
+        if (epoch := self.epoch) is None:
+            return
+        was_open = self.open
+        self.begin(continued(epoch))
+        number = epoch.number + 1
+        self.epoch = self._unwritten[number + 1] = msgspec.structs.replace(
+            self._unwritten[number], number=number + 1
+        )
+        self._unwritten[number] = msgspec.structs.replace(late, number=number, out_of_turn=True)
+        if not was_open:
+            self.end()
+
     def leap(self, span: Span, captured: int) -> None:
         """The open transition takes every number up to this reading. It must be new, or hold a leap already."""
         if (epoch := self.epoch) is not None:

@@ -18,7 +18,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from beamloop.control.agent.evidence import Span
-from beamloop.control.instrument import Series, is_of_a_stream
+from beamloop.control.instrument import Series
+from beamloop.control.series_ids import is_of_a_stream
 
 _BEHIND_FOR_S = 1.0  # Beyond the PV's lag.
 _RATE_MARGIN = 2.0  # The detector may run so much faster than `rate_hz`.

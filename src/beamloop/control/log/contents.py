@@ -31,7 +31,7 @@ FOLLOWS_KEY = "agent/follows"  # The newest earlier opening that this one knew o
 APPLIED_KEY = "agent/applied"  # The `place` of the last entry that an opening has written to the store.
 RUN_FLOOR_KEY = "agent/run-floor"  # New runs lie above it.
 COMPARED_KEY = "agent/compared"  # The run floor of the last start that read all that the archive had.
-CLAIMED_RUN_KEY = "counter/claim"  # Only in a gateway's note: see `own_permit`.
+
 MEMBERS_KEY = "members"
 
 
@@ -71,7 +71,7 @@ class ControlLogContents:
         self.highest_term = self.last_opened = 0
         self.began_s = math.inf  # The earliest Unix time that any past has noted.
         self.run_floors: dict[int, float] = {}  # Of every past, with the Unix time of each leap, or 0.
-        self.claimed_runs: dict[str, int] = {}  # The highest of each counter, in every past.
+
         self.members = MemberList()  # Of every past.
         self.has_entries = False  # Of any past.
         self._set_apart: int | None = None
@@ -144,9 +144,6 @@ class ControlLogContents:
         self.highest_term = max(self.highest_term, entry.term)
         self.last_opened = max(self.last_opened, entry.opened)
         self.began_s = min([self.began_s, *_dates_in(entry)])
-        if claim := entry.writes.get(CLAIMED_RUN_KEY):
-            counter, run = msgspec.json.decode(claim, type=tuple[str, int])
-            self.claimed_runs[counter] = max(run, self.claimed_runs.get(counter, 0))
         if floor := int(entry.writes.get(RUN_FLOOR_KEY, 0)):
             self.run_floors[floor] = self.run_floors.get(floor) or entry.unix_s
         if entry.sequence:

@@ -22,7 +22,7 @@ import msgspec
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList
-from beamloop.control.log.run_claims import serve_claims
+from beamloop.control.log.run_register import RunReplica
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller, Router
@@ -155,7 +155,7 @@ class WatermarkReplica:
         router.call(KeepWatermark, self._answer)
         router.call(AskKept, self._answer)
         router.call(FenceAgents, self._answer)
-        serve_claims(host, router)
+        RunReplica(host, router, lambda: self._kept.watermark.run if self._kept.watermark else 0)
 
     async def _answer(self, request: KeepWatermark | AskKept | FenceAgents, _: memoryview) -> Kept:
         keeps = isinstance(request, KeepWatermark) and (request.watermark or request.term is not None)

@@ -6,7 +6,7 @@ Rows that the map does not hold never keep out those that it does: see `aside`.
 """
 
 import sys
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -47,6 +47,7 @@ class EpochJoin:
         self.vectors = RecentVectors()
         self.rings = RecentRings(grid.rate_hz)
         self.books: list[EpochEntries] = []  # `books[n].epoch.number == n`.
+        self.by_place: list[EpochEntries] = []  # The same, in the order of their frames.
         self.columns = Columns(self.books)  # As of the last fold, or later.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.pixels_expired = Place(-1, 0)  # No sender holds the pixels of a frame before this any more.
@@ -62,6 +63,7 @@ class EpochJoin:
         self._pledges: list[tuple[BatchId, ExpiryRecord]] = []  # Those whose slices the map has not reached.
         self._of_later_versions = BatchSet()  # Set aside until the map brings a new indexing version.
         self._revised = False  # It has brought one since they were last taken.
+        self._gap_filled = False  # It has brought an epoch for frames that it had passed.
         self._touched: set[int] = set()
         self._young: set[int] = set()  # The epochs that have not expired as a whole.
         self._first_awaiting_pixels = 0  # The same, for pixels.
@@ -85,9 +87,12 @@ class EpochJoin:
     def alarm_ahead(self, plausible: Place) -> str:
         return self.aside.alarm_ahead(self._parcels, plausible)
 
-    def take_reached(self) -> BatchSet:
+    def take_reached(self, counted: BatchSet) -> BatchSet:
         """The batches that were set aside, and must be taken again because the map has reached them."""
         reached = self.aside.take_reached(self._frontier)
+        if self._gap_filled:
+            reached.update(self.aside.take_passed(counted))
+            self._gap_filled = False
         if self._revised:
             reached.update(self._of_later_versions)
             self._of_later_versions, self._revised = BatchSet(), False
@@ -95,7 +100,7 @@ class EpochJoin:
 
     def restore(self, saved: SavedBook) -> EpochEntries:
         """Books come in order, before the map."""
-        self.books.append(book := EpochEntries.restored(saved, self.grid, self.pages))
+        self._add(book := EpochEntries.restored(saved, self.grid, self.pages))
         self._touched.add(saved.epoch.number)
         self._young.add(saved.epoch.number)
         return book
@@ -119,7 +124,8 @@ class EpochJoin:
         revised = set()
         for epoch in epochs:
             if epoch.number == len(self.books):
-                self.books.append(EpochEntries(epoch, self.grid, self.pages))
+                self._add(EpochEntries(epoch, self.grid, self.pages))
+                self._gap_filled |= bool(epoch.out_of_turn)
                 self._young.add(epoch.number)
                 if self.unread is not None:
                     self.unread.add(epoch.number)
@@ -157,7 +163,8 @@ class EpochJoin:
     def expire_pixels(self, place: Place) -> None:
         """Pixels of hits before this place that have not been saved count as lost from now on."""
         self.pixels_expired = place = max(self.pixels_expired, place)
-        last = self._index_at(*place)
+        begun = (self.by_place[index].epoch for index in range(self._index_at(*place), -1, -1))
+        last = next((it.number for it in begun if not it.out_of_turn), -1)
         for book in self.books[self._first_awaiting_pixels : last + 1]:
             epoch = book.epoch
             within = epoch.number == last and epoch.run == place.run
@@ -222,7 +229,7 @@ class EpochJoin:
     def locate(self, run: int, frame: int) -> EpochEntries | None:
         """The book that holds this frame for good."""
         index = self._index_at(run, frame)
-        book = self.books[index] if index >= 0 else None
+        book = self.by_place[index] if index >= 0 else None
         if book and book.epoch.run == run and frame < book.epoch.first_frame + book.captured:
             return book
         return None
@@ -238,23 +245,27 @@ class EpochJoin:
                 self._touched.add(number)
         return begun
 
+    def _add(self, book: EpochEntries) -> None:
+        self.books.append(book)
+        insort(self.by_place, book, key=lambda it: it.epoch.place)
+
     def _index_at(self, run: int, frame: int) -> int:
-        return bisect_right(self.books, (run, frame), key=lambda b: (b.epoch.run, b.epoch.first_frame)) - 1
+        return bisect_right(self.by_place, (run, frame), key=lambda it: it.epoch.place) - 1
 
     def _stretch(self, parcel: BatchGroup, frame: int) -> EpochEntries | None:
         """A run that ended while its counter was unreadable has frames beyond its last epoch, which is open-ended."""
         index = self._index_at(parcel.run, frame)
-        if index < 0 or (epoch := self.books[index].epoch).run != parcel.run or epoch.end_frame is None:
+        if index < 0 or (epoch := self.by_place[index].epoch).run != parcel.run or epoch.end_frame is None:
             return None
         if not epoch.open_ended or frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
             return None
-        self.books[index].capture(frame + 1 - epoch.first_frame)
-        self._young.add(index)
-        return self.books[index]
+        self.by_place[index].capture(frame + 1 - epoch.first_frame)
+        self._young.add(epoch.number)
+        return self.by_place[index]
 
     def _strays_end(self, run: int, frames: kernels.Places, start: int) -> int:
         """No epoch holds the frame at `start`. Nor does one hold those after it, up to the returned place."""
-        following = self.books[self._index_at(run, int(frames[start])) + 1 :][:1]
+        following = self.by_place[self._index_at(run, int(frames[start])) + 1 :][:1]
         if following and following[0].epoch.run == run:
             return int(np.searchsorted(frames, following[0].epoch.first_frame))
         return len(frames)
@@ -267,7 +278,7 @@ class EpochJoin:
         while start < len(frames) and (parcel.run, frame := int(frames[start])) < self._frontier:
             if (book := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
                 end = self._strays_end(parcel.run, frames, start)
-                self.aside.note_passed(parcel.kind, parcel.rows[parcel.waiting[start:end]])
+                self.aside.note_passed(parcel, parcel.waiting[start:end])
                 start = end
                 continue
             if book.sparse and self.pages.crowded:

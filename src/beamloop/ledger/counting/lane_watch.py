@@ -159,7 +159,7 @@ class LaneWatch:
 def _absent_share(books: Sequence[EpochEntries], first: Place, end: Place) -> float:
     """The absent share of the frames in the slices that end after `first`, and not after `end`. Leaps are left out."""
     captured = included = 0
-    for book in reversed(books):
+    for book in (it for it in reversed(books) if not it.epoch.out_of_turn):
         run, begin = book.epoch.run, book.epoch.first_frame
         if (run, begin + book.captured) <= first:
             break

@@ -37,12 +37,25 @@ class Strays(msgspec.Struct):
 
     groups: list[Group] = []
     passed: dict[int, int] = {}  # By lane, frames that the map has passed without holding them.
+    passed_batches: BatchSet | None = (
+        None  # Theirs. None if release 0.5 passed some, which did not note them.
+    )
 
     def copy(self) -> "Strays":
         return msgspec.msgpack.decode(msgspec.msgpack.encode(self), type=Strays)
 
-    def note_passed(self, kind: Kind, rows: Table) -> None:
-        _add(self.passed, _lanes_of(kind, rows))
+    def note_passed(self, parcel: BatchGroup, chosen: Table) -> None:
+        if self.passed_batches is None and not self.passed:
+            self.passed_batches = BatchSet()
+        if self.passed_batches is not None:
+            _add_batches(self.passed_batches, parcel, chosen)
+        _add(self.passed, _lanes_of(parcel.kind, parcel.rows[chosen]))
+
+    def take_passed(self, counted: BatchSet) -> BatchSet:
+        """The batches to read again, since an epoch may hold them now. Those that none does will be noted anew."""
+        batches = self.passed_batches or (counted.copy() if self.passed else BatchSet())
+        self.passed, self.passed_batches = {}, None
+        return batches
 
     def make_room(self, parcels: list[BatchGroup], frontier: Place) -> list[BatchGroup]:
         """Set aside the parcels beyond the frontier that do not fit in memory. Returns the others, in order."""
@@ -101,10 +114,14 @@ class Strays(msgspec.Struct):
             self.groups.append(group := Group(distance, first))
         group.first = min(group.first, first)
         _add(group.lanes, _lanes_of(parcel.kind, parcel.rows[parcel.waiting]))
-        for stream, sequence in np.unique(parcel.origins[["stream", "sequence"]][parcel.waiting]).tolist():
-            group.batches.add_range(stream, sequence, sequence + 1)
-            if len(bounds := group.batches.bounds[stream]) > 2 * MAX_RANGES:
-                group.batches.add_range(stream, bounds[0], bounds[MAX_RANGES])
+        _add_batches(group.batches, parcel, parcel.waiting)
+
+
+def _add_batches(batches: BatchSet, parcel: BatchGroup, chosen: Table) -> None:
+    for stream, sequence in np.unique(parcel.origins[["stream", "sequence"]][chosen]).tolist():
+        batches.add_range(stream, sequence, sequence + 1)
+        if len(bounds := batches.bounds[stream]) > 2 * MAX_RANGES:
+            batches.add_range(stream, bounds[0], bounds[MAX_RANGES])
 
 
 def _lanes_of(kind: Kind, rows: Table) -> dict[int, int]:

@@ -127,7 +127,7 @@ class CatchUp:
         self._following.deferred_news = of_kind(deferred - published, *FRAME_KINDS)
         self._tally.unread = set(range(len(self._tally.books)))
         self._accounts.judge.withhold()
-        self._position = _Positions(self._tally.books)
+        self._position = _Positions(self._tally.by_place)
         newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
         if newest and progress and progress.shown and accepted <= published:
             self._news = StaleWindows(self._tally.books, published, decode_result(entries[newest]))

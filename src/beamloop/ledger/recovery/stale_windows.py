@@ -24,7 +24,7 @@ class StaleWindows:
     def __init__(self, books: Sequence[EpochEntries], stored: BatchSet, last: Result) -> None:
         """The store's results rest on these batches, and end with this one."""
         self.stored = stored
-        self._books = books
+        self._books, self._by_place = books, sorted(books, key=lambda it: it.epoch.place)
         frames = last.edge.coverage.captured
         self._end = last.run, last.first_frame + frames - frames % books[0].grid.window_frames
         self._known = set[Stretch]()
@@ -60,9 +60,9 @@ class StaleWindows:
                     self._add(book, first * book.grid.slice_frames, end * book.grid.slice_frames)
 
     def _note_frames(self, run: int, frames: np.ndarray) -> None:
-        books, at = self._books, 0
+        books, at = self._by_place, 0
         while at < len(frames) and (run, frame := int(frames[at])) < self._end:
-            later = bisect_right(books, (run, frame), key=lambda it: (it.epoch.run, it.epoch.first_frame))
+            later = bisect_right(books, (run, frame), key=lambda it: it.epoch.place)
             end = sys.maxsize
             if later and (book := books[later - 1]).epoch.run == run:
                 end = self._add(book, frame - book.epoch.first_frame, frame + 1 - book.epoch.first_frame)

@@ -75,7 +75,7 @@ class RigHost(RealHost):
 
         # Only detector lanes dial a port with a digest.
         async with super().listen(address, cuttable if digest is None else handler, digest=digest):
-            with running_background(handler if digest is None else None, spawn):
+            with running_background(self, handler if digest is None else None, spawn):
                 yield
 
 

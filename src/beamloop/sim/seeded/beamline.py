@@ -159,7 +159,7 @@ class Detector:
 
     async def run(self) -> None:
         router = Router()
-        serve_counter(router, self._series, self._assign)
+        serve_counter(router, self._series, self._assign, self._cluster.nodes("edge"))
         serve_knobs(router, self.knobs)
         async with self._host.listen(self._cluster.instrument.counter, router), asyncio.TaskGroup() as tasks:
             for lane in self._lanes:

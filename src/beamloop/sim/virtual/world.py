@@ -107,7 +107,7 @@ class VirtualHost:
         world.listeners[address] = listener = _Listener(self, handler, digest, {})
         world.owners[address] = self.name
         try:
-            with running_background(handler, self.spawn):
+            with running_background(self, handler, self.spawn):
                 yield
         finally:
             if world.listeners.get(address) is listener:

@@ -7,6 +7,7 @@
 """
 
 import math
+from collections.abc import Sequence
 from itertools import dropwhile
 from typing import Literal, Protocol
 
@@ -15,15 +16,18 @@ from msgspec.structs import replace
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.catalogue import energy_source
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
-from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
+from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, LEAST_LEAP_FRAMES, MAX_FRAME, Leaps
 from beamloop.control.agent.evidence import CaptureTimes, Span
 from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline, continued
-from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting, is_among, twin_of
+from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting
+from beamloop.control.series_ids import is_among, twin_of
+from beamloop.model.epochs import Epoch
 
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
+FORGOTTEN = "forgotten/"  # With its run, the id of a series that only saved frames tell of.
 
 
 class Epochs(Protocol):
@@ -97,13 +101,16 @@ class Counting:
             if series.id not in self._head.runs and (twin := twin_of(series, self._head.runs)):
                 self._name_run(series, self._head.runs[twin])
                 self._epochs.write(span.received)
+            if series.id not in self._head.runs and (
+                found := self._head.runs.get(f"{FORGOTTEN}{series.run or series.reserved_run}")
+            ):
+                self._name_run(series, found)
+                self._epochs.write(span.received)
             if (series.run or 0) > timeline.run:  # Its frames are saved under that, whatever it was called.
                 self._head.runs.pop(series.id, None)
-            free_run = timeline.next_run if series.reserved_run is None else series.reserved_run
-            run = self._head.runs.get(series.id) or series.run or free_run
+            run = self._head.runs.get(series.id) or series.run or series.reserved_run or timeline.next_run
             if series.id not in self._head.runs and run > timeline.run:
-                over = series.remembered or (series is not listed[-1] and not series.may_grow)
-                if series.captured == series.first_frame and over:
+                if is_passed_over(series, listed):
                     continue
                 if still_listed and self._series_waits(self.series_ended or may_grow, span.received):
                     return
@@ -134,6 +141,33 @@ class Counting:
         if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self._head.counter_rests:
             self._head.counter_rests = rests
             self._epochs.write(span.received)
+
+    def on_late_series(self, series: Series, epochs: Sequence[Epoch], now: float) -> None:
+        """Give a transition to frames that the map has passed. Not during a command, whose epochs clients wait for."""
+        if self._head.move or not series.run:
+            return
+        after = min((it for it in epochs if it.run >= series.run), key=lambda it: it.place).at_version(0)
+        end_frame = after.first_frame if after.run == series.run else series.captured
+        late = Epoch(
+            0,
+            "transition",
+            series.run,
+            series.first_frame,
+            end_frame,
+            after.setting,
+            after.reduction,
+            after.cell,
+            "late",
+            open_ended=after.run != series.run,
+            setup=after.setup,
+            distance_unknown=True,
+            leap=end_frame - series.first_frame > LEAST_LEAP_FRAMES,
+            indexing=after.indexing,
+            tagging=after.tagging,
+            screening=after.screening,
+        )
+        self._timeline.add_out_of_turn(late)
+        self._epochs.write(now)
 
     def _doubt_unlisted_time(self, listed: tuple[Series, ...], now: float) -> None:
         """Readings without the current series said nothing of the frames that turn up when it is listed again."""
@@ -283,6 +317,12 @@ class Counting:
     def _name_run(self, series: Series, run: int) -> None:
         """Each of two counters may have an id of its own for a series."""
         self._head.runs = dict([*self._head.runs.items(), (series.id, run)][-2 * MAX_SERIES :])
+
+
+def is_passed_over(series: Series, listed: tuple[Series, ...]) -> bool:
+    """Whether it is over and has no frame, so that it needs no run."""
+    over = series.remembered or (series is not listed[-1] and not series.may_grow)
+    return series.captured == series.first_frame and over
 
 
 def _oldest_unsaved(listed: tuple[Series, ...], runs: dict[str, int]) -> tuple[int, int] | None:

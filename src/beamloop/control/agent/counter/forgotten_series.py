@@ -1,207 +1,186 @@
-"""Finds, on the edge nodes, the series that a counter numbered by itself and forgot before any agent had read it.
+"""Finds, on the edge nodes, the series that a counter assigned a run and forgot before any agent had read it.
 
-They lie among the runs that are left out when another counter answers. Only their saved frames tell of them, so each
-begins at the lowest of those, or at 0 for a gateway, and its end is never known.
+Only their saved frames tell of them, so each begins at the lowest of those, or at 0 for a gateway, and its end is never
+known. The runs that the map is about to pass are searched first. Frames can be saved at any time, so those that it has
+passed are searched again and again, and what turns up there gets an epoch *out of turn*.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing, suppress
-from typing import NoReturn
+from itertools import groupby
+from operator import attrgetter
+from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.control.agent.counter.own_permit import highest_claim
-from beamloop.control.agent.counter.run_permits import LEAST_LEFT_OUT, RunPermits
+from beamloop.config.members import OUT_OF_TURN_FORMAT
+from beamloop.control.agent.counter.counting import FORGOTTEN, is_passed_over
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.instrument import RUNS_A_BLOCK, Numbering, Series, chosen_run, is_among, is_of_a_stream
+from beamloop.control.instrument import Series
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.other_pasts import caught_up_with_archive
-from beamloop.control.log.watermarks import COPIES
-from beamloop.control.readable import RUN_LIMIT
-from beamloop.errors import BeamloopError, Unreachable
+from beamloop.control.log.run_register import RunRegister
+from beamloop.control.series_ids import chosen_run, is_of_a_stream
+from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.model.epochs import Epoch
 from beamloop.model.records import FRAME_KINDS, BatchId
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
 from beamloop.storage.batch import parse_lots
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.hedge import abandon
 from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange, Probe
 from beamloop.storage.streams import stream_kind
 
 # A node that misses the first limit is taken for dead. Once it has answered, it may take the second for each call.
 ANSWER_WITHIN_S, READ_WITHIN_S = 0.3, 5.0
-WAIT_S = 0.5  # If a search takes longer, the counter numbers its series meanwhile.
+WAIT_S = 0.5  # If a search takes longer, the next series is counted meanwhile.
 SEARCH_EVERY_S = 1.0
-TELL_CLAIMS_EVERY_S = 2.0
+NEWEST_GAPS = 4  # These are searched every time, and the older ones in turn.
 _BATCHES_A_WRITER = 4  # In one fetch.
 
 _Place = tuple[int, int]  # A run, and a frame's number.
 
 
+class Gap(NamedTuple):
+    """Frames that no epoch holds."""
+
+    first: _Place
+    end: _Place
+
+
 class ForgottenSeries:
-    """Searches the runs that are left out until the map passes them, for the last time just before it does."""
-
     def __init__(
-        self, host: Host, cluster: Cluster, sequencer: Sequencer, permits: RunPermits, control_log: ControlLog
+        self,
+        host: Host,
+        cluster: Cluster,
+        sequencer: Sequencer,
+        register: RunRegister,
+        control_log: ControlLog,
     ) -> None:
-        self._host, self._cluster, self._sequencer, self._permits = host, cluster, sequencer, permits
+        self._host, self._cluster, self._sequencer, self._register = host, cluster, sequencer, register
         self._control_log = control_log
-        self._searched_for: tuple[str, bool] | None = None  # A counter, and whether it had been armed.
-        self._searching: asyncio.Task[dict[int, Series]] | None = None
-        self._searched_at = 0.0
-        self._must_wait = False  # The map may not go on before the search has ended.
-        self._found: dict[int, Series] = {}  # By run.
-        self._has_gateways = False  # Only they claim runs.
+        self._ahead: Gap | None = None  # Between the map and the next series, as of the latest reading.
+        self._found: dict[int, Series] = {}  # There, by run.
+        self._search_now, self._searched = asyncio.Event(), asyncio.Event()
 
-    def close(self) -> None:
-        if self._searching:
-            abandon(self._searching)
-        self._searching = None
-
-    async def keep_telling_claims(self) -> NoReturn:
-        """Brings restarted edge nodes up to date, so that a change of gateway need not wait for the control log."""
-        while True:
-            await asyncio.sleep(TELL_CLAIMS_EVERY_S)
-            if self._has_gateways:
-                with suppress(Unreachable):
-                    await highest_claim(self._host, self._cluster, self._control_log, ask_all=True)
-
-    async def added_to(
-        self, listed: tuple[Series, ...], numbering: Numbering | None, now: float
-    ) -> tuple[Series, ...] | None:
-        """A reading, with the series that earlier counters have numbered. Call it before `RunPermits.noting`.
-
-        None while the reading must wait for a search, or for a gateway to reserve its runs.
-        Raises `Unreachable` if fewer than two edge nodes answer. Nothing could be committed then.
-        """
+    async def added_to(self, listed: tuple[Series, ...]) -> tuple[Series, ...]:
+        """A reading whose series have their runs, with those that belong before or between them."""
         runs, timeline = self._sequencer.head.runs, self._sequencer.timeline
-        first_run = timeline.run + 1
-        run_floor, counter = self._permits.run_floor(numbering, now), numbering.counter if numbering else ""
-        goes_on = listed and is_among(listed[-1], runs)
-        self._has_gateways |= bool(numbering and numbering.knows_rivals) or any(map(is_of_a_stream, runs))
-        # A gateway may number without a permit. So may the one before it have done.
-        if (
-            self._has_gateways
-            and counter != self._sequencer.head.counter.name
-            and (claimed := await highest_claim(self._host, self._cluster, self._control_log))
-        ):
-            self._permits.leave_out(run_floor := max(run_floor, claimed + RUNS_A_BLOCK - 1))
-        if self._awaits_counter(listed, numbering):
-            return None
-        if goes_on or first_run > run_floor:
-            self.close()
+
+        def run_of(series: Series) -> int:
+            return chosen_run(series, runs) or series.run or series.reserved_run or 0
+
+        coming = {run for run in map(run_of, listed) if run > timeline.run}
+        end_run = max(coming, default=max(self._register.highest + 1, timeline.next_run))
+        # A stray sender's run cannot be told from a forgotten one, and must not end the series that goes on.
+        if (listed and run_of(listed[-1]) == timeline.run) or end_run - timeline.run <= max(len(coming), 1):
+            self._ahead, self._found = None, {}
             return listed
-        is_armed = any(not it.remembered for it in listed)
-        if is_new := self._searched_for != (counter, is_armed):
-            self.close()
-            if self._permits.goes_by_clocks(numbering):
-                run_floor = await highest_saved_run(self._host, self._cluster, run_floor, LEAST_LEFT_OUT)
-                self._permits.leave_out(run_floor)
-            self._searched_for, self._must_wait = (counter, is_armed), True
-        if not self._searching and (self._must_wait or now >= self._searched_at + SEARCH_EVERY_S):
-            self._searching = asyncio.create_task(self._search(first_run, run_floor))
-            await asyncio.wait([self._searching], timeout=WAIT_S * is_new)
-        if (search := self._searching) and search.done():
-            self._searching, self._searched_at = None, now
-            self._found, self._must_wait = self._found | search.result(), False
-        if self._must_wait:
-            return None
-        # A reading has room for only some of the series that its counter has numbered.
-        own_from = min((it.reserved_run for it in listed if it.reserved_run), default=RUN_LIMIT)
+        if (ahead := Gap((timeline.run + 1, 0), (end_run + bool(coming), 0))) != self._ahead:
+            self._ahead, self._searched = ahead, asyncio.Event()
+            self._search_now.set()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(WAIT_S * bool(coming)):
+                    await self._searched.wait()
         whole = list(listed)
-        for run, found in sorted(self._found.items()):
-            series = replace(found, first_frame=0) if numbering and numbering.knows_rivals else found
-            known = [runs.get(it.id) or it.run or 0 for it in whole]
-            if not first_run <= run < own_from:
-                continue
-            if run not in known:
+        for run, series in sorted(self._found.items()):
+            known = [*map(run_of, whole)]
+            if timeline.run < run < end_run and run not in known:
                 whole.insert(max((n + 1 for n, it in enumerate(known) if 0 < it < run), default=0), series)
-            elif (noted := whole[known.index(run)]).captured == noted.first_frame:
+            elif (
+                run > timeline.run
+                and run in known
+                and is_passed_over(noted := whole[known.index(run)], listed)
+            ):
                 whole[known.index(run)] = replace(series, id=noted.id)  # Only its count was forgotten.
         return tuple(whole)
 
-    def _awaits_counter(self, listed: tuple[Series, ...], numbering: Numbering | None) -> bool:
-        """Whether it is still open which run a series will get."""
-        runs, lacking = self._sequencer.head.runs, [it for it in listed if it.run is None]
-        if any(0 < chosen_run(it, runs) < (it.reserved_run or 0) for it in lacking):
-            return True  # Either may be assigned first, so the map must pass neither.
-        if not (lacking and numbering and numbering.knows_rivals) or is_among(listed[-1], runs):
-            return False
-        if numbering.next_run:
-            if is_used_up := listed[-1].run is None and not listed[-1].reserved_run:
-                self._permits.leave_out(numbering.next_run)  # So the next permit gives it a new block.
-            return is_used_up
-        # The agent itself chooses only where it must, and from a block that is committed.
-        must_choose = self._sequencer.timeline.epoch is None or any(is_among(it, runs) for it in lacking)
-        return not (must_choose and self._permits.sent_to == numbering.counter)
+    async def keep_searching_ahead(self) -> NoReturn:
+        while True:
+            self._search_now.clear()
+            if self._ahead:
+                searched = self._searched
+                found = await self._search([self._ahead])
+                self._found |= {it.run or 0: it for it in found}
+                searched.set()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(SEARCH_EVERY_S):
+                    await self._search_now.wait()
 
-    async def _first_run_of_own_past(self, first_run: int) -> int:
-        """The runs left out at a restart of the whole hutch count only if the archive shows no other past."""
-        host, cluster, last_run = self._host, self._cluster, self._sequencer.other_past.last_run
-        if (
-            first_run <= last_run
-            and await highest_saved_run(host, cluster, first_run - 1, last_run + 1 - first_run) >= first_run
-            and await caught_up_with_archive(host, cluster, self._control_log)
-            and not (await self._control_log.gather(whole=False))[0].set_apart
-        ):
-            return first_run
-        return max(first_run, last_run + 1)
+    async def keep_searching_behind(
+        self, raise_format: Callable[[], Awaitable[object]], alarm: Callable[[str | None], None]
+    ) -> NoReturn:
+        sequencer, members, turn = self._sequencer, self._host.membership.members, 0
+        epochs, known, gaps = sequencer.catalogue.epochs, 0, list[Gap]()
+        while True:
+            await asyncio.sleep(SEARCH_EVERY_S)
+            if known != len(epochs):
+                known, gaps = len(epochs), gaps_in(epochs)
+            older, turn = gaps[:-NEWEST_GAPS], turn + 1
+            found = await self._search([*older[turn % (len(older) or 1) :][:1], *gaps[-NEWEST_GAPS:]])
+            try:
+                if found and members.known.stored_format < OUT_OF_TURN_FORMAT:
+                    if sequencer.head.first_format < OUT_OF_TURN_FORMAT:  # Its operator may want to go back.
+                        raise Refused("Finish the upgrade with `beamloop cluster raise-format`.")
+                    await raise_format()
+            except BeamloopError as error:
+                alarm(f"Frames of run {found[0].run} have turned up late, and wait for an epoch. {error}")
+                continue
+            alarm(None)
+            for series in found:
+                sequencer.counting.on_late_series(series, epochs, self._host.now())
 
-    async def _search(self, first_run: int, last_run: int) -> dict[int, Series]:
-        """The series among these runs that have saved frames."""
+    async def _search(self, gaps: Sequence[Gap]) -> list[Series]:
+        """The series that have saved frames in these gaps, as far as the edge nodes answer."""
         spans: dict[int, tuple[int, int]] = {}
-        first_run = await self._first_run_of_own_past(first_run)
 
-        async def search(caller: Caller) -> None:
-            run = first_run - 1
-            while place := await _outermost(caller, (run + 1, 0), (last_run + 1, 0), last=False):
-                run, low = place
-                _, high = await _outermost(caller, place, (run, HIGHEST_FIRST_FRAME), last=True) or place
-                known = spans.get(run, (low, high))
-                spans[run] = min(low, known[0]), max(high, known[1])
+        async def search(node: Node) -> None:
+            with closing(Caller(self._host, node.address)) as caller, suppress(BeamloopError):
+                for first, end in gaps:
+                    await caller.exchange(Probe(), timeout_s=ANSWER_WITHIN_S)
+                    while first < end and (place := await _outermost(caller, first, end, last=False)):
+                        run, low = place
+                        within = min(end, (run, HIGHEST_FIRST_FRAME))
+                        _, high = await _outermost(caller, place, within, last=True) or place
+                        known, first = spans.get(run, (low, high)), (run + 1, 0)
+                        spans[run] = min(low, known[0]), max(high, known[1])
 
-        await _on_each_edge_node(self._host, self._cluster, search)
-        return {
-            run: Series(f"forgotten/{run}", low, high + 1, run, may_grow=True)
-            for run, (low, high) in spans.items()
-            if low < HIGHEST_FIRST_FRAME
-        }
+        await asyncio.gather(
+            *map(search, self._host.membership.members.known.read(self._cluster.nodes("edge")))
+        )
+        last_run = self._sequencer.other_past.last_run
+        if any(run <= last_run for run in spans) and await self._has_one_past():
+            last_run = 0
+        from_zero = any(map(is_of_a_stream, self._sequencer.head.runs))
+        return [
+            Series(f"{FORGOTTEN}{run}", 0 if from_zero else low, high + 1, run, may_grow=True)
+            for run, (low, high) in sorted(spans.items())
+            if low < HIGHEST_FIRST_FRAME and run > last_run
+        ]
 
-
-async def highest_saved_run(host: Host, cluster: Cluster, run: int, margin: int) -> int:
-    """The highest run from `run` on that has saved frames, while each lies within `margin` of the last. Else `run`.
-
-    Raises `Unreachable` if fewer than two edge nodes answer.
-    """
-    found = [run]
-
-    async def search(caller: Caller) -> None:
-        if place := await _outermost(caller, (run + 1, 0), (run + margin + 1, 0), last=True):
-            found.append(place[0])
-
-    while True:
-        await _on_each_edge_node(host, cluster, search)
-        if max(found) == run:
-            return run
-        run = max(found)
-
-
-async def _on_each_edge_node(
-    host: Host, cluster: Cluster, search: Callable[[Caller], Awaitable[None]]
-) -> None:
-    async def completes(node: Node) -> bool:
-        with closing(Caller(host, node.address)) as caller, suppress(BeamloopError):
-            await caller.exchange(Probe(), timeout_s=ANSWER_WITHIN_S)
-            await search(caller)
-            return True
+    async def _has_one_past(self) -> bool:
+        """The runs left out at a restart of the whole hutch count only if the archive shows no other past."""
+        with suppress(Unreachable):
+            return (
+                await caught_up_with_archive(self._host, self._cluster, self._control_log)
+                and not (await self._control_log.gather(whole=False))[0].set_apart
+            )
         return False
 
-    nodes = host.membership.members.known.read(cluster.nodes("edge"))
-    if sum(await asyncio.gather(*map(completes, nodes))) < min(COPIES, len(nodes)):
-        raise Unreachable("Two edge nodes must first say which series an earlier counter has numbered.")
+
+def gaps_in(epochs: Sequence[Epoch]) -> list[Gap]:
+    """The runs that the map has passed without an epoch, and the starts of those that only saved frames told of."""
+    gaps, next_run = [], 1
+    for run, group in groupby(sorted(epochs, key=attrgetter("place")), attrgetter("run")):
+        its = list(group)
+        was_forgotten = its[-1].open_ended and all(it.kind == "transition" for it in its)
+        if (next_run, 0) < (end := (run, its[0].first_frame if was_forgotten else 0)):
+            gaps.append(Gap((next_run, 0), end))
+        next_run = run + 1
+    return gaps
 
 
 async def _outermost(caller: Caller, first: _Place, end: _Place, *, last: bool) -> _Place | None:

@@ -1,0 +1,192 @@
+"""The register of runs, which the edge nodes keep. Every run number comes from it.
+
+The agent and the counters all ask it for a series' run, and get the same one whoever is first. It needs two edge
+nodes, as saving a frame does, and no store, agent or clock.
+
+- A node enters a run only above all that it knows of, and gives a series a second one only in place of its first.
+- A run is valid once two nodes have synced it, none has declined it, and either at most one is silent or the run's
+  *home* node is among them. Two valid entries of one number therefore meet on some node, even if racks are cut apart.
+- Folders that were put back from a backup lack later runs. So no run is given until the asker or one of the nodes has
+  heard an agent's *floor* since its process began.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+import msgspec
+
+from beamloop.config.cluster import Node
+from beamloop.control.series_ids import Named, chosen_run
+from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.net.calls import UNKNOWN_REQUEST, Caller, Router
+from beamloop.net.checked_file import decode_lines, encode_line
+from beamloop.net.host import Host
+from beamloop.net.members import ByNode
+from beamloop.net.wire import Message
+from beamloop.storage.copies import enough_answered, require_name
+
+FILE = "runs"
+COPIES = 2
+SERIES_KEPT = 64  # The newest. The agent remembers as many.
+TIMEOUT_S = 2.0
+PATIENCE_S = 0.1  # For more answers than are needed, from nodes that answered the last time.
+_TRIES = 8
+
+
+class AskRun(Message, frozen=True):
+    id: str = ""  # Of a series.
+    rearmed: bool = False
+    floor: int | None = None  # From an agent: the runs up to this one may have been used.
+    runs: dict[str, int] = {}  # From an agent: those of its newest series, for a node that has missed them.
+    enter: int = 0  # The run to give the series.
+    in_place_of: int = 0  # An entry of it that never became valid.
+
+
+class KnownRun(Message, frozen=True):
+    name: str
+    run: int  # Of that series. 0 if it has none.
+    highest: int
+    has_floor: bool
+    runs: dict[str, int]
+
+
+class NoRegister(Unreachable):
+    """Too few edge nodes run a build that keeps the register, so only the agent gives runs."""
+
+
+class _Entries(msgspec.Struct, frozen=True):
+    highest: int = 0
+    runs: dict[str, int] = {}  # By series, oldest first.
+
+    def with_runs(self, more: dict[str, int], without: int = 0) -> "_Entries":
+        kept = {name: run for name, run in self.runs.items() if run != without}
+        runs = sorted((more | kept).items(), key=lambda it: (it[1], it[0]))
+        return _Entries(max([self.highest, *more.values()]), dict(runs[-SERIES_KEPT:]))
+
+
+class RunReplica:
+    """The edge node's end. `counted_run` is that of the newest watermark that it keeps."""
+
+    def __init__(self, host: Host, router: Router, counted_run: Callable[[], int]) -> None:
+        self._host, self._counted_run = host, counted_run
+        self._entries: _Entries | None = None
+        self._floor: int | None = None
+        self._turn = asyncio.Lock()
+        router.call(AskRun, self._answer)
+
+    async def _answer(self, request: AskRun, _: memoryview) -> KnownRun:
+        # A write goes on when its caller hangs up, and must keep its turn until it ends.
+        try:
+            return await asyncio.shield(self._take(request))
+        except OSError as error:
+            raise Refused(f"Its disk fails: {error}") from None
+
+    async def _take(self, request: AskRun) -> KnownRun:
+        async with self._turn:
+            entries = self._entries = self._entries or await self._host.offload(self._load)
+            if request.floor is not None:
+                self._floor = max(self._floor or 0, request.floor)
+            run = chosen_run(request, entries.runs)
+            if request.enter > entries.highest and run <= request.in_place_of:
+                entries, run = entries.with_runs({request.id: request.enter}, without=run), request.enter
+            if (entries := entries.with_runs(request.runs)) != self._entries:
+                await self._host.offload(self._host.disk.replace, FILE, encode_line(entries) + b"\n")
+                self._entries = entries
+            highest = max(entries.highest, self._floor or 0, self._counted_run())
+            return KnownRun(self._host.name, run, highest, self._floor is not None, entries.runs)
+
+    def _load(self) -> _Entries:
+        with suppress(FileNotFoundError):
+            return next(iter(decode_lines(self._host.disk.read(FILE), _Entries)), _Entries())
+        return _Entries()
+
+
+class RunRegister:
+    """The end of an agent or a counter."""
+
+    def __init__(self, host: Host, edges: Sequence[Node]) -> None:
+        self.highest = 0  # Of the runs that it has heard of.
+        members = host.membership.members
+        self._nodes = ByNode(members, edges, lambda node: node)
+        self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
+        self._silent: set[str] = set()
+        self._calls: dict[asyncio.Task[None], None] = {}
+
+    def close(self) -> None:
+        for call in self._calls:
+            call.cancel()
+        for caller in self._callers.ever():
+            caller.close()
+
+    async def tell_floor(self, floor: int, runs: dict[str, int]) -> None:
+        """Raises `Unreachable` unless two nodes have heard it."""
+        await self._ask(AskRun(floor=floor, runs=runs))
+
+    async def newest_series(self) -> list[str]:
+        """The ids of those that have runs. Raises `Unreachable` unless two nodes answer."""
+        return list({name: None for it in (await self._ask(AskRun())).values() for name in it.runs})
+
+    async def run_for(self, series: Named, above: int, floor: int | None) -> int:
+        """The series' run. A new one lies above `above`, and above the `floor` that an agent has given, if any has.
+
+        Raises `Unreachable` if too few nodes answer. It is safe to ask again.
+        """
+        declined = 0
+        for _ in range(_TRIES):
+            answers = await self._ask(AskRun(series.id, series.rearmed))
+            if floor is None and not any(it.has_floor for it in answers.values()):
+                raise Unreachable("All edge nodes have restarted, and no agent has said which runs are free.")
+            run = known = max(it.run for it in answers.values())
+            if self._is_valid(run, answers):
+                return run
+            if known <= declined:
+                run = max(self.highest, above, floor or 0) + 1
+                while not self._suffice(list(answers), run):
+                    run += 1
+            answers = await self._ask(AskRun(series.id, series.rearmed, enter=run, in_place_of=known))
+            if self._is_valid(run, answers) and all(it.run == run for it in answers.values()):
+                return run
+            declined = run
+        raise Unreachable("The edge nodes have not agreed on a run.")
+
+    def _is_valid(self, run: int, answers: dict[str, KnownRun]) -> bool:
+        return run > 0 and self._suffice([name for name, it in answers.items() if it.run == run], run)
+
+    def _suffice(self, names: Sequence[str], run: int) -> bool:
+        """Whether these nodes can give this run. For 0: any run."""
+        nodes = sorted(self._nodes)
+        if len(names) < min(COPIES, len(nodes)) or not any(name in nodes for name in names):
+            return False
+        silent = [name for name in nodes if name not in names]
+        return not run or enough_answered(silent, dispensable=()) or nodes[run % len(nodes)] in names
+
+    async def _ask(self, request: AskRun) -> dict[str, KnownRun]:
+        answers: dict[str, KnownRun] = {}
+        older: list[str] = []
+
+        async def ask(node: Node) -> None:
+            try:
+                known = await callers[node.name].call(request, KnownRun, timeout_s=TIMEOUT_S)
+                require_name(node, known.name)
+            except BeamloopError as error:
+                older.extend([node.name] * (UNKNOWN_REQUEST in str(error)))
+                return
+            answers[node.name], self.highest = known, max(self.highest, known.highest)
+            self._silent.discard(node.name)
+
+        callers = dict(self._callers)
+        calls = {name: asyncio.create_task(ask(node)) for name, node in self._nodes.items()}
+        for call in calls.values():
+            self._calls[call] = None
+            call.add_done_callback(self._calls.pop)
+        while not self._suffice(list(answers), request.enter):
+            if len(calls) - len(older) < min(COPIES, len(calls)) or not calls:
+                raise NoRegister("The edge nodes keep no register of runs.")
+            if not (waiting := [it for it in calls.values() if not it.done()]):
+                raise (NoRegister if older else Unreachable)("Two edge nodes must first note its run.")
+            await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        if expected := [call for name, call in calls.items() if name not in self._silent]:
+            await asyncio.wait(expected, timeout=PATIENCE_S)
+        self._silent = calls.keys() - answers.keys()
+        return dict(answers)

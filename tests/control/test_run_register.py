@@ -1,0 +1,89 @@
+"""The register gives each series one run, and each run to one series, whoever asks and whatever is cut off."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from beamloop.config.cluster import Node
+from beamloop.control.instrument import Series
+from beamloop.control.log.run_register import RunRegister, RunReplica
+from beamloop.errors import Unreachable
+from beamloop.net.calls import Router
+from beamloop.sim.virtual.world import World
+
+EDGES = [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(4)]
+
+
+async def serve(host):
+    RunReplica(host, router := Router(), lambda: 0)
+    async with host.listen(f"{host.name}:1", router):
+        await asyncio.Future()
+
+
+def tell(story, seed=0):
+    world = World(seed)
+
+    async def whole():
+        for node in EDGES:
+            world.start(node.name, serve)
+        await asyncio.sleep(0.1)
+        await story(world, *(RunRegister(world.host(name), EDGES) for name in "ab"))
+
+    world.run(whole())
+
+
+async def runs_of(register, names, floor=0):
+    return [await register.run_for(Series(name, 0, 0), 0, floor) for name in names]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_two_askers_at_once_get_the_same_runs(seed):
+    async def story(_, a, b):
+        assert await asyncio.gather(runs_of(a, "pqr"), runs_of(b, "pqr")) == [[1, 2, 3]] * 2
+
+    tell(story, seed)
+
+
+def test_racks_that_are_cut_apart_both_give_runs_and_never_the_same():
+    async def story(world, a, b):
+        world.partition(["a", "edge0", "edge1"], ["b", "edge2", "edge3"])
+        runs = await runs_of(a, "pqrst") + await runs_of(b, "uvwxy")
+        world.heal()
+        assert len({*runs, *await runs_of(a, "z")}) == 11
+
+    tell(story)
+
+
+def test_nodes_that_may_be_from_a_backup_give_no_run_until_they_have_a_floor():
+    async def story(_, a, b):
+        with pytest.raises(Unreachable, match="no agent has said"):
+            await runs_of(a, "p", floor=None)
+        await b.tell_floor(500, {})
+        assert await runs_of(a, "p", floor=None) == [501]
+
+    tell(story)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_no_run_is_shared_through_cuts_and_power_losses(seed):
+    async def story(world, a, b):
+        series_by_run = {}
+
+        async def ask(register, name):
+            with suppress(Unreachable):
+                [run] = await runs_of(register, [name])
+                assert series_by_run.setdefault(run, name) == name
+
+        for turn in range(40):
+            names = world.random.sample([node.name for node in EDGES], 4)
+            cut = world.random.randrange(5)
+            world.partition(["a"], names[:cut])
+            world.partition(["b"], names[world.random.randrange(5) :])
+            await asyncio.gather(ask(a, f"a{turn}"), ask(b, f"b{turn}"))
+            world.power_loss(names[0])
+            world.start(names[0])
+            world.heal()
+        assert len(series_by_run) > 15
+
+    tell(story, seed)
