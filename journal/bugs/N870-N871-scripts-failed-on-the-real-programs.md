@@ -11,6 +11,6 @@
 **Fix.** The full path, and `R3:R`.
 
 **Test.** `test_indexamajig_is_given_the_orientations_by_their_full_path` and `test_dials_is_told_of_rhombohedral_axes` in
-`tests/adapters/test_export_data_sets.py`. The finder's cases pass. Neither CrystFEL nor DIALS was run after the fix.
+`tests/adapters/test_export_data_sets.py`. The finder's cases pass. N698 has runs of both programs, though not for R 3.
 
 **Cost and limits.** None known.

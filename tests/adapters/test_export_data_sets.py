@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from itertools import count
 from types import SimpleNamespace
 
@@ -13,8 +14,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.export.cxi import frames_in
 from beamloop.adapters.export.data_set_files import withdraw_data_set, write_data_sets
 from beamloop.adapters.export.epoch_files import write_files
+from beamloop.adapters.export.folder import whole_file
 from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.nxmx import Sensor
 from beamloop.adapters.export.pixel_flags import DEAD, SATURATED
@@ -283,3 +286,21 @@ def test_a_master_has_the_times_and_offsets_that_nxmx_requires(exported, tmp_pat
         start, end = (file["entry"][it].asstr()[()] for it in ("start_time", "end_time_estimated"))
         assert "2027-01-15T08:00:00" < start < end < "2027-01-15T08:00:01"
         assert "offset" in file["entry/instrument/detector/module_0000/module_offset"].attrs
+
+
+def test_an_export_that_ends_after_its_cxi_file_leaves_no_stream_of_other_events(
+    exported, tmp_path, monkeypatch
+):
+    @contextmanager
+    def without_streams(path):
+        with whole_file(path) as unfinished:
+            yield unfinished
+            if path.suffix == ".stream":
+                raise InterruptedError
+
+    monkeypatch.setattr("beamloop.adapters.export.epoch_files.whole_file", without_streams)
+    for ending in "cxi", "stream":
+        shutil.copy(exported.folder / f"epoch_0000.{ending}", tmp_path / f"epoch_0004.{ending}")
+    with ThreadPoolExecutor(1) as pool, pytest.raises(InterruptedError):
+        asyncio.run(write_files(exported.subject, exported.groups(), tmp_path, Team(pool, 1), id, id))
+    assert frames_in(tmp_path / "epoch_0004.cxi")[0] == 16 and not (tmp_path / "epoch_0004.stream").exists()

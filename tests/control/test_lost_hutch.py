@@ -99,6 +99,31 @@ def test_a_recovery_that_starts_with_the_link_down_waits_for_the_archive(stamped
     site.world.run(story())
 
 
+OTHER_PAST = pytest.mark.xfail(strict=True, reason="The hutch has gone on, and the map holds only one past.")
+
+
+@pytest.mark.parametrize("away", [(), pytest.param(CENTRE, marks=OTHER_PAST)], ids=["link up", "link down"])
+def test_the_epochs_after_a_backup_come_back_with_the_archive(away):
+    site = Site()
+
+    async def story():
+        await site.take_a_run()
+        backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
+        site.instrument.turn("jet_um", 2.0)
+        await asyncio.sleep(8)
+        site.lose_hutch([])
+        site.instrument.turn("jet_um", 3.0)
+        for name, files in backup.items():
+            site.world.rollback(name, files)
+        site.up(*HUTCH, *(it for it in CENTRE if it not in away))
+        await asyncio.sleep(8)
+        site.up(*away)
+        await asyncio.sleep(15)
+        assert 2.0 in [it.setting.get("jet_um") for it in await site.epochs() if it.kind == "steady"]
+
+    site.world.run(story())
+
+
 def test_an_old_store_among_empty_edge_nodes_uses_no_run_again():
     site = Site()
 

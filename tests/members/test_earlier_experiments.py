@@ -314,6 +314,25 @@ def test_a_node_is_not_called_safe_if_its_earlier_records_lie_under_another_name
     site.world.run(story())
 
 
+UNNAMED = pytest.mark.xfail(strict=True, reason="Nothing names the old data folder.")
+
+
+@pytest.mark.parametrize("linked", [True, pytest.param(False, marks=UNNAMED)])
+def test_an_experiment_under_an_earlier_data_folder_is_handed_over(tmp_path, monkeypatch, linked):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    site.cluster = replace(site.cluster, data="elsewhere")
+    for node in site.cluster.node if linked else ():
+        (experiments := tmp_path / node.name / "elsewhere/experiments").mkdir(parents=True)
+        (experiments / "first").symlink_to(site.folder(node.name).parent)
+
+    async def story():
+        await site.start()
+        await site.retire("edge0")
+
+    site.world.run(story())
+    assert site.copies_of_the_first("edge1", "edge2") == 2
+
+
 def test_a_silent_retired_node_is_not_called_safe_though_it_had_another_port_in_that_experiment(
     tmp_path, monkeypatch
 ):

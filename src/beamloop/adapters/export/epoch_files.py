@@ -12,6 +12,7 @@ import numpy as np
 from beamloop.adapters.export.cxi import CxiWriter, frames_in
 from beamloop.adapters.export.folder import put, whole_file
 from beamloop.adapters.export.helpers import Team
+from beamloop.adapters.export.holding import frames_held
 from beamloop.adapters.export.render import Rendered, Subject, render, renderer_of
 from beamloop.adapters.export.source import Hits
 from beamloop.errors import InputError
@@ -67,6 +68,10 @@ async def write_files(
                 "Export with pixels, or into another folder."
             )
         before_naming(np.concatenate(frames))
+        if subject.pixels:
+            held = frames_held([cxi_path])
+            if not np.array_equal(held, np.concatenate(frames)[: len(held)]):
+                stream_path.unlink(missing_ok=True)  # If this process ends, its events would be other frames.
         geometry_path = folder / f"{subject.epoch_stem}.geom"
         if known:
             put(geometry_path, renderer.geometry_text.encode())
