@@ -131,13 +131,14 @@ def test_a_prediction_comes_soon_though_busy_edge_nodes_keep_each_reader_waiting
     Shift(2, story).play()
 
 
-def test_a_first_prediction_is_soon_tried_again_after_a_slow_failure(jobs, monkeypatch):
+@pytest.mark.parametrize("error", [Unreachable, ZeroDivisionError])
+def test_a_first_prediction_is_soon_tried_again_after_a_slow_failure(jobs, monkeypatch, error):
     refresh = crystals.CrystalSample.refresh
 
     async def fail_once(*_):
         monkeypatch.setattr(crystals.CrystalSample, "refresh", refresh)
         await asyncio.sleep(8)
-        raise Unreachable("The edge nodes do not answer.")
+        raise error("The edge nodes do not answer.")
 
     monkeypatch.setattr(crystals.CrystalSample, "refresh", fail_once)
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.control.steering import AskSetting, PresentSetting
+from beamloop.errors import Refused
 from beamloop.ledger import node as ledger
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.model.records import CRYSTAL
@@ -134,4 +135,15 @@ def test_hits_are_indexed_at_the_distance_that_the_agent_sees():
         assert np.mean(lengths) / at_100_mm == pytest.approx(0.5, abs=0.05)
 
     engine.index, hutch._start = noting, start_with_an_agent
+    hutch.run(story)
+
+
+def test_a_bug_in_a_glimpse_does_not_end_the_ledger(monkeypatch):
+    monkeypatch.setattr("beamloop.ledger.queries.glimpses.Glimpses._answer", lambda *_: 1 / 0)
+    hutch = Hutch()
+
+    async def story():
+        with pytest.raises(Refused, match="ZeroDivisionError"):
+            await glimpse(hutch)
+
     hutch.run(story)

@@ -1,6 +1,7 @@
 """Turns a command that leaves out a stretch, or takes that back, into the record that the epoch map stores. No I/O."""
 
 import math
+import unicodedata
 
 from msgspec.structs import replace
 
@@ -25,6 +26,8 @@ def exclusion_for(command: Command, known: EpochMap, rate_hz: float) -> Exclusio
                 f"No stretch has the number {command.take_back}. `beamloop leave-out` lists them."
             )
         return replace(known.exclusions[command.take_back], taken_back=True)
+    if any(unicodedata.category(it) == "Cc" and it not in "\t\n" for it in request.note):
+        raise InputError("The note has a control character, which a terminal would obey. Leave it out.")
     if request.seconds and len(request.epochs) > 1:
         raise InputError("Seconds count from the start of an epoch, so name only one with them.")
     if max(request.epochs) >= len(known.epochs):

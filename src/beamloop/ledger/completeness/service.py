@@ -196,6 +196,8 @@ class CompletenessService:
                     await self._renew(question)
                 except BeamloopError as error:
                     log.warning("completeness is not predicted for now: %s", error)
+                except Exception:  # A prediction changes no count, so it must not end the counting.
+                    log.exception("completeness cannot be predicted")
                 answered = question.predicted or question.reason
                 pause_s = PAUSE_FACTOR * (self._host.now() - now) if answered else 0.0
                 question.due_at = self._host.now() + min(max(pause_s, LEAST_PAUSE_S), LONGEST_PAUSE_S)

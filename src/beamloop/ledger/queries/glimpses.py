@@ -18,6 +18,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control.steering import AskSetting, PresentSetting
 from beamloop.errors import Refused, Unreachable
 from beamloop.ledger.ledger_state import PLAUSIBLE_AHEAD_S, UNKNOWN_AGE_S, LedgerState
+from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
@@ -59,7 +60,7 @@ class Glimpses:
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
 
     def register(self, router: Router) -> None:
-        router.call(GlimpseQuery, self._answer)
+        router.call(GlimpseQuery, guarded(self._answer))
 
     def note(self, lot: Lot) -> None:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
