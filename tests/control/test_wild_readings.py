@@ -23,7 +23,9 @@ WILD = *NUMBERS, "text", None, [[]]
 def spoiled(kind, field):
     """The changes to try, one after another."""
     if kind is DetectorHeader:
-        return [{"header": DetectorHeader(**{field: it})} for it in (*WILD, *zip(NUMBERS, NUMBERS, strict=True))]
+        return [
+            {"header": DetectorHeader(**{field: it})} for it in (*WILD, *zip(NUMBERS, NUMBERS, strict=True))
+        ]
     within = {
         "frame_age": [pair for it in NUMBERS for pair in ((it, 0.1), (5, it))],
         "values": [START | {knob: it} for it in NUMBERS for knob in START],
@@ -55,7 +57,8 @@ def a_gateways_errors_end_only_their_connection(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("kind", "field"), [(it, field) for it in (Series, DetectorHeader, KnobReading) for field in it.__struct_fields__]
+    ("kind", "field"),
+    [(it, field) for it in (Series, DetectorHeader, KnobReading) for field in it.__struct_fields__],
 )
 def test_a_wild_value_ends_nothing_and_the_map_stays_readable(kind, field):
     bench, change = Bench(agents=1, edges=2), {}

@@ -57,6 +57,7 @@ def test_it_outlasts_a_failover_and_a_lost_store_and_can_be_taken_back():
         for words, fields in {
             "No stretch": {"take_back": 3},
             "control character": {"leave_out": LeaveOut((0,), "\x1b[2J")},
+            "not been decided": {"take_back": 2, "after": "unsent"},
             "has not begun": {"leave_out": LeaveOut((99,), "x")},
             "no steady frames": {"leave_out": LeaveOut((0,), "x", (2.0, 1.0))},
             "only one": {"leave_out": LeaveOut((0, 2), "x", (0.0, 1.0))},

@@ -4,10 +4,11 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 """
 
 import asyncio
+import logging
 import secrets
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import Protocol, TypeAlias
 
 import msgspec
@@ -23,6 +24,8 @@ from beamloop.net.calls import Done, Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
+
+log = logging.getLogger(__name__)
 
 Setting: TypeAlias = dict[str, float | str]
 
@@ -272,10 +275,11 @@ def serve_counter(
     async def keep_assigning(host: Host) -> None:
         since: dict[str, float] = {}  # When each series that lacks a run was first seen.
         old: set[str] | None = None  # A restarted counter may list series whose runs nobody remembers.
+        logged = set[type[Exception]]()
         with closing(RunRegister(host, edges or host.membership.edges)) as register:
             while True:
                 now = host.now()
-                with suppress(BeamloopError):
+                try:
                     lacking = _lacking_runs(listed := uncounted.added_to(read_unasked()))
                     if old is None and lacking:
                         old = _before_known(listed, await register.newest_series())
@@ -284,6 +288,12 @@ def serve_counter(
                     is_overdue = lacking and now >= since[lacking[0].id] + AGENT_WAIT_S
                     if is_overdue and len(uncounted.runs) < MAX_UNCOUNTED_SERIES:
                         await assign_from(register, lacking[0], listed)
+                except BeamloopError:
+                    pass
+                except Exception as error:  # The gateway's own code may fail now, and work again later.
+                    if type(error) not in logged:
+                        logged.add(type(error))
+                        log.exception("the counter has failed, and is tried again")
                 await asyncio.sleep(now + 1 / RUNS_A_SECOND - host.now())
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:

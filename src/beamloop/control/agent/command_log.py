@@ -89,6 +89,7 @@ class CommandLog:
             if command.withdraw:
                 raise Rejected("withdrawn", "Its sender withdrew it before it was decided.")
             if command.edits_data_sets:
+                rules.check_after(command, turn)
                 reply = Reply("accepted", command.id)
                 return self._log(command, sender, reply, "settled", {}, exclusion=exclude(command)).reply
             self._head.permit.check(command)

@@ -73,14 +73,18 @@ def epoch_to_name(command: Command, turn: Turn) -> int | None:
     return epoch.number + (command.stop and is_outdated and command.epoch == epoch.number)
 
 
-def check_turn(command: Command, turn: Turn) -> Epoch:
-    """Returns the epoch that the command ends."""
+def check_after(command: Command, turn: Turn) -> None:
     if command.after is not None and not turn.predecessor_decided:
         raise Rejected(
             "after_undecided",
             f"The earlier command {command.after!r} has not been decided. "
             "Send that one again, then this one under a new id.",
         )
+
+
+def check_turn(command: Command, turn: Turn) -> Epoch:
+    """Returns the epoch that the command ends."""
+    check_after(command, turn)
     check_form(command)
     if (epoch := turn.epoch) is None:
         raise Rejected("no_epoch", "There is no epoch yet. Arm the detector first.")
