@@ -2,26 +2,29 @@
 
 import asyncio
 import dataclasses
+import io
 from contextlib import closing
 from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
+import zstandard
 
 from beamloop.api.wording.completeness_wording import worded
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
-from beamloop.ledger.data_sets import data_set_of
+from beamloop.ledger.data_sets import data_set_of, divided_into_data_sets
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.queries.messages import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
 from beamloop.model.epochs import Epoch
+from beamloop.model.setups import content_name
 from beamloop.net.background import Background
 from beamloop.net.calls import Caller
-from beamloop.refine.predicting import ORIENTED, Job
+from beamloop.refine.predicting import ORIENTED, Job, work_out
 from beamloop.sim.seeded.standins import CELL
 from beamloop.storage.service import READERS_WAIT_S, Storage
 from beamloop.verdicts.shift.comparability import Indexed
@@ -37,7 +40,8 @@ def jobs(monkeypatch):
     async def run_in_place(_, function, encoded):
         await asyncio.sleep(1)
         done.append(msgspec.msgpack.decode(encoded, type=Job))
-        return function(encoded)
+        # A stand-in reducer's mask has not the shape of its frames.
+        return function(msgspec.msgpack.encode(msgspec.structs.replace(done[-1], masks={})))
 
     monkeypatch.setattr(Background, "run", run_in_place)
     return done
@@ -230,3 +234,27 @@ def test_a_cell_that_is_corrected_while_crystals_are_read_neither_joins_them_nor
 
     monkeypatch.setattr(crystals.CrystalSample, "refresh", slowly)
     Shift(1, story).play()
+
+
+def test_the_prediction_is_given_the_mask_that_the_frames_were_reduced_with(jobs):
+    async def story(shift):
+        await shift.moves(1, 2)
+        await until(shift, lambda it: it.predicted)
+        ((name, mask),) = jobs[-1].masks.items()
+        assert {part.mask for part in jobs[-1].parts} == {name} == {content_name(zstandard.decompress(mask))}
+        np.save(file := io.BytesIO(), np.ones((256, 256), bool))
+        hidden = msgspec.structs.replace(jobs[-1], masks={name: zstandard.compress(file.getvalue())})
+        assert work_out(msgspec.msgpack.encode(hidden)).overall.multiplicity == 0
+
+    Shift(1, story).play()
+
+
+def test_steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export():
+    instrument = InstrumentConfig(
+        "", knobs={"delay": KnobConfig(limits=(0, 10), tolerance=1.0, manual=True, start=0)}
+    )
+    epochs = [Epoch(n, "steady", 0, n, n + 1, {"delay": 0.6 * n}) for n in range(7)]
+    books = [SimpleNamespace(epoch=it) for it in epochs]
+    for exported in divided_into_data_sets(epochs, instrument):
+        for epoch in exported:
+            assert [it.epoch for it in data_set_of(books[epoch.number], books, instrument).books] == exported

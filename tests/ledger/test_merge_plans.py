@@ -4,16 +4,18 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.api.recent import Recent
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.errors import Refused
+from beamloop.errors import InputError, Refused
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.quality.queries import QualityQuery
 from beamloop.ledger.quality.service import QualityService
 from beamloop.model.completeness import Aim
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import Indexing
 from beamloop.refine.quality.merger import Merger, _Order
 from beamloop.refine.quality.protocol import AskMergePlans, Figures, MergePlans
 from tests.ledger.hutch import RATE_HZ, READER
@@ -36,8 +38,8 @@ class Ledger:
         )
         self.ask(0)
 
-    def ask(self, epoch, mtz=False):
-        answer, [payload] = asyncio.run(self._service._answer(QualityQuery(epoch, Aim(), mtz), None))
+    def ask(self, epoch, mtz=False, **aim):
+        answer, [payload] = asyncio.run(self._service._answer(QualityQuery(epoch, Aim(**aim), mtz), None))
         return answer.report, answer.mtz or payload
 
     def merge_all(self, mtz=b""):
@@ -149,3 +151,26 @@ def test_an_answer_is_shared_only_by_those_who_asked_before_it_was_made():
         return [await asyncio.gather(*(recent.fresh("key", make) for _ in range(3))) for _ in range(2)]
 
     assert asyncio.run(story()) == [[0, 0, 0], [1, 1, 1]]
+
+
+def test_a_version_that_is_used_again_for_another_geometry_is_merged_anew(crystals):
+    (ledger := Ledger()).first_plans("a")
+    book = ledger._service._book(0)
+    for geometry in "first", "after the store was rolled back":
+        book.epoch = replace(book.epoch, indexing=Indexing(1, geometry=geometry))
+        report = ledger.ask(0)[0]
+        assert (report.state, report.integrated) == ("working", 0)
+        ledger.merge_all()
+        assert ledger.ask(0)[0].state == "current"
+
+
+def test_many_aims_all_get_their_figures_and_too_many_are_refused(crystals):
+    (ledger := Ledger()).first_plans("a")
+    for _ in range(2):
+        states = {ledger.ask(0, multiplicity=n)[0].state for n in range(256)}
+        ledger.merge_all()
+    assert states == {"current"}
+    with pytest.raises(InputError, match="fewer at a time"):
+        ledger.ask(0, multiplicity=300)
+    ledger.now += 11
+    assert ledger.ask(0, multiplicity=300)[0].indexed == 5

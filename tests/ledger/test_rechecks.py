@@ -87,7 +87,13 @@ def salted_plates(spots):
 @pytest.mark.parametrize("spots", [25, 15])
 def test_plates_with_salt_in_the_same_frame_are_hits(spots):
     totals = counted(salted_plates(spots))
-    assert totals["hits"] / totals["included"] > 0.9
+    assert totals["hits"] / totals["included"] > 0.97
+
+
+@pytest.mark.xfail(strict=True, reason="Salt that is not on a full ring stays among the crystal's few spots.")
+def test_every_weak_plate_with_salt_in_the_same_frame_is_a_hit():
+    totals = counted(salted_plates(15))
+    assert totals["hits"] == totals["included"]
 
 
 def test_an_epoch_of_earlier_rules_keeps_its_hits():

@@ -18,6 +18,7 @@ from beamloop.ledger.quality.queries import NO_ARCHIVE
 from beamloop.model.completeness import Aim, Completeness, Prediction, Shell
 from beamloop.model.quality import MergeReport
 from beamloop.model.records import FRAME_INFO
+from beamloop.model.results import Interval
 from beamloop.net.background import Background, BackgroundFailed
 from beamloop.refine.quality import integrating
 from beamloop.refine.quality.merge_child import MergeChild
@@ -195,7 +196,7 @@ def test_complete_data_with_unrelated_intensities_are_not_enough():
         ("working", "", "Not known"),
         ("centre_silent", "", "Not known"),
         ("failed", "The disk is full.", "Not known"),
-        ("failed", NO_ARCHIVE, "Enough."),
+        ("failed", NO_ARCHIVE, "Not known"),
     ):
         report = MergeReport(0, None, {}, Aim(), (), state, reason, None, 947, 0, 0, 0, None)
         assert worded(complete, report).headline.startswith(answer)
@@ -212,3 +213,13 @@ def test_the_old_reference_answers_while_all_is_merged_again_in_steps(tmp_path, 
                 answers.append(figures.integrated)
             assert figures.integrated == count and figures.quality == at_once(some, sample.cell)
     assert answers == sorted(answers) and answers[0] < 790 and answers[-1] == 820
+
+
+@pytest.mark.xfail(strict=True, reason="The time still needed follows from the orientations alone.")
+def test_a_weak_signal_lengthens_the_time_that_is_still_needed():
+    shell, for_orientations = Shell(None, 2.8, 1000, 0.9, 9.0), Interval(5.0, 4.0, 6.0)
+    predicted = Prediction("P 4", False, 2, 5e-4, 300, 300, shell, [shell], [], "rising", 350)
+    nearly = Completeness(0, None, Aim(), (), predicted, 0.0, "current", "", 350, for_orientations)
+    figures = at_once((sample := Sample("P4")).stills(300, unrelated=True)[0], sample.cell)
+    report = MergeReport(0, None, {}, Aim(), (), "current", "", 0.0, 300, 300, 0, 0, figures)
+    assert worded(nearly, report).beam_time_needed_s != for_orientations

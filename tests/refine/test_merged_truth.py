@@ -69,6 +69,23 @@ def test_a_crystal_that_stays_in_the_beam_does_not_agree_with_itself(crystals, s
     assert abs(figures.overall.cc_half) < 0.1 and not figures.is_enough
 
 
+@pytest.mark.parametrize("unrelated", [False, True])
+@pytest.mark.parametrize(("crystals", "stay"), [(400, 1), (300, 10), (40, 200)])
+def test_crystals_that_stay_show_no_difference_between_equal_tags_and_no_promise_in_noise(
+    crystals, stay, unrelated
+):
+    sample, random = Sample("P422"), np.random.default_rng(0)
+    stays = np.repeat(np.arange(crystals), random.geometric(1 / stay, crystals))
+    stills, frames = sample.stills(crystals, unrelated=unrelated)[0].take(stays), np.arange(len(stays))
+    errors = Rotation.from_rotvec(random.normal(0, 0.1, (len(stays), 3)), degrees=True).as_matrix()
+    stills.crystals["basis"] = stills.crystals["basis"] @ errors
+    stills.crystals["frame"], stills.crystals["tag"] = frames, frames // 100 % 2
+    figures = at_once(stills, sample.cell)
+    assert abs(figures.differences[0].sigmas) < 3
+    if unrelated:
+        assert not figures.is_enough and not any(resolution_a for _, resolution_a in figures.growth[1:])
+
+
 def have_one_indexing(group, spans):
     stills = (sample := Sample(group)).stills(600)[0]
     references = [reference_from(stills.take(np.arange(*span)), sample.cell) for span in spans]
@@ -106,3 +123,39 @@ def test_a_doubt_about_the_symmetry_is_not_blamed_on_the_aim():
     figures = at_once(sample.stills(1500)[0], replace(sample.cell, space_group=""))
     answer = _merged_answer("Enough.", SimpleNamespace(figures=figures, reason=""))
     assert not figures.is_enough and "symmetry is in doubt" in answer and "--space-group" in answer
+
+
+def test_many_space_groups_that_are_asked_about_in_turn_are_all_merged(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.refine.quality.running_merge.STEP_BYTES", 1)
+    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 50)
+    questions = [
+        Question(Aim(space_group=it), None, False) for it in ("P422", "P4212", "P4122", "P43212", "P4")
+    ]
+    with closing(RunningMerge(tmp_path)) as merge:
+        give(merge, (sample := Sample("P422")).stills(300)[0])
+        for _ in range(4):
+            figures = [merge.figures([EPOCH], sample.cell.text(), it, questions) for it in questions]
+    assert all(it.is_settled for it in figures)
+
+
+def at_distances(sample, each, limits_a):
+    stills = sample.stills(each * len(limits_a))[0]
+    stills.crystals["resolution_a"] = np.repeat(limits_a, each)
+    owners = np.repeat(np.arange(len(stills.crystals)), stills.crystals["n_reflections"])
+    lengths = np.linalg.norm(stills.reflections["hkl"] @ np.linalg.inv(sample.cell.basis).T, axis=1)
+    seen = lengths * stills.crystals["resolution_a"][owners] < 1.05
+    stills.crystals["n_reflections"] = np.bincount(owners[seen])
+    return Intensities(stills.crystals, stills.reflections[seen])
+
+
+def test_the_order_of_three_distances_changes_neither_the_aim_nor_the_intensities(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 300)
+    stills = at_distances(sample := Sample("P422"), 400, (4.5, 3.4, 2.6))
+    figures, mtz = settled(tmp_path, stills, sample.cell)
+    stills.crystals["frame"] = stills.crystals["frame"][::-1]
+    other_figures, other_mtz = settled(tmp_path, stills, sample.cell)
+    assert figures.aimed_resolution_a == other_figures.aimed_resolution_a == 3.4
+    assert figures.resolution_a == pytest.approx(other_figures.resolution_a, abs=0.02)
+    columns = [{tuple(row[:3]): row[3] for row in np.array(it)} for it in (mtz, other_mtz)]
+    shared = set.intersection(*map(set, columns))
+    assert np.corrcoef([[it[hkl] for hkl in shared] for it in columns]).min() > 0.99

@@ -192,3 +192,12 @@ def test_a_space_group_comes_from_a_pdb_file_a_comment_or_the_question():
     for wrong in ("P63", "I422", "P23", "nonsense", "P4₃"):
         with pytest.raises(InputError, match="space group"):
             symmetry_of(pdb, wrong)
+
+
+def test_a_mask_file_hides_its_reflections():
+    crystals, mask = at_random(200), np.zeros(GEOMETRY.shape, bool)
+    mask[:256] = True
+    masked = predict(LYSOZYME, [Exposed(crystals, GEOMETRY, mask=mask)], 0, Aim(), 5e-4)
+    assert masked.overall.multiplicity == pytest.approx(
+        predicted(crystals).overall.multiplicity / 2, rel=0.05
+    )

@@ -11,7 +11,7 @@ from scipy.spatial.transform import Rotation
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.model.entries import Mark
-from beamloop.model.epochs import SCREENING, Epoch
+from beamloop.model.epochs import LEAST_SCREENING, Epoch
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.model.results import Verdict
 from beamloop.science.calibration import Calibration
@@ -229,7 +229,11 @@ def test_an_older_experiment_takes_the_new_rules_and_no_verdict_is_made_of_that(
     async def story():
         monkeypatch.undo()
         epochs = bench.map.current, *[await bench.change(set={"jet_um": it}) for it in (5.0, 6.0)]
-        assert [bench.map.epochs[it.number].screening for it in epochs] == [earlier, SCREENING, SCREENING]
+        assert [bench.map.epochs[it.number].screening for it in epochs] == [
+            earlier,
+            LEAST_SCREENING,
+            LEAST_SCREENING,
+        ]
         old, new, newer = map(Indexed.of, epochs)
         better = Verdict(0, "better", "better", "better", "better")
         across = as_far_as_alike(better, old, new)

@@ -5,13 +5,16 @@ divides it further, frame by frame. A setting of the reduction, such as the mask
 A stretch that a person has left out is in no data set.
 """
 
+import zlib
 from collections.abc import Callable, Container, Hashable, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_position
+from beamloop.control.epoch_map import geometry_name
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.judging.best_setting import sample_of
@@ -39,17 +42,29 @@ class DataSet(NamedTuple):
 
 def data_set_of(book: EpochEntries, books: Sequence[EpochEntries], instrument: InstrumentConfig) -> DataSet:
     """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
-    belongs = _belongs_with(book.epoch, instrument)
-    members = [it for it in books if belongs(it.epoch)]
+    numbers = _numbers_with(book.epoch, [it.epoch for it in books], instrument)
+    members = [it for it in books if it.epoch.number in numbers]
     return DataSet(sample_of(book), separating_knobs((members or [book])[0].epoch, instrument), members)
 
 
 def epochs_with(book: EpochEntries, tally: EpochJoin, instrument: InstrumentConfig) -> Table:
     """The numbers of the epochs in this one's data set. Of epochs that are exactly alike, it looks at only one."""
     kinds = tally.columns.codes(_kind_without(frozenset(_ignored(instrument))))
-    belongs, examples = _belongs_with(book.epoch, instrument), np.full(kinds.max() + 1, -1)
-    examples[kinds] = np.arange(len(kinds))
-    return np.flatnonzero(np.array([belongs(tally.books[n].epoch) for n in examples.tolist()])[kinds])
+    firsts = np.full(kinds.max() + 1, len(kinds) - 1)
+    np.minimum.at(firsts, kinds, np.arange(len(kinds)))
+    examples = [tally.books[n].epoch for n in np.unique(firsts).tolist()]
+    return np.flatnonzero(np.isin(firsts, list(_numbers_with(book.epoch, examples, instrument)))[kinds])
+
+
+def _numbers_with(epoch: Epoch, epochs: Sequence[Epoch], instrument: InstrumentConfig) -> set[int]:
+    """Those of the `epochs` in this one's data set, as `divided_into_data_sets` has it."""
+    is_near = _belongs_with(epoch, instrument)
+    if not (first := next(filter(is_near, epochs), None)):
+        return set()
+    members = list(filter(_belongs_with(first, instrument), epochs))
+    if members[0] is not first:  # Only steps within a tolerance need all to be divided, which is slow.
+        members = next((it for it in divided_into_data_sets(epochs, instrument) if is_near(it[0])), [])
+    return {it.number for it in members}
 
 
 @lru_cache(maxsize=8)
@@ -64,6 +79,11 @@ def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig
     while rest:
         belongs = _belongs_with(next(iter(rest.values())), instrument)
         yield [rest.pop(epoch.number) for epoch in list(rest.values()) if belongs(epoch)]
+
+
+def indexing_digest(epoch: Epoch) -> int:
+    """Of its version, geometry and cell. A control store that has been rolled back may use a version's number again."""
+    return zlib.crc32(msgspec.msgpack.encode((epoch.indexing, geometry_name(epoch), epoch.cell)))
 
 
 def are_kept(frames: Table, left_out: Spans) -> Table:

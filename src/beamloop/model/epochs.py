@@ -16,7 +16,8 @@ from beamloop.model.tags import Tagging
 
 WITHOUT_A_MOVE = ("restart", "late", "leap")  # These causes of an epoch are the detector's, and move no knob.
 
-SCREENING = 2  # The rules of new experiments. Raise it with any change of what a stored row is found to be.
+SCREENING = 3  # The rules of new experiments. Raise it with any change of what a stored row is found to be.
+LEAST_SCREENING = 2  # An older experiment goes on with these, which every build in a rolling restart knows.
 
 
 class Epoch(msgspec.Struct, frozen=True):

@@ -4,12 +4,14 @@ A job is fetched a piece at a time, so that it never fills the link. It runs in 
 """
 
 import asyncio
+import io
 from collections.abc import Awaitable, Callable
 from contextlib import closing
 from typing import NoReturn
 
 import msgspec
 import numpy as np
+import zstandard
 
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.completeness import Aim, Prediction
@@ -32,6 +34,7 @@ class Part(msgspec.Struct, frozen=True):
     geometry: int  # A place in `Job.geometries`.
     distance_mm: float | None
     crystals: bytes  # ORIENTED.
+    mask: str = ""  # A name in `Job.masks`. Empty: none.
 
 
 class Spotted(msgspec.Struct, frozen=True):
@@ -48,6 +51,7 @@ class Job(msgspec.Struct, frozen=True):
     parts: list[Part]  # In the order of time.
     spotted: list[Spotted]
     total: int  # The crystals of the parts are a fair sample of so many.
+    masks: dict[str, bytes] = {}  # Compressed .npy files.
 
 
 class AskPredictionJob(Message, frozen=True):
@@ -137,8 +141,14 @@ def work_out(encoded: bytes) -> Prediction | str:
     measured = float(f"{np.median(widths):.2g}") if widths else USUAL_HALF_WIDTH
     try:
         geometries = [stored_geometry(text) for text in job.geometries]
+        masks = {name: np.load(io.BytesIO(zstandard.decompress(it))) for name, it in job.masks.items()}
         exposed = [
-            Exposed(np.frombuffer(part.crystals, ORIENTED), geometries[part.geometry], part.distance_mm)
+            Exposed(
+                np.frombuffer(part.crystals, ORIENTED),
+                geometries[part.geometry],
+                part.distance_mm,
+                masks.get(part.mask),
+            )
             for part in job.parts
         ]
         return predict(parse_cell(job.cell), exposed, job.total, job.aim, job.aim.half_width or measured)

@@ -65,15 +65,19 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
 
 
 def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
-    """Orientations alone are enough only in a cluster that cannot merge."""
+    """Orientations alone are never enough."""
     if report and report.figures and report.figures.is_enough:
         return "Enough."
-    if not report or report.reason == NO_ARCHIVE or not by_orientations.startswith("Enough"):
+    if not by_orientations.startswith("Enough"):
         return by_orientations
-    if report.figures and report.figures.meets_aim:
+    if report and report.reason == NO_ARCHIVE:
+        return (
+            "Not known: the orientations would do, but without an archive node nothing measures the signal."
+        )
+    if report and report.figures and report.figures.meets_aim:
         advice = report.figures.symmetry_advice
         return f"Not known yet: the merged intensities meet the aim, but their symmetry is in doubt. {advice}"
-    if report.figures:
+    if report and report.figures:
         return "Not enough: the orientations would do, but the merged intensities do not meet the aim yet."
     return "Not known yet: the orientations would do, but no intensities are merged."
 
@@ -96,7 +100,10 @@ def _answer(it: Completeness, predicted: Prediction) -> str:
         )
     if not needed.value:
         return "Enough, once the hits that are already saved have been counted."
-    return f"Not yet: about {_duration(needed.value)} more, for {it.target_indexed:,} indexed frames in all."
+    return (
+        f"Not yet: about {_duration(needed.value)} more, for {it.target_indexed:,} indexed frames in all. "
+        "A weak signal takes longer."
+    )
 
 
 def _duration(seconds: float) -> str:

@@ -13,7 +13,7 @@ from beamloop.control.agent.counter.dating import Dating, Ended
 from beamloop.control.agent.evidence import Counts, Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.instrument import Setting
-from beamloop.model.epochs import SCREENING, Epoch, Watermark
+from beamloop.model.epochs import LEAST_SCREENING, SCREENING, Epoch, Watermark
 from beamloop.model.header import DetectorHeader
 
 MAX_WARNINGS = 8
@@ -100,7 +100,7 @@ class Timeline:
             end_frame=None,
             frame_times=times,
             leap=False,
-            screening=SCREENING,
+            screening=max(self.epoch.screening_rules, LEAST_SCREENING) if self.epoch else SCREENING,
             rate_hz=self.dating.rate.measured_hz,
         )
         self.epoch = self._unwritten[number] = self._headers.opened(placed, self.epoch)

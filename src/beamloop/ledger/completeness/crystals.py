@@ -16,7 +16,7 @@ from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
-from beamloop.ledger.data_sets import are_kept, mergeable, mergeable_by_slice
+from beamloop.ledger.data_sets import are_kept, indexing_digest, mergeable, mergeable_by_slice
 from beamloop.ledger.judging.hash_order import sample_keys
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import BatchId, Kind, Records, Status, Table, outcome_version
@@ -48,6 +48,7 @@ class Stretch:
     frames: int = 0  # Those whose crystals are here.
     crystals: Table = field(default_factory=lambda: np.zeros(0, ORIENTED))
     spotted: list[Spotted] = field(default_factory=list)
+    digest: int = 0  # The epoch's `indexing_digest`.
 
 
 class CrystalSample:
@@ -90,7 +91,7 @@ class CrystalSample:
         self.indexed = sum(counts)
 
     def _is_unchanged(self, known: Stretch, book: EpochEntries, number: int) -> bool:
-        if known.version != book.epoch.indexing.version:
+        if known.digest != indexing_digest(book.epoch):
             return False
         if self._read_at.get(book.epoch.number) == progress(book):  # Its slices may be compressed.
             return True
@@ -134,7 +135,7 @@ class StretchReader:
             places.append(own + book.first_frame_of_window(window))
             entries.append(page[own])
         frames, indexed = np.concatenate(places), np.concatenate(entries, dtype=ENTRY)
-        stretch = Stretch(epoch.indexing.version, share, len(frames))
+        stretch = Stretch(epoch.indexing.version, share, len(frames), digest=indexing_digest(epoch))
         if tag:
             wanted = np.array([label == tag for label in (*epoch.tagging.labels, None)])[indexed["tag"]]
             frames, indexed = frames[wanted], indexed[wanted]
@@ -203,8 +204,8 @@ class StretchReader:
 
 
 def progress(book: EpochEntries) -> tuple[int, int]:
-    """The epoch's indexing version, and its indexed frames that can be merged."""
-    return book.epoch.indexing.version, mergeable(book)
+    """The epoch's `indexing_digest`, and its indexed frames that can be merged."""
+    return indexing_digest(book.epoch), mergeable(book)
 
 
 def _windows_a_stretch(book: EpochEntries) -> int:

@@ -3,6 +3,10 @@
 from beamloop.model.completeness import Aim, Completeness
 from beamloop.net.wire import Message
 
+TOO_MANY_QUESTIONS = (
+    "{} other tags and aims have been asked about in the last {:g} s. Ask about fewer at a time."
+)
+
 
 class CompletenessQuery(Message, frozen=True):
     """About the sample of this epoch."""

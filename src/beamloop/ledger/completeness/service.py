@@ -13,11 +13,12 @@ from dataclasses import dataclass, field
 from typing import NoReturn
 
 import msgspec
+import zstandard
 
 from beamloop.config.cluster import Cluster
-from beamloop.errors import BeamloopError, InputError, Refused
+from beamloop.errors import BeamloopError, Corrupt, InputError, Refused
 from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, StretchReader, progress
-from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS, CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.data_sets import DataSet, data_set_of
@@ -30,11 +31,12 @@ from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Host
 from beamloop.refine import predicting
 from beamloop.storage.client import LogClient
+from beamloop.storage.files import fetch_file
 from beamloop.storage.frame_range import RangeReader
 
 log = logging.getLogger(__name__)
 
-MAX_QUESTIONS, MAX_SAMPLES = 64, 12  # The longest unused are forgotten. A sample takes up to 4 MB.
+MAX_QUESTIONS, MAX_SAMPLES = 1024, 12  # The longest unused are forgotten. A sample takes up to 4 MB.
 WANTED_FOR_S = 10.0  # After a question was last asked.
 # Before the same one is worked out again, it rests for so many times the work that it took, within these bounds.
 PAUSE_FACTOR, LEAST_PAUSE_S, LONGEST_PAUSE_S = 4, 3.0, 30.0
@@ -88,6 +90,7 @@ class CompletenessService:
         self._active, self._merging = active, merging
         self._questions: OrderedDict[Hashable, _Question] = OrderedDict()
         self._samples: OrderedDict[Hashable, CrystalSample] = OrderedDict()
+        self._masks: dict[str, bytes] = {}  # Those of the last job.
         self._job: _Job | None = None
         self._asked = asyncio.Event()
         self._centre_heard_at = host.now()
@@ -110,6 +113,8 @@ class CompletenessService:
                 f"This data set has no tag {aim.tag!r}. Its tags are: {', '.join(tags) or 'none'}."
             )
         key = data_set.key, data_set.left_out, aim
+        if key not in self._questions and len(self._asked_lately(now)) >= MAX_QUESTIONS:
+            raise InputError(TOO_MANY_QUESTIONS.format(MAX_QUESTIONS, WANTED_FOR_S))
         question = self._questions.setdefault(key, _Question(aim, book))
         self._questions.move_to_end(key)
         question.book, question.asked_at = book, now
@@ -137,6 +142,9 @@ class CompletenessService:
                 data_set.knobs,
             )
         )
+
+    def _asked_lately(self, now: float) -> list[_Question]:
+        return [it for it in self._questions.values() if now < it.asked_at + WANTED_FOR_S]
 
     def _data_set(self, book: EpochEntries) -> DataSet:
         books = [each for each in self._accounts.tally.books if not each.sparse]
@@ -188,8 +196,7 @@ class CompletenessService:
         while True:
             await self._asked.wait()
             now = self._host.now()
-            wanted = [it for it in self._questions.values() if now < it.asked_at + WANTED_FOR_S]
-            if not wanted:
+            if not (wanted := self._asked_lately(now)):
                 self._asked.clear()
             elif (question := min(wanted, key=lambda it: it.due_at)).due_at <= now:
                 try:
@@ -227,9 +234,8 @@ class CompletenessService:
         stretches = sample.stretches.values()
         if used := sum(len(it.crystals) for it in stretches):
             total = round(sample.indexed * sample.tag_share() * used / sum(it.frames for it in stretches))
-            if (
-                answer := await self._at_the_centre(self._job_for(question.aim, cell, sample, total))
-            ) is None:
+            job = await self._job_for(question.aim, cell, sample, total)
+            if (answer := await self._at_the_centre(job)) is None:
                 return
             if isinstance(answer, str):
                 question.reason = answer
@@ -242,22 +248,30 @@ class CompletenessService:
             question.predicted, question.reason = None, ""
         question.progress, question.as_of = reached, began
 
-    def _job_for(self, aim: Aim, cell: str, sample: CrystalSample, total: int) -> predicting.Job:
+    async def _job_for(self, aim: Aim, cell: str, sample: CrystalSample, total: int) -> predicting.Job:
         reader, books = self._accounts.tally.reader, self._accounts.tally.books
         geometries: dict[str, int] = {}
         crystals: dict[int, list[bytes]] = {}
         for (number, _), stretch in sample.stretches.items():
             if len(stretch.crystals):
                 crystals.setdefault(number, []).append(stretch.crystals.tobytes())
-        parts = []
+        parts, masks = [], dict[str, bytes]()
         for number, pieces in crystals.items():
             epoch = books[number].epoch
             text = reader.geometry_text(epoch) or reader.geometry_of(epoch).text()
             place = geometries.setdefault(text, len(geometries))
-            parts.append(predicting.Part(place, distance_of(epoch), b"".join(pieces)))
+            if mask := epoch.setup.files.get("mask.npy", "") if epoch.setup else "":
+                masks[mask] = masks.get(mask) or self._masks.get(mask) or await self._fetch_mask(mask)
+            parts.append(predicting.Part(place, distance_of(epoch), b"".join(pieces), mask))
+        self._masks = masks
         spotted = [each for stretch in sample.stretches.values() for each in stretch.spotted]
         some = spotted[:: max(1, len(spotted) // (2 * SPOTTED))]
-        return predicting.Job(aim, cell, [*geometries], parts, some, total)
+        return predicting.Job(aim, cell, [*geometries], parts, some, total, masks)
+
+    async def _fetch_mask(self, name: str) -> bytes:
+        if (batches := self._accounts.map.files.get(name)) is None:
+            raise Corrupt(f"The epoch map lacks the mask {name}.")
+        return await self._host.offload(zstandard.compress, await fetch_file(self._edge_log, name, batches))
 
     async def _at_the_centre(self, job: predicting.Job) -> Prediction | str | None:
         """None if the centre has fallen silent."""

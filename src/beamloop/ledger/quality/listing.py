@@ -8,7 +8,7 @@ from beamloop.errors import Refused
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
-from beamloop.ledger.data_sets import are_kept, mergeable, mergeable_by_slice
+from beamloop.ledger.data_sets import are_kept, indexing_digest, mergeable, mergeable_by_slice
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.guard import guarded
@@ -16,6 +16,11 @@ from beamloop.model.quality import ANCHOR_FRAMES
 from beamloop.model.records import Status, Table
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.refine.quality import protocol
+
+
+def version_of(book: EpochEntries, tags: tuple[int, ...] = (0,)) -> protocol.EpochVersion:
+    epoch, digest = book.epoch, indexing_digest(book.epoch)
+    return protocol.EpochVersion(epoch.number, epoch.run, epoch.indexing.version, tags, book.left_out, digest)
 
 
 class Listing:
@@ -30,8 +35,7 @@ class Listing:
 
     def _book_of(self, epoch: protocol.EpochVersion) -> EpochEntries:
         book = self._book(epoch.number)
-        now = book.epoch.run, book.epoch.indexing.version, book.left_out
-        if book.sparse or now != (epoch.run, epoch.version, epoch.left_out):
+        if book.sparse or version_of(book, epoch.tags) != epoch:
             raise Refused("That epoch has changed.")
         return book
 
@@ -52,10 +56,7 @@ class Listing:
             epoch = book.epoch
             if book.sparse or epoch.kind != "steady" or sample_of(book) != sample or not mergeable(book):
                 continue
-            version = protocol.EpochVersion(
-                epoch.number, epoch.run, epoch.indexing.version, (0,), book.left_out
-            )
-            windows = self._windows(book)
+            version, windows = version_of(book), self._windows(book)
             for window in np.flatnonzero(windows["count"]).tolist():
                 count, stamp = windows[window].item()
                 anchors.append(protocol.Anchor(version, window, min(count, lacking), stamp))

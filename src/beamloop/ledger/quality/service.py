@@ -12,10 +12,11 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError, Refused
 from beamloop.ledger.completeness.crystals import progress
+from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.data_sets import DataSet, data_set_of, indexed_without_pixels
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.quality.listing import Listing
+from beamloop.ledger.quality.listing import Listing, version_of
 from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
 from beamloop.ledger.queries.guard import guarded
 from beamloop.model.quality import MergeReport, MergeState
@@ -24,7 +25,9 @@ from beamloop.net.host import Host
 from beamloop.refine.quality import protocol
 from beamloop.refine.quality.protocol import MAX_DATA_SETS, EpochVersion, Figures, MergedFigures, Question
 
-MAX_QUESTIONS = 16  # Of one data set. The one that was asked longest ago is forgotten.
+MAX_QUESTIONS = (
+    256  # Of one data set. The one that was asked longest ago is forgotten, once it is not wanted.
+)
 MAX_REMEMBERED = 256  # Data sets whose last figures are kept.
 WANTED_FOR_S = 10.0  # After a question was last asked.
 CENTRE_SILENT_AFTER_S = 3.0
@@ -45,6 +48,9 @@ class _Wanted:
     broker: str = ""
     questions: dict[Question, _Asked] = field(default_factory=dict)
     turn_s: float | None = None  # Since when it has been one of those that are merged.
+
+    def asked_lately(self, now: float) -> list[Question]:
+        return [question for question, it in self.questions.items() if now < it.at_s + WANTED_FOR_S]
 
     def open_questions(self, now: float) -> list[_Asked]:
         return [it for it in self.questions.values() if not it.is_met and now < it.at_s + WANTED_FOR_S]
@@ -114,7 +120,10 @@ class QualityService:
         )
         if not self._wanted:
             self._began_at = now
-        wanted = self._wanted.pop(key := repr(data_set.key), None) or _Wanted(query.epoch)
+        wanted = self._wanted.get(key := repr(data_set.key)) or _Wanted(query.epoch)
+        if question not in wanted.questions and len(wanted.asked_lately(now)) >= MAX_QUESTIONS:
+            raise InputError(TOO_MANY_QUESTIONS.format(MAX_QUESTIONS, WANTED_FOR_S))
+        self._wanted.pop(key, None)
         asked = wanted.questions.pop(question, None) or _Asked(now)
         wanted.epoch, asked.at_s = query.epoch, now
         wanted.questions = dict([*wanted.questions.items(), (question, asked)][-MAX_QUESTIONS:])
@@ -203,7 +212,7 @@ class QualityService:
                     del self._wanted[key]
                 elif data_set.books and self._host.membership.members.known.read(self._archives):
                     wanted.broker = ask.broker
-                    asked = [q for q, it in wanted.questions.items() if now < it.at_s + WANTED_FOR_S]
+                    asked = wanted.asked_lately(now)
                     cell = self._accounts.tally.reader.cell_of(data_set.books[-1].epoch)
                     stamps = [self._origin + book.last_stamp for book in data_set.books]
                     epochs, anchors = _epochs_of(data_set.books), self._listing.anchors(data_set.sample)
@@ -233,7 +242,6 @@ def _tags_of(books: list[EpochEntries]) -> tuple[str, ...]:
 def _epochs_of(books: list[EpochEntries]) -> list[tuple[EpochVersion, int]]:
     tags, epochs = _tags_of(books), []
     for book in books:
-        epoch, (version, indexed) = book.epoch, progress(book)
-        numbers = tuple(map(tags.index, epoch.tagging.labels or ("",)))
-        epochs.append((EpochVersion(epoch.number, epoch.run, version, numbers, book.left_out), indexed))
+        numbers = tuple(map(tags.index, book.epoch.tagging.labels or ("",)))
+        epochs.append((version_of(book, numbers), progress(book)[1]))
     return epochs

@@ -1,6 +1,7 @@
 """A broker's handle on the `RunningMerge` of one data set, which lives in a child of its own."""
 
 import asyncio
+from collections.abc import Sequence
 from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -35,8 +36,10 @@ class MergeChild:
     async def catch_up(self) -> bool:
         return bool(await self._call("catch_up"))
 
-    async def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
-        figures: Figures = await self._call("figures", epochs, cell, question)
+    async def figures(
+        self, epochs: list[EpochVersion], cell: str, question: Question, others: Sequence[Question] = ()
+    ) -> Figures:
+        figures: Figures = await self._call("figures", epochs, cell, question, others)
         return figures
 
     async def _call(self, method: str, *arguments: object) -> Any:

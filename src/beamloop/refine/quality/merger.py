@@ -278,7 +278,7 @@ class _DataSet:
                 (own := self._epochs.get(epoch)) and own.is_whole(total) for epoch, total in plan.epochs
             )
             is_anchored = self._anchors == plan.anchors
-            figures = await self._merge.figures(epochs, plan.cell, question)
+            figures = await self._merge.figures(epochs, plan.cell, question, plan.questions)
             if figures.quality and figures.quality.ambiguity != "none" and not is_anchored:
                 figures, is_whole = replace(figures, mtz=b""), False
             if is_whole:

@@ -37,6 +37,7 @@ class EpochVersion(msgspec.Struct, frozen=True):
     version: int
     tags: tuple[int, ...]  # The data set's number for each of the epoch's tags.
     left_out: Spans = ()  # With other stretches left out, the epoch is merged anew.
+    digest: int = 0  # Likewise with another geometry or cell.
 
 
 class Question(msgspec.Struct, frozen=True):

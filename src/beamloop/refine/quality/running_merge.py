@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,7 +20,7 @@ from beamloop.science.integration import Intensities
 from beamloop.science.merging import Merge, choose_seed, mtz_bytes, quality, reference_from
 from beamloop.science.merging.seed import reach_of
 
-MAX_SPACE_GROUPS = 3  # Each has a merge of its own. The one that was asked about longest ago is given up.
+LAST_SPACE_GROUPS = 3  # Each has a merge of its own. Earlier ones are given up once they are not wanted.
 # The file stops growing when less than both is free, since the disk may be an archive node's too.
 LEAST_FREE_SHARE, LEAST_FREE_BYTES = 0.1, 20 << 30
 THREADS = 4  # Each has sums of its own. A further one is used only when a step is too large for the others.
@@ -142,8 +143,17 @@ class RunningMerge:
                 self._step(kept)
         return any(kept.running for kept in merges)
 
-    def figures(self, epochs: list[EpochVersion], cell: str, question: Question) -> Figures:
-        """The merging statistics of the frames of these epochs. All others are dropped."""
+    def figures(
+        self, epochs: list[EpochVersion], cell: str, question: Question, others: Sequence[Question] = ()
+    ) -> Figures:
+        """The merging statistics of the frames of these epochs. All other frames are dropped.
+
+        The merges that the `others` need are kept.
+        """
+        for group in set(list(self._merges)[:-LAST_SPACE_GROUPS]) - {
+            it.aim.space_group for it in (question, *others)
+        }:
+            del self._merges[group]
         wanted = set(epochs)
         if sum(len(self._windows.pop(key)) for key in self._merged_windows() if key[0] not in wanted):
             self._begin_again()
@@ -192,7 +202,7 @@ class RunningMerge:
             kept.finish_step()
         if merges[-1].frames >= merges[0].frames:
             del merges[:-1]
-        self._merges = dict([*self._merges.items(), (space_group, merges)][-MAX_SPACE_GROUPS:])
+        self._merges[space_group] = merges
         return merges
 
     def _step(self, kept: _Kept) -> None:

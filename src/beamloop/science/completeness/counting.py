@@ -35,14 +35,20 @@ class Counter:
         self._reflections = reflections
         self._resolution_a = resolution_a
         self._half_width = half_width
-        self._bad: tuple[Geometry, Table] | None = None
+        self._bad: tuple[Geometry, Table | None, Table] | None = None
 
     def add(
-        self, bases: Matrix, crystals: Table, groups: Table, geometry: Geometry, distance_mm: float | None
+        self,
+        bases: Matrix,
+        crystals: Table,
+        groups: Table,
+        geometry: Geometry,
+        distance_mm: float | None,
+        mask: Table | None,
     ) -> None:
         """`crystals` gives the `resolution_a` and `photon_ev` of each."""
-        if self._bad is None or self._bad[0] is not geometry:
-            self._bad = geometry, geometry.bad_pixels()
+        if self._bad is None or self._bad[0] is not geometry or self._bad[1] is not mask:
+            self._bad = geometry, mask, geometry.bad_pixels() | (False if mask is None else mask)
         areas = np.array(
             [(p.columns.start, p.columns.stop, p.rows.start, p.rows.stop) for p in geometry.panels]
         )
@@ -54,7 +60,7 @@ class Counter:
             crystals["photon_ev"].astype(np.float64) / EV_ANGSTROM,
             groups.astype(np.uint8) + np.uint8(1),
             self._half_width,
-            (np.ascontiguousarray(geometry.projections(distance_mm)), areas, self._bad[1]),
+            (np.ascontiguousarray(geometry.projections(distance_mm)), areas, self._bad[2]),
             self._reflections.numbers,
             self.counts,
         )

@@ -28,6 +28,7 @@ class Exposed:
     crystals: Table
     geometry: Geometry
     distance_mm: float | None = None
+    mask: Table | None = None  # True for further bad pixels than the geometry's.
 
 
 def predict(cell: Cell, exposed: Sequence[Exposed], total: int, aim: Aim, half_width: float) -> Prediction:
@@ -50,7 +51,9 @@ def predict(cell: Cell, exposed: Sequence[Exposed], total: int, aim: Aim, half_w
         # An indexer may favour one of the labellings that it cannot tell apart. The true one is any of them.
         labellings = symmetry.of_lattice[random.integers(len(symmetry.of_lattice), size=len(each.crystals))]
         bases = labellings.mT.astype(np.float64) @ each.crystals["basis"]
-        counter.add(bases, each.crystals, groups[done : done + len(bases)], each.geometry, each.distance_mm)
+        counter.add(
+            bases, each.crystals, groups[done : done + len(bases)], each.geometry, each.distance_mm, each.mask
+        )
         done += len(bases)
         if each.geometry is place[0] and each.distance_mm == place[1]:
             met_there, used_there = met_there + (counter.counts["times"] - before), used_there + len(bases)

@@ -23,6 +23,7 @@ from beamloop.science.resolution import resolution_a
 MAX_CRYSTALS = 6
 MAX_PEAKS = 4000  # Beyond these, the ones at the highest resolution are ignored.
 _MAX_Q = 2.5  # In 1/angstrom. No detector reaches it.
+_RING_WIDTH, _LEAST_ON_A_RING = 0.002, 0.06  # Shares of a powder ring's radius, and of a frame's peaks.
 
 Places: TypeAlias = npt.NDArray[np.intp]
 
@@ -84,7 +85,17 @@ class Indexer:
             np.empty((most, 3, 3)),
             np.empty(len(vectors), np.intp),
         )
-        return table[: _index(vectors, lattice.tables, lattice.spacing, table, bases, owners)], bases, owners
+        found = _index(vectors, lattice.tables, lattice.spacing, table, bases, owners)
+        if not found and len(vectors) <= 2 * (powder := _are_on_rings(vectors)).sum():
+            vectors[powder] = 0  # The spots of salt or ice may hide a weak crystal.
+            found = _index(vectors, lattice.tables, lattice.spacing, table, bases, owners)
+        return table[:found], bases, owners
+
+
+def _are_on_rings(q: Floats) -> npt.NDArray[np.bool_]:
+    lengths = np.linalg.norm(q.clip(-_MAX_Q, _MAX_Q), axis=1)
+    first, end = np.searchsorted(np.sort(lengths), np.outer((1 - _RING_WIDTH, 1 + _RING_WIDTH), lengths))
+    return np.asarray(end - first >= max(3, _LEAST_ON_A_RING * len(q)))
 
 
 def _as_vectors(q: npt.ArrayLike) -> Floats:

@@ -9,7 +9,7 @@ from scipy.optimize import isotonic_regression
 from beamloop.model.completeness import Aim
 from beamloop.model.quality import USEFUL_CC_HALF, MergedShell, Quality
 from beamloop.science.merging.difference import difference
-from beamloop.science.merging.merge import Merge, Merged
+from beamloop.science.merging.merge import Merge, Merged, median_resolution_a
 from beamloop.science.merging.reference import Reference
 from beamloop.science.merging.scaling import Floats, mean_intensities
 from beamloop.science.merging.unique import Integers, centred
@@ -82,13 +82,13 @@ def quality(merge: Merge, aim: Aim | None = None, tag: int | None = None) -> Qua
     """The figures of one tag, or of all.
 
     Of `aim`, only the resolution, the completeness and the multiplicity are read. Without a resolution there, the
-    shells reach as far as anything was measured, and `is_enough` is judged at the seed's median resolution.
+    shells reach as far as anything was measured, and `is_enough` is judged at the crystals' median resolution.
     """
     aim, reference, (sums, tally) = aim or Aim(), merge.reference, merge.total(tag)
     halves = _Halves(reference, sums[0] + sums[2], sums[1] + sums[3])
     limit_a, aimed_a = (
         max(aim.resolution_a or 0, reference.limit_a),
-        aim.resolution_a or reference.resolution_a,
+        aim.resolution_a or max(median_resolution_a(tally), reference.limit_a),
     )
     spans, crystals = halves.spans(limit_a, SHELLS), int(tally[0])
     starts_a = [None, *(end_a for _, end_a in spans)]
@@ -109,7 +109,11 @@ def quality(merge: Merge, aim: Aim | None = None, tag: int | None = None) -> Qua
         [halves.shell(span, start_a, end_a) for (span, end_a), start_a in zip(spans, starts_a, strict=False)],
         resolution_a,
         at_edge,
-        [with_half, *((crystals * amount, _resolution(curve, amount)[0]) for amount in _AMOUNTS)],
+        # Where no shell is useful yet, a slight CC1/2 may be that of one crystal on the border of the halves.
+        [
+            with_half,
+            *((crystals * amount, resolution_a and _resolution(curve, amount)[0]) for amount in _AMOUNTS),
+        ],
         aimed_a,
         reference.symmetry_holds and meets_aim,
         [difference(merge, *pair) for pair in combinations(sorted(merge.sums), 2)],

@@ -19,7 +19,9 @@ from beamloop.science.merging.unique import Integers, Lookup, number_of
 COUNT, WEIGHT, FIRST, SECOND = range(4)  # The sums of 1, weight, weight * relative and weight * relative^2.
 # The last three are in units of 1 / ONE. That leaves room for 100 million observations of the brightest reflection.
 ONE = 2.0**24
-_VERSION = 1
+_VERSION = 2
+# A tally has the crystals merged, those rejected, and then those merged by their resolution, in steps up to 100 Å.
+_RESOLUTION_STEP_A, _TALLY_SIZE = 0.01, 10_003
 
 # What was made of a crystal. `scale` is 0 if it was rejected, and NaN if its frame was in the merge already.
 FIT = np.dtype([("labelling", "u1"), ("scale", "<f4"), ("b_a2", "<f4")])
@@ -44,11 +46,17 @@ class Merged(NamedTuple):
         return cls(counts, weights, relative, np.sqrt(spread * per_weight))
 
 
+def median_resolution_a(tally: Integers) -> float:
+    """Of a tally's crystals. 0 if it has none."""
+    counts = tally[2:].cumsum()
+    return round(int(np.searchsorted(counts, counts[-1] / 2)) * _RESOLUTION_STEP_A, 2)
+
+
 class _Stored(msgspec.Struct, array_like=True):
     version: int
     reference: int
     frames: list[tuple[int, int, bytes]]
-    tags: list[tuple[int, int, int, bytes]]  # Its number, crystals merged, crystals rejected, sums.
+    tags: list[tuple[int, bytes, bytes]]  # Its number, tally and sums.
 
 
 class Merge:
@@ -61,7 +69,7 @@ class Merge:
     def __init__(self, reference: Reference) -> None:
         self.reference, self.frames = reference, FrameSet()
         self.sums: dict[int, Integers] = {}  # By tag: (GROUPS, unique reflections, 4).
-        self.tallies: dict[int, Integers] = {}  # By tag: crystals merged, and crystals rejected.
+        self.tallies: dict[int, Integers] = {}  # By tag.
 
     def add(self, intensities: Intensities) -> Table:
         """Merges the frames that it lacks, and returns a FIT for each crystal.
@@ -85,8 +93,10 @@ class Merge:
         for tag in np.unique(tags).tolist():
             own, sums = new[tags == tag], self._sums_of(tag)
             _add(batch, own, reference.curves, reference.uniques.lookup, reference.expected, sums, fits)
-            merged = np.count_nonzero(fits["scale"][own])
-            self.tallies[tag] += merged, len(own) - merged
+            limits_a = crystals["resolution_a"][own[fits["scale"][own] != 0]]
+            self.tallies[tag][:2] += len(limits_a), len(own) - len(limits_a)
+            steps = np.rint(limits_a[limits_a > 0] / _RESOLUTION_STEP_A).clip(max=_TALLY_SIZE - 3)
+            np.add.at(self.tallies[tag][2:], steps.astype(np.intp), 1)
         for run, frame, _ in firsts:
             self.frames.add(run, frame)
         return fits
@@ -108,7 +118,10 @@ class Merge:
 
     def total(self, tag: int | None = None) -> tuple[Integers, Integers]:
         """The sums and the tally of one tag, or of all."""
-        sums, tally = np.zeros((GROUPS, len(self.reference.uniques), 4), np.int64), np.zeros(2, np.int64)
+        sums, tally = (
+            np.zeros((GROUPS, len(self.reference.uniques), 4), np.int64),
+            np.zeros(_TALLY_SIZE, np.int64),
+        )
         for each in self.sums if tag is None else self.sums.keys() & {tag}:
             sums += self.sums[each]
             tally += self.tallies[each]
@@ -119,8 +132,7 @@ class Merge:
         tags = [
             (
                 tag,
-                int(self.tallies[tag][0]),
-                int(self.tallies[tag][1]),
+                self.tallies[tag].astype("<i8", copy=False).tobytes(),
                 sums.astype("<i8", copy=False).tobytes(),
             )
             for tag, sums in sorted(self.sums.items())
@@ -141,16 +153,19 @@ class Merge:
             raise InputError("This merge was made with another reference. Merge its crystals again.")
         merge = cls(reference)
         merge.frames = FrameSet(stored.frames)
-        for tag, merged, rejected, sums in stored.tags:
+        for tag, tally, sums in stored.tags:
             if len(sums) != (own := merge._sums_of(tag)).nbytes:
                 raise Corrupt("A stored merge's sums do not fit its reference.")
-            own[:], merge.tallies[tag][:] = np.frombuffer(sums, "<i8").reshape(own.shape), (merged, rejected)
+            own[:], merge.tallies[tag][:] = (
+                np.frombuffer(sums, "<i8").reshape(own.shape),
+                np.frombuffer(tally, "<i8"),
+            )
         return merge
 
     def _sums_of(self, tag: int) -> Integers:
         if tag not in self.sums:
             self.sums[tag] = np.zeros((GROUPS, len(self.reference.uniques), 4), np.int64)
-            self.tallies[tag] = np.zeros(2, np.int64)
+            self.tallies[tag] = np.zeros(_TALLY_SIZE, np.int64)
         return self.sums[tag]
 
 

@@ -45,7 +45,7 @@ _LANES = 32  # A list of radii is padded to a multiple of this, so that all of i
 _EVIDENCE_OVER_SALT, _EVIDENCE_OVER_ICE = 19.5, 25.0
 # At lower resolution a protein's own reflections have few radii, and these recur like a powder's.
 _LARGEST_SALT_A = 10.0
-_MOST_SEEDS = 16
+_MOST_SEEDS, _MOST_STREAK_SEEDS = 16, 128
 _INNER_PEAKS = 16
 # A pixel's width at the first corner stands for the detector only if that lies at least this share as deep as the
 # middle. At the near edge of a tilted one, pixels seem too coarse to show a lattice.
@@ -79,7 +79,7 @@ class Screener:
         """`Finding` bits for each row. `q` holds the scattering vectors of the rows' stored peaks, in order.
 
         `rules` are the epoch's. Under 0, a pixel's width is taken at the first corner, and a lattice is looked for only
-        in a frame that would be dropped, among all its peaks.
+        in a frame that would be dropped, among all its peaks. Before 3, a streak must hold a quarter of the peaks.
         """
         if len(q) != rows["n_peaks"].sum():
             raise ValueError(f"The rows have {rows['n_peaks'].sum()} peaks, but there are {len(q)} vectors")
@@ -153,6 +153,9 @@ def _screen(
             full_trial = row["flags"] & RowFlag.FULL_TRIAL.value != 0
             if full_trial and 5 * on_line < 4 * (last - first):
                 on_line = _on_two_lines(q[first:last], pixel_q, aside[first:last], spare) or on_line
+            has_streak = rules > 2 and row["flags"] & RowFlag.STREAK.value != 0
+            if has_streak:
+                on_line = _on_the_streak(q[first:last], pixel_q, aside[first:last], on_line)
             left = _radii(q[first:last], aside[first:last], radii)
             on_rings, on_ice, fullest = _on_rings(radii[: -(-left // _LANES) * _LANES], left, pixel_q)
             found |= Finding.STREAK.value if on_line else 0
@@ -162,6 +165,7 @@ def _screen(
             # weak pattern has half of its peaks there now and then, but not nearly all.
             others, n_peaks = left - on_rings, last - first
             nearly_all = 3 * others < 2 * min_peaks and n_peaks > others + 5 and 5 * others <= n_peaks - 2
+            nearly_all |= has_streak and on_line > 0 and 3 * others < 2 * min_peaks
             if row["flags"] & RowFlag.KNOWN_RINGS.value and not nearly_all:
                 nearly_all = 2 * _within(radii[:left], 0.0, 1 / _LARGEST_SALT_A)[0] < left
                 found |= Finding.SALT.value if nearly_all and not on_rings else 0
@@ -213,6 +217,25 @@ def _on_a_line(q: Array, pixel_q: float, aside: Array, streak_seen: bool) -> int
         angle = math.atan2(sine, cosine) / 2
         along_x, along_y = math.cos(angle), math.sin(angle)
     return count
+
+
+@step()
+def _on_the_streak(q: Array, pixel_q: float, aside: Array, n_aside: int) -> int:
+    """In a frame that shows a streak, set aside the fullest line, unless more are aside already. Returns how many are.
+
+    Beside ice or salt, the streak's knots may be a small share of the peaks.
+    """
+    best, most = 0, 0
+    for seed in range(0, len(q), 1 + len(q) // _MOST_STREAK_SEEDS):
+        near = 0
+        for i in range(len(q)):
+            near += _in_line(q, seed, i, pixel_q)
+        best, most = (seed, near) if near > most else (best, most)
+    if most <= max(n_aside, 3):
+        return n_aside
+    for i in range(len(q)):
+        aside[i] = _in_line(q, best, i, pixel_q)
+    return most
 
 
 @step()
