@@ -82,3 +82,10 @@ def test_an_overload_starves_no_part_of_a_pattern_that_would_keep_in_step_with_t
     assert {period_for(rate_hz, frames) for rate_hz in (120, 1000, 10_000) for frames in (0, 2, 3)} == {
         PERIOD_S
     }
+
+
+@pytest.mark.xfail(
+    strict=True, reason="N670: the kept stretches keep in step with a pattern that no lane knows."
+)
+def test_an_overload_starves_no_part_of_a_senders_pattern():
+    assert least_share_kept(603, period_for(10_000, 0)) > 0.3

@@ -1,0 +1,27 @@
+# N651: trials trust a declared `upset_s = 0`
+
+**State.** Open.
+
+**Found by.** A model that ran the trial benchmark: see [upsets in trials](../upsets-in-trials.md).
+
+**How it shows.** If such a knob does upset the jet in one direction, up to all trials between equal settings name a winner.
+
+**Cause.** The declaration spares a trial its waits and [its long stays](N650-trials-trusted-a-knob-that-seemed-calm.md).
+
+**Done.** The manual no longer urges that declaration for speed, and a trial's verdict says in `held_s` how long the settings were kept.
+
+**Tried.** Long stays without waits for these knobs too. Each cell is of 60 quick trials in virtual time, with a limit of 120 s and limits of 2.2 deviations.
+
+| The slowest upset that is feared | None, as today | 3 s | 30 s |
+|---|---|---|---|
+| Wrong: down 20%, back over 2 s | Not run | 7% | 0 |
+| Wrong: down 20% for 3 s | Not run | 13% | 0 |
+| Wrong: down 30%, back over 30 s | 100% of 40 | 100% | 2% |
+| A real 20% is named, and its median | 100%, 18 s | 98%, 48 s | 28% |
+| The same in an ordinary trial | 72% | 65% | 0 |
+| Twofold on 38% over 18 s is named | 100%, 11 s | 100%, 24 s | 55%, 101 s |
+
+The second column does not keep the 5%. The third does, and is a fix: `Alternation` would feed and ask its `Fading`s without a wait too.
+But then no knob could get a verdict on 20% in that time, not even one that cannot touch the jet, and that is what trials are for. It was not taken.
+
+**Test.** The expected failure `tests/verdicts/test_quick_trials.py::test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change`.

@@ -1,0 +1,23 @@
+# N670: an overload can keep in step with a pattern
+
+**State.** Open.
+
+**Found by.** A model, while it designed [the order of an overload](../overload.md).
+
+**How it shows.** Pulse trains or a sender's tags that repeat at a multiple of 2.764 Hz are always kept in the same phase.
+
+**Cause.** Lanes that are behind keep the start of each period of 0.3618 s, and know nothing of such a pattern.
+
+**What failed.** Two other schedules were calculated, and neither was built. Each keeps 36 ms of a period, for 30 s. A pattern has 40 places, and the rates are 6,500 from 1 to 27 Hz.
+
+| The periods | Rates with a place that is never kept | With one that gets under half its share | Least share of a place, at 10 Hz |
+|---|---|---|---|
+| Are all alike, as today | 2.2% | 3.1% | 0.98 |
+| Start at random | 1.2% | 11.5% | 0.75 |
+| Have eight lengths, for 8 periods each | 1.0% | 9.0% | 0.74 |
+| For 32 periods each | 0.5% | 6.7% | 0.95 |
+
+So in a surge of 30 s they only move the bias to more rates. Over 120 s, random starts and turns of 32 starve no place at any rate, against 0.5% of rates today.
+Turns of 32 are worth building. A full cure is for the sender to declare its pattern.
+
+**Test.** The expected failure `tests/edge/test_tagged_frames.py::test_an_overload_starves_no_part_of_a_senders_pattern`.
