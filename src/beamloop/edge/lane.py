@@ -461,7 +461,7 @@ class Lane:
         try:
             async with asyncio.timeout(HUNG_AFTER_S):
                 if callable(content):
-                    pixels, sample = await self._host.compute(read_and_sample, content)
+                    pixels, sample = await self._host.compute(partial(read_and_sample, content))
                 else:
                     pixels, sample = content, b""
             packed = sealed(pack(block.ticket, block.run, block.info, pixels))

@@ -77,6 +77,8 @@ class RangeReader:
 
     async def without_pixels(self, held: dict[str, BatchSet]) -> BatchSet:
         """Those batches of frames in `held` that are trimmed on every node that answers."""
+        if not self._archives:  # Whoever reads only the edge cannot tell.
+            return BatchSet()
         bare = of_streams(BatchSet.union(held.values()), lambda stream: stream_kind(stream) == Kind.FRAMES)
         # The edge comes first, since the archive has a batch before the edge trims it.
         for name in sorted(held, key=self._archives.__contains__):
