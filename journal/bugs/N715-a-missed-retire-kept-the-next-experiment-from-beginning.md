@@ -12,6 +12,6 @@
 The agents retire a silent node that was retired before, if any edge node's file lacks it. One that all their files list is still waited for.
 A deleted experiment leaves its list of members behind.
 
-**Test.** `test_an_experiment_begins_though_an_edge_nodes_file_lists_it_too` in `tests/members/test_different_files.py`, which was an expected failure, and the next. It was not shown on real processes.
+**Test.** `test_an_experiment_begins_though_an_edge_nodes_file_lists_it_too` in `tests/members/test_different_files.py`, which was an expected failure, and the next. On real processes, with old files on the agent's and the first edge node's machines, the next experiment began and counted.
 
 **Cost and limits.** A retired node that is written back into only some files, and is down at the start, needs `cluster add`. An experiment that 0.5.0 deleted left no list.
