@@ -8,8 +8,10 @@
 
 **Cause.** The limit came from the seed, which held only the earliest frames.
 
-**Fix.** Later frames that reach 5% beyond the seed add a seed of their own, at 30, 240, 1,920 such frames and so on. The default aim is the median resolution of all merged crystals.
+**Fix.** Later frames that reach 5% beyond the seed add a seed of their own, at 30, 60, 120 such frames and so on. The default aim is the median resolution of all merged crystals.
 
 **Test.** `tests/refine/test_merged_truth.py`, `test_the_merge_reaches_further_once_the_detector_has_moved_closer` and `test_the_order_of_three_distances_changes_neither_the_aim_nor_the_intensities`.
+
+**Either order.** 21,000 simulated stills at three distances, taken in both orders, gave the same aim, a CC1/2 of 0.9988 and 2.50 to 2.51 Å. The files correlated at 0.9994. Their ratio ran smoothly from 0.96 to 1.10 with resolution, as an overall B would make it, which follows the seed.
 
 **Cost.** Not measured: each frame's reach is worked out, all frames are sorted for each answer that follows new ones, and each of those steps merges everything again.

@@ -159,3 +159,11 @@ def test_the_order_of_three_distances_changes_neither_the_aim_nor_the_intensitie
     columns = [{tuple(row[:3]): row[3] for row in np.array(it)} for it in (mtz, other_mtz)]
     shared = set.intersection(*map(set, columns))
     assert np.corrcoef([[it[hkl] for hkl in shared] for it in columns]).min() > 0.99
+
+
+def test_a_weak_beginning_does_not_leave_the_indexing_unresolved(monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 400)
+    stills = (sample := Sample("P4")).stills(1600)[0]
+    weak = stills.reflections[: stills.starts[400]]
+    weak["intensity"], weak["sigma"] = np.random.default_rng(0).normal(0, 8, len(weak)), 8
+    assert at_once(stills, sample.cell).ambiguity == "resolved"

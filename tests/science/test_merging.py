@@ -112,8 +112,8 @@ def test_the_seed_depends_only_on_the_set_and_changes_seldom():
         order = random.permutation(count)
         return set(order[choose_seed(runs[order], frames[order])].tolist())
 
-    assert seed(500) == set(range(500)) and seed(2000) == seed(15_999) == set(range(2000))
-    assert seed(16_000) == seed(40_000) and len(seed(16_000)) == 2000 and max(seed(16_000)) > 15_000
+    assert seed(500) == set(range(500)) and seed(2000) == seed(3999) == set(range(2000))
+    assert seed(16_000) == seed(31_999) and len(seed(16_000)) == 2000 and max(seed(16_000)) > 15_000
 
 
 @pytest.mark.parametrize("group", ["P4", "P422"])

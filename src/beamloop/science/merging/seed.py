@@ -21,7 +21,7 @@ from beamloop.science.merging.scaling import ERROR_OF_WHOLE, OBSERVATION, Curves
 from beamloop.science.merging.unique import DEN, Integers, Uniques, finest_limit_a, plain_group
 
 SEED_FRAMES = 2000
-SEED_GROWTH = 8
+SEED_GROWTH = 2
 MOST_OBSERVATIONS = 2_000_000  # Of a seed. They bound the time and the memory that a reference takes.
 _FURTHER = 1.05  # A frame that reaches so many times as far as nearly all of a seed is beyond it.
 _LEAST_FURTHER = 30  # Fewer such frames add nothing to the seed.
@@ -55,8 +55,8 @@ def _in_steps(frames: int, least: int) -> int:
 def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike, reaches: npt.ArrayLike = 0.0) -> Integers:
     """The places of the seed among all indexed frames of a data set, which may be given in any order.
 
-    It is `SEED_FRAMES` among the earliest 2,000, or 16,000, or 128,000 and so on: the anchors, and those with the
-    lowest hash. So it stays the same while the data set grows eightfold, and always stands for an eighth or more.
+    It is `SEED_FRAMES` among the earliest 2,000, or 4,000, or 8,000 and so on: the anchors, and those with the
+    lowest hash. So it stays the same while the data set doubles, and always stands for half of it or more.
 
     A merge ends where its seed does. So later frames whose `reach_of` is beyond it, as after the detector has moved
     closer, add a seed of their own in the same way.
