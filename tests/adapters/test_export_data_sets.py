@@ -280,8 +280,10 @@ def test_a_cell_that_happens_to_have_more_symmetry_is_not_merged_twinned():
 
 def test_a_master_has_the_times_and_offsets_that_nxmx_requires(exported, tmp_path):
     export = shutil.copytree(exported.folder, tmp_path / "export")
-    epochs = [replace(it, frame_times=((it.first_frame, 1.8e9),), rate_hz=1000.0) for it in EPOCHS]
-    write_data_sets(export, epochs, exported.cluster.instrument, Sensor())
+    epochs = [replace(it, frame_times=((it.first_frame, 1.8e9),)) for it in EPOCHS]
+    (known := EpochMap()).apply(map_writes(epochs, None), None)
+    snapshot = Snapshot(RealHost("export"), exported.cluster, known, {}, due=None)
+    asyncio.run(_write_newest_data_sets(snapshot, export))
     with h5py.File(export / "epoch_0000.nxs") as file:
         start, end = (file["entry"][it].asstr()[()] for it in ("start_time", "end_time_estimated"))
         assert "2027-01-15T08:00:00" < start < end < "2027-01-15T08:00:01"

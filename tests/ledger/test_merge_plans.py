@@ -42,7 +42,7 @@ class Ledger:
         answer, [payload] = asyncio.run(self._service._answer(QualityQuery(epoch, Aim(**aim), mtz), None))
         return answer.report, answer.mtz or payload
 
-    def merge_all(self, mtz=b""):
+    def merge_all(self, mtz=b"", **figures):
         """As broker `a`, which answers every question of its plans."""
 
         async def exchange(answer, payload, timeout_s):
@@ -52,7 +52,7 @@ class Ledger:
         for plan in asyncio.run(self._service._plans(AskMergePlans("a", {}), None)).plans:
             order = _Order(plan, SimpleNamespace(exchange=exchange), "a")
             for question in plan.questions:
-                asyncio.run(order.report(plan, question, Figures(5, mtz=mtz), True))
+                asyncio.run(order.report(plan, question, Figures(5, mtz=mtz, **figures), True))
         return order
 
     def plans(self, broker, held=(), after_s=0.5, has_workers=True):
@@ -174,3 +174,24 @@ def test_many_aims_all_get_their_figures_and_too_many_are_refused(crystals):
         ledger.ask(0, multiplicity=300)
     ledger.now += 11
     assert ledger.ask(0, multiplicity=300)[0].indexed == 5
+
+
+def test_no_file_outlasts_its_anchors(crystals):
+    (ledger := Ledger()).first_plans("a")
+    ledger.ask(0, mtz=True)
+    for anchor in "first", "second":
+        ledger.merge_all(b"file", quality=SimpleNamespace(ambiguity="resolved"))
+        assert ledger.ask(0, mtz=True)[1] == b"file"
+        ledger.now += 1
+        ledger._service._listing.anchors = lambda _, anchor=anchor: (anchor,)
+        report, mtz = ledger.ask(0, mtz=True)
+        assert (report.state, mtz) == ("working", b"")
+
+
+def test_a_failure_that_nobody_has_looked_at_lately_is_not_repeated(crystals):
+    (ledger := Ledger()).first_plans("a")
+    ledger.ask(0)
+    ledger.merge_all(reason="No worker.")
+    assert ledger.ask(0)[0].state == "failed"
+    ledger.plans("a", after_s=25)
+    assert ledger.ask(0)[0].state == "working"

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.data_set_files import FOLDER as DATA_SETS
@@ -173,6 +174,7 @@ async def _write_newest_data_sets(snapshot: Snapshot, folder: Path) -> list[Path
             if taken:
                 now = await newest(snapshot)
                 epochs, exclusions = ended_epochs(now.map, now.results), [*now.map.exclusions.values()]
+                epochs = [replace(it, rate_hz=it.rate_hz or now.cluster.detector.rate_hz) for it in epochs]
                 return write_data_sets(
                     folder,
                     epochs,

@@ -43,13 +43,15 @@ def merged(transport: Transport, epoch: int, wait_s: float, **query: float | str
 
 def mtz_file(transport: Transport, epoch: int, wait_s: float, tag: str, space_group: str) -> bytes:
     """Raises `InputError` if nothing is merged within `wait_s` seconds, or no file can be made of it."""
+    deadline_s = time.monotonic() + wait_s
     report = merged(transport, epoch, wait_s, tag=tag, space_group=space_group, mtz="true")
     if report.figures is None:
         raise InputError(report.headline)
     query = urlencode({"tag": tag, "space_group": space_group})
-    answer = transport.request(f"/api/v1/epochs/{epoch}/merged.mtz?{query}")
-    if answer.status == 202:
-        raise Unreachable("The merge has just begun again. Try again.")
+    while (answer := transport.request(f"/api/v1/epochs/{epoch}/merged.mtz?{query}")).status == 202:
+        if time.monotonic() > deadline_s:
+            raise Unreachable("The merge has just begun again. Try again.")
+        time.sleep(_POLL_S)
     if answer.status != 200:
         raise refusal(answer)
     return answer.body

@@ -48,6 +48,12 @@ class _Wanted:
     broker: str = ""
     questions: dict[Question, _Asked] = field(default_factory=dict)
     turn_s: float | None = None  # Since when it has been one of those that are merged.
+    anchors: tuple[protocol.Anchor, ...] = ()
+    anchored_s: float = -math.inf  # Earlier plans had other anchors.
+
+    def note_anchors(self, anchors: tuple[protocol.Anchor, ...], now: float) -> None:
+        if anchors != self.anchors:
+            self.anchors, self.anchored_s = anchors, now
 
     def asked_lately(self, now: float) -> list[Question]:
         return [question for question, it in self.questions.items() if now < it.at_s + WANTED_FOR_S]
@@ -125,6 +131,8 @@ class QualityService:
             raise InputError(TOO_MANY_QUESTIONS.format(MAX_QUESTIONS, WANTED_FOR_S))
         self._wanted.pop(key, None)
         asked = wanted.questions.pop(question, None) or _Asked(now)
+        if asked.answer and asked.answer.figures.reason and now >= asked.at_s + WANTED_FOR_S:
+            asked.answer = None  # Nobody has looked since whether that trouble lasts.
         wanted.epoch, asked.at_s = query.epoch, now
         wanted.questions = dict([*wanted.questions.items(), (question, asked)][-MAX_QUESTIONS:])
         self._wanted = dict([*self._wanted.items(), (key, wanted)][-MAX_REMEMBERED:])
@@ -132,6 +140,10 @@ class QualityService:
         epochs, answer = _epochs_of(books), asked.answer
         if answer and not {it for it, _ in answer.epochs} <= {it for it, _ in epochs}:
             answer = None  # It rests on a geometry or a cell that has been corrected since.
+        if answer and answer.figures.quality and answer.figures.quality.ambiguity != "none":
+            wanted.note_anchors(self._listing.anchors(data_set.sample), now)
+            if answer.at_s < wanted.anchored_s:  # Its indexing may no longer be the sample's.
+                answer = replace(answer, is_whole=False, figures=replace(answer.figures, mtz=b""))
         figures = answer.figures if answer else Figures()
         has_archive = self._host.membership.members.known.read(self._archives)
         reason = figures.reason if has_archive else NO_ARCHIVE
@@ -216,6 +228,7 @@ class QualityService:
                     cell = self._accounts.tally.reader.cell_of(data_set.books[-1].epoch)
                     stamps = [self._origin + book.last_stamp for book in data_set.books]
                     epochs, anchors = _epochs_of(data_set.books), self._listing.anchors(data_set.sample)
+                    wanted.note_anchors(anchors, now)
                     plans.append(protocol.Plan(key, cell, epochs, stamps, asked, now, anchors))
         return protocol.MergePlans(plans, self._host.membership.members.known)
 
