@@ -1,4 +1,6 @@
-# N626: a counter that reads too high mislabels frames (open)
+# N626: a counter that reads too high mislabels frames
+
+**State.** Open.
 
 **Found by.** A model that tested counting.
 
@@ -6,9 +8,14 @@
 
 **Cause.** Elapsed time vouches for frames (`control/agent/counter/leaps.py`), at a rate that is measured from the same counter.
 
-**Attempt, not landed.** The agent asked each edge node for its newest frame every 0.1 s. A steady epoch then trailed the counter by the
-counter's lead over that frame, until the series ended. The tester's case passed once on real processes, as did the test below and five test files of
-the counter. It was held back because it moves the watermark of sound counters too, and the drills and seeds were not run with it. By its design it still
-believes a step between two questions, and any gain while no frame is saved.
+**Fix.** In part. The agent compares the counter with the newest saved frame twice a second, and allows for slow lanes by the timestamps (`gains.py`).
+Once it has led by 0.25 s of frames for 1 s, a steady epoch reaches only as far as the saved frames. What is left: a smaller gain, the 2 s at a change
+of agent, and any gain while no frame is saved or the timestamps are no clock.
 
-**Test.** `tests/control/test_counter_glitches.py`, `test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting`, an expected failure.
+**Test.** `tests/control/test_counter_glitches.py`, `test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting`. Its small gain is an
+expected failure.
+
+**Cost.** The agent reads the newest rows of each edge node twice a second.
+
+**Attempts that failed.** An earlier version bounded every steady epoch by the saved frames. It was held back, because it delays the watermark of
+sound counters too, and gives a backlog to the next transition.

@@ -1,5 +1,7 @@
 # N633: a cut-off rack's acknowledged frames were called missing
 
+**State.** Fixed.
+
 **Found by.** A model that tested release 0.5.0.
 
 **How it showed.** A rack was cut off with a lane for over 10 s. Its frames were missing in a `final` result, and were added later.

@@ -1,5 +1,7 @@
 # N806: an agent that reached one rack of three kept its lease
 
+**State.** Fixed.
+
 **Found by.** A model that tested release 0.5.0.
 
 **How it showed.** Results were still stale after 32 s, and a stop gave `unknown`, beside a standby that reached every rack.

@@ -1,5 +1,7 @@
 # N807: a move while the series was unlisted mislabelled frames
 
+**State.** Fixed.
+
 **Found by.** A model that tested release 0.5.0.
 
 **How it showed.** A restarted gateway listed no series for 4 s. About 680 frames from before a move counted under the new setting.

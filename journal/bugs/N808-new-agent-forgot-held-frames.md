@@ -1,5 +1,7 @@
 # N808: a new agent forgot what a gateway holds
 
+**State.** Fixed.
+
 **Found by.** A model that tested release 0.5.0.
 
 **How it showed.** 582 held frames were missing in a `final` result, and were acknowledged later.

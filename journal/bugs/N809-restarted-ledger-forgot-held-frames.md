@@ -1,5 +1,7 @@
 # N809: a restarted ledger forgot what a gateway holds
 
+**State.** Fixed.
+
 **Found by.** A model that tested release 0.5.0.
 
 **How it showed.** 583 held frames were missing in a `final` result, 11 s into a gateway's silence.

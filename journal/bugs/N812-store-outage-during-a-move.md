@@ -1,5 +1,7 @@
 # N812: an outage of the store during a move wasted settled frames
 
+**State.** Fixed.
+
 **Found by.** A model that tested release 0.5.0.
 
 **How it showed.** Nearly all of a 12 s outage ended in the transition of a move that was under way when it began.

@@ -142,10 +142,13 @@ def held_after(silence_s):
     return book.read(silence_s)[0].unsaved_from
 
 
-def test_a_gateway_whose_machine_is_gone_does_not_hold_results_up_for_ever():
-    assert (held_after(590), held_after(3600)) == (0, None)
+def test_a_gateway_whose_machine_is_gone_is_named_and_holds_results_up_until_it_is_replaced():
+    book = SeriesBook(Lateness(0.1), Random(0), None, 0.0)
+    book.note(ReportSightings(3, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)
+    assert (book.read(3600)[0].unsaved_from, book.silent_holders(3600)) == (0, [3])
+    book.note(ReportSightings(3, [], drained=False, joins=True), 3600)
+    assert (book.read(3600)[0].unsaved_from, book.silent_holders(3600)) == (None, [])
 
 
-@pytest.mark.xfail(strict=True, reason="A gateway that is silent for so long looks like one that is gone.")
 def test_held_images_are_not_missing_after_a_silence_of_over_ten_minutes():
-    assert held_after(610) == 0
+    assert held_after(610) == held_after(86_400) == 0

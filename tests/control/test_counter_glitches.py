@@ -345,16 +345,50 @@ def test_a_counter_that_creeps_ahead_takes_no_later_frames_into_its_epoch(lag_s)
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N626: elapsed time vouches for frames.")
-def test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting():
+SMALL_GAIN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N626: a gain of under 0.25 s of frames is believed."
+)
+
+
+@pytest.mark.parametrize("steps", [200, pytest.param(30, marks=SMALL_GAIN)])
+def test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting(steps):
     bench = Leaping()
     bench.check = lambda: Bench.check(bench)
 
     async def story():
         start_lane(bench)
-        for _ in range(100):
+        for _ in range(steps):
             bench.offset += round(0.08 * 0.05 * RATE_HZ)
             await asyncio.sleep(0.05)
         await bench.change(set={"jet_um": 5.0})
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N639: the watermark follows an unproven step.")
+def test_a_knob_can_be_moved_after_a_long_glitch():
+    bench = Leaping()
+    bench.check = lambda: None
+
+    async def story():
+        bench.offset = 10**9
+        await asyncio.sleep(2)
+        bench.offset = 0
+        await asyncio.sleep(3)
+        assert (await bench.send(set={"jet_um": 5.0})).status == "accepted"
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N627: a lag that is not declared cannot be seen."
+)
+def test_a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting():
+    bench = Bench()
+    bench.instrument.extra = lambda it: replace(it, captured=max(it.captured - RATE_HZ // 5, 0))
+
+    async def story():
+        await bench.change(set={"jet_um": 5.0})
+        await asyncio.sleep(1)
 
     bench.run(story)

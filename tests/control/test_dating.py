@@ -204,3 +204,21 @@ def test_a_series_that_ends_between_two_agents_keeps_its_clock_times():
         assert dating_error_s(bench, bench.map.final_end(bench.map.epochs[-1]) - 1, ended_s) <= MAX_ERROR_S
 
     bench.run(story)
+
+
+def test_a_series_that_begins_and_ends_while_the_agent_is_away_has_its_clock_time():
+    bench = Bench(agents=1)
+    armings = bench.instrument.armings
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.kill("agent0")
+        bench.instrument.restart()
+        armings[-1].ended = bench.world.now() + 3
+        await asyncio.sleep(23)
+        bench.world.start("agent0")
+        await bench.until(lambda: bench.map.locate(2, RATE_HZ))
+        unix_s = unix_time_of(bench.map.locate(2, RATE_HZ).frame_times, RATE_HZ, RATE_HZ)
+        assert abs(unix_s - armings[-1].began - 1) <= MAX_ERROR_S
+
+    bench.run(story)

@@ -191,3 +191,19 @@ def test_an_agent_that_reaches_one_of_three_racks_hands_over():
         await bench.change(set={"jet_um": 1})
 
     bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N632: only the dead rack knows the newest commit."
+)
+def test_counting_goes_on_when_one_rack_returns_after_the_other_has_died():
+    bench = in_pairs()
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        lose(bench, *FIRST)
+        start(bench, *SECOND)
+        assert await opens_within(bench, 10)
+
+    bench.run(story)

@@ -345,3 +345,24 @@ def test_the_series_of_another_past_get_no_epochs(armed_first):
         assert theirs not in runs
 
     site.world.run(story())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N640: only the clock tells what a backup lacks."
+)
+def test_two_starts_from_one_backup_share_no_run_though_the_clock_stands_still(monkeypatch):
+    monkeypatch.setattr(VirtualHost, "unix_time", lambda _: 1.8e9)
+    site, runs = Site(), set()
+    site.cluster = replace(site.cluster, node=tuple(map(site.cluster.named, HUTCH)))
+
+    async def story():
+        site.up(*HUTCH), site.arm()
+        await asyncio.sleep(5)
+        backup = backup_of(site)
+        for _ in range(2):
+            put_back(site, backup), site.up(*HUTCH)
+            await asyncio.sleep(10)
+            runs.add(site.run_given)
+        assert len(runs) == 2
+
+    site.world.run(story())

@@ -59,3 +59,20 @@ def test_a_restarted_counter_that_lists_all_its_series_again_gives_none_a_second
             arming.run = run
 
     bench.run(story)
+
+
+def test_many_series_in_an_outage_of_the_store_keep_their_setting():
+    bench = Bench(agents=1)
+
+    async def story():
+        bench.world.kill("store0")
+        for _ in range(50):
+            bench.instrument.restart()
+            await asyncio.sleep(0.3)
+        bench.world.start("store0")
+        await bench.until(lambda: bench.map.locate(51, 1000))
+        assert {bench.map.locate(run, 1000).kind for run in range(2, 52)} == {"steady"}
+        await asyncio.sleep(1)
+        assert [it.run for it in bench.instrument.armings] == list(range(1, 52))
+
+    bench.run(story)

@@ -147,3 +147,37 @@ def test_a_bug_in_a_glimpse_does_not_end_the_ledger(monkeypatch):
             await glimpse(hutch)
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize("fault", ["pause", "cut"])
+def test_frames_that_waited_for_the_ledger_do_not_pass_for_fresh(fault):
+    hutch = Hutch()
+    world = hutch.world
+
+    async def story():
+        world.power_loss("store0")
+        edges = [node.name for node in hutch.cluster.nodes("edge")]
+        world.pause("ledger0") if fault == "pause" else world.partition(["ledger0"], edges)
+        await asyncio.sleep(2)
+        hutch.beam_on = False
+        await asyncio.sleep(13)
+        world.resume("ledger0") if fault == "pause" else world.heal()
+        await asyncio.sleep(3)
+        assert 15.5 < (await glimpse(hutch)).age_s < 19
+
+    hutch.run(story)
+
+
+def test_a_ledger_that_starts_while_the_store_is_away_gives_glimpses():
+    hutch = Hutch()
+
+    async def story():
+        for name in ("store0", "ledger0"):
+            hutch.world.power_loss(name)
+        for name in ("ledger0", "store0"):
+            hutch.world.start(name)
+            await asyncio.sleep(5)
+            seen = await glimpse(hutch)
+            assert seen.frames == pytest.approx(RATE_HZ, rel=0.1) and seen.age_s < 0.5
+
+    hutch.run(story)

@@ -5,6 +5,7 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 
 import asyncio
 import logging
+import math
 import secrets
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
@@ -16,7 +17,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.control.log.run_register import RunRegister
-from beamloop.control.readable import HIGHEST_OWN_RUN
+from beamloop.control.readable import HIGHEST_OWN_RUN, MAX_FRAME_AGE_S
 from beamloop.control.series_ids import is_among
 from beamloop.errors import BeamloopError, Refused
 from beamloop.model.header import DetectorHeader
@@ -34,6 +35,7 @@ BEHIND_KEPT_S = 0.15
 RUNS_A_SECOND = 10  # More than any detector is armed, on average. No counter assigns runs faster by itself.
 AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run.
 MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
+_LONG_AGO_S = 1.0
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 
 
@@ -187,6 +189,28 @@ class _Uncounted:
         return whole
 
 
+class _Rises:
+    """When each series last rose, so that one which ends while no agent reads the counter can be dated. Pure."""
+
+    def __init__(self) -> None:
+        self._last: dict[
+            str, tuple[int, float]
+        ] = {}  # By id: its count, and since when. Infinite if not seen.
+        self._read_at = -math.inf
+
+    def dated(self, listed: Sequence[Series], now: float) -> list[Series]:
+        rose_at, self._read_at = now if now < self._read_at + _LONG_AGO_S else math.inf, now
+        before, self._last, whole = self._last, {}, []
+        for it in listed:
+            count, since = before.get(it.id, (-1, 0.0))
+            _, since = self._last[it.id] = it.captured, since if count == it.captured else rose_at
+            is_old = now > since + _LONG_AGO_S and it.captured > it.first_frame and not it.frame_age
+            whole.append(
+                replace(it, frame_age=(it.captured - 1, min(now - since, MAX_FRAME_AGE_S))) if is_old else it
+            )
+        return whole
+
+
 def _lacking_runs(listed: Sequence[Series]) -> list[Series]:
     """Leaves out those without frames that the agent has passed over."""
     with_run = max((n for n, series in enumerate(listed) if series.run is not None), default=-1)
@@ -255,7 +279,7 @@ def serve_counter(
     which are by default those of the cluster file that `host_in` was given. `unasked` replaces `read` and `assign`
     where no agent has asked, for a counter that must know the difference.
     """
-    window, uncounted = _Window(), _Uncounted()
+    window, uncounted, rises = _Window(), _Uncounted(), _Rises()
     run_floor: int | None = None
     read_unasked, assign_unasked = unasked or (read, assign)
 
@@ -263,7 +287,9 @@ def serve_counter(
         nonlocal run_floor
         run_floor, now = request.run_floor, asyncio.get_running_loop().time()
         uncounted.forget_up_to(request.committed_run)
-        return CounterReading(window.over(uncounted.added_to(read()), request.current, now, uncounted.runs))
+        return CounterReading(
+            window.over(uncounted.added_to(rises.dated(read(), now)), request.current, now, uncounted.runs)
+        )
 
     async def assign_from(register: RunRegister, series: Series, listed: Sequence[Series]) -> None:
         used = (it.run for it in listed if it.run and it.run <= HIGHEST_OWN_RUN)
@@ -273,18 +299,19 @@ def serve_counter(
             uncounted.add(series, run)
 
     async def keep_assigning(host: Host) -> None:
-        since: dict[str, float] = {}  # When each series that lacks a run was first seen.
+        clock = asyncio.get_running_loop().time
+        since: dict[str, float] = {}  # About when each series that lacks a run began: between two looks.
         old: set[str] | None = None  # A restarted counter may list series whose runs nobody remembers.
         logged = set[type[Exception]]()
         with closing(RunRegister(host, edges or host.membership.edges)) as register:
             while True:
-                now = host.now()
+                now = clock()
                 try:
-                    lacking = _lacking_runs(listed := uncounted.added_to(read_unasked()))
+                    lacking = _lacking_runs(listed := uncounted.added_to(rises.dated(read_unasked(), now)))
                     if old is None and lacking:
                         old = _before_known(listed, await register.newest_series())
                     lacking = [it for it in lacking if it.id not in (old or ())]
-                    since = {it.id: since.get(it.id, now) for it in lacking}
+                    since = {it.id: since.get(it.id, now - 0.5 / RUNS_A_SECOND) for it in lacking}
                     is_overdue = lacking and now >= since[lacking[0].id] + AGENT_WAIT_S
                     if is_overdue and len(uncounted.runs) < MAX_UNCOUNTED_SERIES:
                         await assign_from(register, lacking[0], listed)
@@ -294,7 +321,7 @@ def serve_counter(
                     if type(error) not in logged:
                         logged.add(type(error))
                         log.exception("the counter has failed, and is tried again")
-                await asyncio.sleep(now + 1 / RUNS_A_SECOND - host.now())
+                await asyncio.sleep(now + 1 / RUNS_A_SECOND - clock())
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:
         if any(series.id == request.series and series.run is None for series in read()):

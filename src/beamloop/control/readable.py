@@ -19,6 +19,7 @@ from beamloop.science.energies import knob_energy
 GEOMETRY_KNOBS = frozenset({"distance_mm", "photon_ev"})  # They replace the geometry's values.
 MAX_CELL_BYTES = 8192
 MAX_NAME_CHARS = 512  # Of a gateway's readback, stamp or series id.
+MAX_FRAME_AGE_S = 365 * 86400.0
 MAX_DISTANCE_MM = 1e6
 RUN_LIMIT = 1 << 31  # No lane sends frames under a run from here on.
 HIGHEST_OWN_RUN = RUN_LIMIT - (1 << 24)  # That a counter may list. Later runs need room above it.

@@ -13,6 +13,7 @@ from beamloop.ledger.counting.epoch_entries import SavedBook
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
+from beamloop.ledger.ingest.backlog import Backlog
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.judging.judge import Judge
@@ -51,6 +52,7 @@ class LedgerState:
         self.on_take: Callable[[Lot], None] | None = None
         self.for_viewers: list[Callable[[Lot], None]] = []  # Each is told of every counted lot.
         self.on_fold: Callable[[], None] | None = None
+        self.backlog = Backlog(host, self.following)
         self.folded_at = host.now()
         self.batches_taken = 0
         self._host = host
@@ -74,6 +76,7 @@ class LedgerState:
             self.clock.hear(mark, self._host.now())
 
     def fold(self) -> None:
+        self.backlog.saved_after()
         self.folded_at = self._host.now()
         if self.on_fold:
             self.on_fold()

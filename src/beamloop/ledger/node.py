@@ -227,7 +227,10 @@ class Ledger:
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
             await self._moves.restore()
             await self._keeper.restore(self._edge_log)
+            edges = list(accounts.following.nodes.values())
+            glimpsing = tasks.create_task(self._glimpses.follow_meanwhile(edges, self._edge_log))
             await self._history.plan(self._store)
+            glimpsing.cancel()
             for work in (
                 self._history.run(),
                 accounts.following.run(),

@@ -190,6 +190,11 @@ class Counter:
         }
         alarms = [alarm for it in states for alarm in it.alarms]
         alarms += filter(None, [self._clock_alarm])
+        if silent := book and book.silent_holders(self._host.now()):
+            alarms.append(
+                f"gateway: the one with lane {silent[0]} is silent and may hold images, so epochs that lack frames do "
+                f"not become final. If it is gone, start another with `--first-lane {silent[0]}` and as many lanes."
+            )
         for series in book.read(self._host.now())[-1:] if book else ():
             alarms += (it for it in series.warnings if it.startswith("detector: "))
         return Health(active=bool(book), gauges=gauges, alarms=tuple(dict.fromkeys(alarms)))

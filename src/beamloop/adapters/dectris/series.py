@@ -37,8 +37,7 @@ _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _AWAIT_END_S = 10.0  # After a series' last image. Its `end` may be lost, and overdue images must be saved.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
-# Then what it held may be called missing. A machine that is gone looks like one that is paused or cut off.
-_RECEIVER_GONE_S, _STOPPING_RECEIVER_GONE_S = 600.0, 20.0
+_STOPPED_S = 20.0  # A receiver that has hung up has ended by then, and holds nothing.
 _UNFED_S = 0.5  # A receiver that reads reports far more often.
 _REFILL_S = 1.0  # A socket that was not being read gets its backlog within this time.
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
@@ -103,7 +102,7 @@ class _Progress:
 
     def may_hold_images(self, now: float) -> bool:
         hung_up = self.drained_at == math.inf
-        return now <= self.heard_at + (_STOPPING_RECEIVER_GONE_S if hung_up else _RECEIVER_GONE_S)
+        return not hung_up or now <= self.heard_at + _STOPPED_S
 
 
 def _if_short(entry: _Entry) -> tuple[str, ...]:
@@ -170,6 +169,10 @@ class SeriesBook:
     @property
     def newest(self) -> Arming | None:
         return self._entries[-1].arming if self._entries else None
+
+    def silent_holders(self, now: float) -> list[int]:
+        """The lanes of those receivers that may hold images, and have long been silent."""
+        return sorted(lane for lane in self.holders if now > self._receivers[lane].heard_at + _STOPPED_S)
 
     def is_fed(self, now: float) -> bool:
         """Whether some receiver, of any gateway, is reading the stream."""

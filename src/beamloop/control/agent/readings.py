@@ -7,14 +7,20 @@ from msgspec.structs import replace
 
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.instrument import KnobReading, Series, Setting
-from beamloop.control.readable import HIGHEST_OWN_RUN, MAX_NAME_CHARS, RUN_LIMIT, distance_in, shortened
+from beamloop.control.readable import (
+    HIGHEST_OWN_RUN,
+    MAX_FRAME_AGE_S,
+    MAX_NAME_CHARS,
+    RUN_LIMIT,
+    distance_in,
+    shortened,
+)
 from beamloop.errors import InputError, Refused
 from beamloop.science.geometry.layout import PHOTON_EV
 
 HIGHEST_FIRST_FRAME = 1 << 61
 MAX_LAG_S = 3600.0
 MAX_LATE_S = 1e12
-MAX_FRAME_AGE_S = 365 * 86400.0
 ODD_FRAME_AGE = "detector: The counter's `frame_age` is impossible, and is ignored. It must be in seconds."
 ODD_RUN = (
     "detector: The counter lists this series under a run number that is out of range, so its frames are not "

@@ -463,7 +463,7 @@ class Sequencer:
 
     def _vouch(self, span: Span) -> None:
         self._vouched_at = span.sent
-        self.timeline.advance(self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s))
+        self.timeline.advance(self.counting.vouched_before(span.sent - self._config.readback_lag_s))
 
     def _begin_move(self, move: Decision) -> None:
         asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())

@@ -51,6 +51,19 @@ class KnownRun(Message, frozen=True):
     runs: dict[str, int]
 
 
+class TellClaim(Message, frozen=True):
+    """An agent of release 0.5 counts nothing after a change of gateway until two edge nodes have answered this."""
+
+
+class KnownClaim(Message, frozen=True):
+    """With `vouches` false, it tells that agent to read the control log."""
+
+    name: str
+    process: str
+    run: int
+    vouches: bool
+
+
 class NoRegister(Unreachable):
     """Too few edge nodes run a build that keeps the register, so only the agent gives runs."""
 
@@ -74,6 +87,10 @@ class RunReplica:
         self._floor: int | None = None
         self._turn = asyncio.Lock()
         router.call(AskRun, self._answer)
+        router.call(TellClaim, self._answer_claim)
+
+    async def _answer_claim(self, _: TellClaim, __: memoryview) -> KnownClaim:
+        return KnownClaim(self._host.name, "", 0, vouches=False)
 
     async def _answer(self, request: AskRun, _: memoryview) -> KnownRun:
         # A write goes on when its caller hangs up, and must keep its turn until it ends.

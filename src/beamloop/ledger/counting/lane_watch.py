@@ -96,7 +96,9 @@ class LaneWatch:
                 continue
             first = self._frontiers[-min(silence, len(self._frontiers))]
             absent = _absent_share(books, first, self._frontiers[-1 - ON_THEIR_WAY_LOOKS])
-            is_missed = absent - lane.absent_before >= (1 - lane.absent_before) * lane.share / 2
+            # Other losses vary by chance, so a silence that may be chance too needs a plainer rise among them.
+            part = 0.75 if lane.absent_before and silence < patience and number not in named else 0.5
+            is_missed = absent - lane.absent_before >= (1 - lane.absent_before) * lane.share * part
             if lane.gaps and is_missed:
                 self._dark[number] = absent
             elif silence >= patience + (0 if absent < lane.share / 8 else MEMORY_LOOKS):

@@ -14,9 +14,12 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.config.cluster import Cluster
+from beamloop.config.cluster import Cluster, Node
 from beamloop.control.steering import AskSetting, PresentSetting
 from beamloop.errors import Refused, Unreachable
+from beamloop.ledger.ingest.backlog import Backlog
+from beamloop.ledger.ingest.log_follower import LogFollower
+from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.ledger_state import PLAUSIBLE_AHEAD_S, UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
@@ -28,6 +31,8 @@ from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
 from beamloop.refine.protocol import Hit, Hits
 from beamloop.storage.batch import Lot, select_rows
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
 from beamloop.storage.hedge import first_success
 
 SPAN_S = 1.0
@@ -53,8 +58,9 @@ class Glimpses:
     def __init__(self, host: Host, cluster: Cluster, accounts: LedgerState, index: Index | None) -> None:
         self._host, self._accounts, self._index = host, accounts, index
         self._agents = [node.address for node in cluster.nodes("agent")]
-        self._arrived: deque[tuple[float, Lot]] = deque()
         self._kept_s = SPAN_S + cluster.instrument.readback_lag_s  # Younger frames have no epoch yet.
+        self._arrived: deque[tuple[float, Lot, float]] = deque()  # With when it arrived, and was saved.
+        self._backlog = accounts.backlog
         self._rows = 0  # In those.
         self._turn = asyncio.Lock()
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
@@ -62,10 +68,26 @@ class Glimpses:
     def register(self, router: Router) -> None:
         router.call(GlimpseQuery, guarded(self._answer))
 
+    async def follow_meanwhile(self, edges: Sequence[Node], edge_log: LogClient) -> None:
+        """Follow the new batches while a starting ledger waits for the store. Runs until cancelled."""
+        await asyncio.sleep(MAP_CURRENT_S)
+        stored = BatchSet.union(it.batches for it in (await edge_log.holdings()).values() if it)
+        self._backlog = backlog = Backlog(
+            self._host, LogFollower(self._host, edges, TwoCopyQuorum(stored), self.note, lambda: False)
+        )
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(backlog.following.run())
+                while True:
+                    backlog.saved_after()
+                    await asyncio.sleep(AGENT_WITHIN_S)
+        finally:
+            self._backlog = self._accounts.backlog
+
     def note(self, lot: Lot) -> None:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
             return
-        self._arrived.append((now := self._host.now(), lot))
+        self._arrived.append((now := self._host.now(), lot, self._backlog.saved_after()))
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
@@ -73,7 +95,7 @@ class Glimpses:
 
     def last_second(self) -> list[Lot]:
         """The lots of frames that arrived in the last second in which any did, and in the readback's lag before it."""
-        return [lot for _, lot in self._arrived]
+        return [lot for _, lot, _ in self._arrived]
 
     async def _answer(self, _: GlimpseQuery, __: memoryview) -> GlimpseAnswer:
         async with self._turn:
@@ -84,11 +106,11 @@ class Glimpses:
 
     async def _glimpse(self) -> Glimpse:
         epoch = await self._present_epoch()
-        if not self._accounts.following.caught_up():
+        if not self._backlog.following.caught_up():
             raise Refused("It has not read all that the edge nodes hold.")
         if not self._arrived:
             return _NO_FRAMES
-        times, lots = zip(*((at, lot.records) for at, lot in self._arrived), strict=True)
+        times, lots = zip(*((at, lot.records) for _, lot, at in self._arrived), strict=True)
         rate_hz = (epoch and epoch.rate_hz) or self._accounts.tally.grid.rate_hz
         frames = self._without_strays(_distinct_frames(lots), rate_hz)[-math.ceil(SPAN_S * rate_hz) :]
         if not len(frames):
@@ -139,12 +161,12 @@ class Glimpses:
             crystals += [hit for hit, its in zip(hits, marks, strict=True) if its & Mark.HIT.value]
         return crystals
 
-    def _age_s(self, run: int, frame: int, arrived_at: float) -> float:
+    def _age_s(self, run: int, frame: int, saved_at: float) -> float:
         """By the counter, if the map has come that far."""
         now, mark = self._host.now(), self._accounts.map.watermark
         if mark and (run, frame) < (mark.run, mark.captured):
             return min(self._accounts.clock.age_s(run, frame + 1, now), UNKNOWN_AGE_S)
-        return now - arrived_at
+        return min(now - saved_at, UNKNOWN_AGE_S)
 
     async def _present_epoch(self) -> Epoch | None:
         """The newest, with the setting that an agent sees now. Hits cannot be indexed at an outdated distance."""

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.catalogue import energy_source
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
+from beamloop.control.agent.counter.gains import Gains
 from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, LEAST_LEAP_FRAMES, MAX_FRAME, Leaps
 from beamloop.control.agent.evidence import CaptureTimes, Span
 from beamloop.control.agent.state import AgentState
@@ -67,7 +68,8 @@ class Counting:
         self._uncounted_s = 0.0  # For so long the counter has answered, but without the run's true count.
         self.times = CaptureTimes(config.counter_lag_s, now)
         self.unsaved_from = timeline.inherited_unsaved_from
-        self.leaps = Leaps(config.counter_lag_s)
+        self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
+        self._is_live = False  # The current series may still take frames, at the detector's pace.
         if timeline.epoch and timeline.epoch.leap:
             self.leaps.await_proof(timeline.counts.captured, now)
 
@@ -90,6 +92,11 @@ class Counting:
 
     def on_frame_saved(self, frame: int, now: float) -> None:
         self.leaps.note_saved(frame, now)
+
+    def vouched_before(self, time: float) -> int | None:
+        """A steady epoch may take the frames below the answer, if nothing had moved by this time."""
+        count = self._timeline.counts.captured_before(time)
+        return self.gains.vouched(count, time) if count and self._is_live else count
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self._timeline
@@ -199,6 +206,7 @@ class Counting:
             ended = Ended(ended.least_s, ended.least_s)
         ended = ended._replace(is_timed=span.received - span.sent <= TIMED_WITHIN_S)
         is_last = series is listed[-1]
+        self._is_live = is_last and not (series.ended or series.recorded)
         if is_wild := series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
         unread_s += self._uncounted_s + series.late_s * (series.late_below > timeline.counts.captured)
@@ -299,6 +307,7 @@ class Counting:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self.leaps.begin_run()
+        self.gains = Gains()
         if (
             epoch is not None
             and not count_final
