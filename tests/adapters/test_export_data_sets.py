@@ -283,6 +283,7 @@ def test_a_master_has_the_times_and_offsets_that_nxmx_requires(exported, tmp_pat
     epochs = [replace(it, frame_times=((it.first_frame, 1.8e9),)) for it in EPOCHS]
     (known := EpochMap()).apply(map_writes(epochs, None), None)
     snapshot = Snapshot(RealHost("export"), exported.cluster, known, {}, due=None)
+    _sensor_of(export, True, None)
     asyncio.run(_write_newest_data_sets(snapshot, export))
     with h5py.File(export / "epoch_0000.nxs") as file:
         start, end = (file["entry"][it].asstr()[()] for it in ("start_time", "end_time_estimated"))
