@@ -123,3 +123,11 @@ def test_pulls_that_were_asked_for_before_a_surge_take_one_batch_of_its_network(
         return await asyncio.gather(*(caller.exchange(request, timeout_s=60) for _ in range(4)))
 
     assert sorted(len([*parse_all(it.payload)]) for it in site.world.run(story())) == [0, 0, 0, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="The first rows of a surge share the network with the records under way."
+)
+def test_every_frame_of_a_deep_surge_is_counted_within_two_seconds(monkeypatch):
+    run = Surge(30, monkeypatch)
+    assert (run.counted_s - run.frames / RATE_HZ).max() < 2
