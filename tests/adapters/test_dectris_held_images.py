@@ -152,3 +152,12 @@ def test_a_gateway_whose_machine_is_gone_is_named_and_holds_results_up_until_it_
 
 def test_held_images_are_not_missing_after_a_silence_of_over_ten_minutes():
     assert held_after(610) == held_after(86_400) == 0
+    assert held_after(610) == 0
+
+
+@pytest.mark.parametrize("ended", [False, True])
+def test_an_idle_receiver_expects_no_more_images_of_a_series_that_ended_a_while_ago(ended):
+    book = SeriesBook(Lateness(0.1), Random(0), None, 0.0)
+    book.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8), end=ended)], drained=False), 0.0)
+    book.note(ReportSightings(0, [], drained=True), 11.0)
+    assert (book.read(11.0)[0].unsaved_from > 9) == ended

@@ -123,6 +123,19 @@ def test_frames_that_only_one_port_of_four_sends_are_captured():
     assert it.captured() == [200]
 
 
+@pytest.mark.parametrize("firsts", [(1, 1), (201, 261)])
+def test_an_acquisition_that_only_one_port_of_four_sends_is_captured(firsts):
+    it = Bench(4)
+    it.shots(range(100))
+    it.shots(range(101, 200), ports=[0])
+    it.end(0)
+    it.shots(range(60), firsts[0], ports=[0])
+    it.end(0)
+    it.wait(1)
+    it.shots(range(30), firsts[1])
+    assert it.captured() == [200, 60, 30]
+
+
 def test_ports_of_two_acquisitions_with_the_same_numbers_are_not_joined():
     it = Bench()
     it.shots(range(5), ports=[0])

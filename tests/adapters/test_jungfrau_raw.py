@@ -11,6 +11,7 @@ import pytest
 import zmq
 
 from beamloop.adapters.files import open_frames
+from beamloop.adapters.files.sls_raw import open_sls_raw
 from beamloop.adapters.replay.run import replay
 from beamloop.adapters.replay.setup import Request, prepare
 from beamloop.api.client.client import connect
@@ -84,7 +85,6 @@ def test_ports_are_joined_by_number_across_files_and_what_was_not_caught_is_mask
     [
         ({"Detector Type": "Eiger"}, "Only a JUNGFRAU"),
         ({"Receiver Roi": {"xmin": 0, "xmax": 9, "ymin": 0, "ymax": 9}}, "cropped"),
-        ({"Geometry": {"x": 1, "y": 4}}, "not from a JUNGFRAU's row 2"),
         ({"Geometry": 4}, "Cannot read"),
         ({"lost": {(0, 2): None, (1, 2): None}}, "no files of port 2"),
         ({"firsts": {1: 502}}, "numbers its frames differently"),
@@ -221,3 +221,21 @@ def test_the_gateway_stores_exact_photons_from_real_sockets_across_a_restart_of_
 def test_a_calibration_that_names_another_storage_cell_is_another_setting():
     reducers = [Reducer(GEOMETRY, Jungfrau(PEDESTAL, GAIN, PHOTON_EV, cell)) for cell in (None, 0, 3)]
     assert len({it.digest for it in reducers}) == 3
+
+
+def test_rows_that_were_not_read_out_are_not_taken_for_lost_packets(tmp_path):
+    unread = {(0, port): range(31, 64) if port % 2 else range(33) for port in range(4)}
+    frames = [PEDESTAL[0].astype(np.uint16)]
+    file = open_sls_raw(DETECTOR.write(tmp_path, "run", frames, unread, **{"Number of rows": 248}), False)
+    [note] = file.notes
+    assert "readnrows" in note
+
+
+def test_ports_are_read_in_the_order_of_their_files_whatever_their_row_and_column(tmp_path):
+    frames = [PEDESTAL[0].astype(np.uint16)] * 2
+    master = DETECTOR.write(tmp_path, "run", frames, Geometry={"x": 1, "y": 4})
+    assert not open_sls_raw(master, False).notes
+    with (tmp_path / "run_d0_f0_0.raw").open("ab") as file:
+        file.write((tmp_path / "run_d1_f0_0.raw").read_bytes())
+    with pytest.raises(InputError, match="not from the JUNGFRAU port"):
+        open_sls_raw(master, False)

@@ -293,6 +293,7 @@ async def test_a_restarted_gateway_does_not_take_another_acquisition_of_the_same
     await acquiring
     assert await hutch.counts_when_final() == [[200, 200], [len(hutch.stored) - 200, 100]]
     assert len(set(hutch.stored.values())) == len(hutch.stored) > 245
+    assert "its end was not seen" in hutch.warnings
 
 
 @pytest.mark.parametrize(

@@ -25,7 +25,8 @@ from tests.edge.test_reducing_lanes import spotted
 from tests.science.frames import numbered
 
 
-def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blanks_do_not(tmp_path):
+@pytest.mark.parametrize("restart", [False, True])
+def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blanks_do_not(tmp_path, restart):
     it, hit = Narrow(stream_delay_s=0.05), spotted(200)[0].astype(np.uint16)
     (tmp_path / "g").write_text(GEOMETRY)
     detector = replace(it.cluster.detector, geometry="g")
@@ -42,6 +43,9 @@ def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blank
         reply = await Steering(it.world.host("operator"), it.cluster).submit(command, "tester")
         assert reply.status == "accepted", reply
         await asyncio.sleep(2)
+        if restart:
+            it.world.kill("gateway")
+            it.world.start("gateway")
         it.stalled = False
         await it.until(lambda: not it.queue)
         await asyncio.sleep(2)
@@ -109,3 +113,11 @@ def test_doubt_covers_changes_after_a_late_frames_arrival_and_ends_with_a_punctu
     doubts.mark((2, 10), (2, 19), doubts.on_arrival(punctual=False))
     places = (1, 9), (1, 15), (2, 5), (2, 15)
     assert [doubts.between(it, it) for it in places] == [set(), {old, new}, {old, new}, {new}]
+
+
+def test_a_backlog_that_is_read_before_any_node_has_answered_inherits_their_doubts():
+    doubts, old = Doubts(lambda: 0.0), Settings(1, 0.0)
+    doubts.mark((1, 0), (1, 9), doubts.on_arrival(punctual=False))
+    doubts.mark((1, 10), (1, 19), doubts.on_arrival(punctual=True))
+    doubts.inherit(old)
+    assert [doubts.between(it, it) for it in ((1, 5), (1, 15), (1, 25))] == [{old}, {old}, set()]

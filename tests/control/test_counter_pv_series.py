@@ -88,3 +88,11 @@ def test_a_counter_that_only_names_the_series_has_the_pvs_count_or_none_that_it_
     for tick, [series] in enumerate(listed):
         assert series.behind_s or series.captured == story(tick / 20)[0]
     assert not listed[20][0].behind_s and not listed[-1][0].behind_s
+
+
+def test_a_pv_that_is_reset_only_by_the_trigger_gives_a_stream_no_earlier_count():
+    def story(t):
+        images = 600 if t < 2.2 else round(100 * (t - 2.2))
+        return images, (Series(series_id("a/2", 1), 0, max(round(100 * (t - 2)), 0)),)
+
+    assert readings(story, 4)[-1][-1].captured == 195

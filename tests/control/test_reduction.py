@@ -164,11 +164,11 @@ def slow_down_loading(monkeypatch, load_s):
     loaded = DetectorFiles.load
     ready_at = {}
 
-    async def slowly(self, wanted):
+    async def slowly(self, wanted, *kept):
         if wanted.order:
             now = self._host.now()
             await asyncio.sleep(ready_at.setdefault((self, wanted.order), now + load_s) - now)
-        return await loaded(self, wanted)
+        return await loaded(self, wanted, *kept)
 
     monkeypatch.setattr(DetectorFiles, "load", slowly)
 

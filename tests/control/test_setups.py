@@ -95,7 +95,9 @@ def test_an_edited_geometry_takes_effect_only_where_an_epoch_begins(tmp_path):
         assert corners(hutch) == [-64, -64, -69] and await hutch.reduced_by(2) == (True, 16)
         write(hutch, "g", GEOMETRY)
         epoch = await hutch.change(set={"min_peaks": 14.0})
-        assert corners(hutch) == [-64, -64, -69, -64] and epoch.setup.min_peaks == 14
+        assert corners(hutch) == [-64, -64, -69, -69] and epoch.setup.min_peaks == 14
+        epoch = await hutch.change(set={"mask": "none"})
+        assert corners(hutch) == [-64, -64, -69, -69, -64]
         assert "geometry file had been edited" in epoch.warnings[0]
 
     hutch.run(story)
@@ -273,5 +275,23 @@ def test_a_run_that_begins_during_start_up_has_the_edited_geometry_in_every_stea
         earlier = [epoch for epoch in hutch.map.epochs[:-1] if epoch.run == 2]
         assert not any(geometry_known(epoch, hutch.map, hutch.cluster.instrument) for epoch in earlier)
         assert hutch.times(hutch.map.current)[0] < last_ready_at + 0.15
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_threshold_keeps_the_mask_in_force_whatever_has_become_of_its_file(tmp_path, deleted):
+    hutch = Hutch(tmp_path)
+    paths = [tmp_path / node.name / "m.npy" for node in hutch.cluster.nodes("edge")]
+
+    async def story():
+        for path in paths:
+            np.save(path, np.eye(128, dtype=bool))
+        masked = (await hutch.change(set={"mask": "m.npy"})).setup
+        for path in paths:
+            path.unlink() if deleted else np.save(path, np.eye(128, k=5, dtype=bool))
+        setup = (await hutch.change(set={"min_peaks": 14.0})).setup
+        await asyncio.sleep(10)
+        assert (setup.min_peaks, setup.files) == (14, masked.files) and hutch.map.current.setup == setup
 
     hutch.run(story)

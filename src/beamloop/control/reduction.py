@@ -114,6 +114,7 @@ class LoadReduction(Message, frozen=True):
 
     reduction: Reduction
     use: bool
+    keeps_files: bool = False  # Only thresholds change, so the geometry, mask and calibration in force stay.
 
 
 class ReductionLoading(Message, frozen=True, omit_defaults=True):
@@ -216,10 +217,10 @@ class Reducers:
         """Like `awaited` after a `survey`, but nodes that are starting count too, since no lane hears from them."""
         return self._partners_among_all_but({it for it in self._answered if not self._surveyed[it].starting})
 
-    async def load(self, reduction: Reduction, *, by_majority: bool) -> int:
+    async def load(self, reduction: Reduction, *, by_majority: bool, keeps_files: bool = False) -> int:
         """The digest on which the live nodes agree, or most nodes `by_majority`. Raises `Refused` with the cause."""
         names = [name for name in self._callers if name not in self._silent]
-        request, busy = LoadReduction(reduction, use=False), set(names)
+        request, busy = LoadReduction(reduction, use=False, keeps_files=keeps_files), set(names)
         answers = await asyncio.gather(*(self._ask(name, request, busy) for name in names))
         digests = {name: it for name, it in zip(names, answers, strict=True) if isinstance(it, int)}
         self._digests = digests

@@ -314,7 +314,7 @@ class Lane:
     def _take_to_reduce(self) -> list[Block]:
         """One thread's share of the blocks that wait, up to about the size of the largest block."""
         now, waiting = self._host.now(), self._held.raw
-        if not (first := self._outbox.take_to_reduce(now)):
+        if self._reducer.reducer is None or not (first := self._outbox.take_to_reduce(now)):
             return []
         blocks, most = [first], min(self._sharing.most_blocks(now), 1 + len(waiting) // self._threads)
         room_frames = MAX_BLOCK_BYTES // (self._outbox.frame_bytes or MAX_BLOCK_BYTES)
@@ -349,7 +349,7 @@ class Lane:
 
     def _follow(self) -> None:
         """Act on the edge nodes' news, and tell them so once nothing is left to load."""
-        self._outbox.reducing = self._reducer.reducer is not None
+        self._outbox.reducing = self._reducer.will_reduce
         self._offered.set()
         waiting = self._reducer.reducer and self._reducer.loading
         nearest = min(self._connections, key=lambda channel: channel.node, default=None)

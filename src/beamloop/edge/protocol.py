@@ -6,6 +6,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy.typing as npt
 
+from beamloop.config.detector import Thresholds
 from beamloop.config.members import MemberList
 from beamloop.model.setups import Setup
 from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
@@ -86,6 +87,15 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     finished: bool = False  # A node has made it, and has given the rows their version. `digest` is 0.
 
 
+class Replaced(msgspec.Struct, frozen=True):
+    """Settings that were in force a while ago. A lane that has just started may still get their frames."""
+
+    digest: int
+    knob_ev: float
+    thresholds: Thresholds
+    same_files: bool  # Their geometry, mask and calibration are those in force.
+
+
 class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     """The reducers that a node has, by their digests. 0: none that a lane could build."""
 
@@ -98,6 +108,7 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     digest: int = 0  # In force.
     next: int = 0  # Loaded, and may come into force at any moment.
     energies: KnobEnergies = ()  # Those of the `Reduction` in force.
+    replaced: tuple[Replaced, ...] = ()
 
 
 class LaneState(Message, frozen=True):

@@ -68,6 +68,7 @@ class Arming(msgspec.Struct):
     header: DetectorHeader | None = None
     listed_as: str | None = None  # To the agent. Empty until it is listed. None: as `id`.
     run: int | None = None  # The agent may not have heard of it.
+    under_way: bool = False  # Images of it have come, and no `end`.
 
 
 class Noted(msgspec.Struct, frozen=True):

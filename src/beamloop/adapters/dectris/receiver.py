@@ -141,6 +141,7 @@ class Receiver:
                 self._closed = True
 
     async def _read(self) -> NoReturn:
+        self._lane.doubts.told_of_lateness = True
         await self._tell(ReportSightings(self._number, [], drained=False, joins=True))
         while True:
             if self._stopping:
@@ -194,7 +195,8 @@ class Receiver:
             possible = self._lane.doubts.on_arrival(punctual=known.punctual)
             self.backlog.on_judged(self._host.now(), punctual=known.punctual)
         for it, series_id in zip(unnamed, known.ids, strict=True):
-            it.series_id, it.book, it.possible = series_id, known.book, it.possible or possible
+            it.series_id, it.book = series_id, known.book
+            it.possible = possible if it.possible is None else it.possible
             if it.sighting.images:
                 self._counted = {series_id: it.sighting.numbers[1] + 1}
             if it.sighting.end:

@@ -40,6 +40,7 @@ _RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
 _STOPPED_S = 20.0  # A receiver that has hung up has ended by then, and holds nothing.
 _UNFED_S = 0.5  # A receiver that reads reports far more often.
 _REFILL_S = 1.0  # A socket that was not being read gets its backlog within this time.
+_BEYOND_ALL_IMAGES = 1 << 48
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
 _WARNED_S = 2.0  # A sighting's warning stands for so long.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
@@ -106,7 +107,11 @@ class _Progress:
 
 
 def _if_short(entry: _Entry) -> tuple[str, ...]:
-    """A warning for a series that is over, if it has fewer images than its `start` announced."""
+    """A warning for a series that is over, if it has fewer images than its `start` announced, or may have."""
+    if entry.arming.under_way and entry.arming.announced == math.inf:
+        return (
+            "series: its end was not seen. Its last images may be lost, and neither captured nor listed as missing.",
+        )
     if not 0 < entry.count.seen < entry.arming.announced < math.inf:
         return ()
     return (
@@ -305,7 +310,9 @@ class SeriesBook:
         elif sighted:
             progress.unsaved_from = sighted[0], report.sightings[0].numbers[0]
         elif report.drained and self._entries:
-            progress.unsaved_from = self._entries[-1], self._entries[-1].count.seen
+            last = self._entries[-1]
+            over = last.ended and progress.heard_at > last.active_at + _AWAIT_END_S
+            progress.unsaved_from = last, _BEYOND_ALL_IMAGES if over else last.count.seen
 
     def _unsaved(self, now: float) -> dict[_Entry, int]:
         """The oldest image that some receiver may yet save. -1: it is of a series before all that are listed."""
@@ -337,6 +344,7 @@ class SeriesBook:
                 entry.warnings["mask"] = _UNMASKED
         if sighting.end and not entry.ended:
             entry.ended, entry.active_at = True, now
+        entry.arming.under_way = not entry.ended and (entry.arming.under_way or sighting.images > 0)
         if sighting.images:
             if entry.run is None and entry not in (*self._overdue, *self._entries):
                 entry.overdue = True  # It was dropped while it had no image.

@@ -49,6 +49,7 @@ class _Master(msgspec.Struct):
     pixels: _Pair = msgspec.field(name="Pixels")
     roi: dict[str, int] = msgspec.field(name="Receiver Roi", default={})
     rois: list[dict[str, int]] = msgspec.field(name="Receiver Rois", default=[])
+    rows_read: Annotated[int, msgspec.Meta(ge=1, le=512)] = msgspec.field(name="Number of rows", default=512)
 
     @property
     def is_cropped(self) -> bool:
@@ -90,7 +91,7 @@ def open_sls_raw(path: Path, skip_absent: bool) -> FrameFile:
         settings[frames, 0] = own = port.headers["settings"][fullest_last] & SETTING_BITS
         all_settings.update(own.tolist())
     _require_same_shots(path, ports, records)
-    share = n_caught.mean(axis=1) * ROWS_A_PACKET / shape[0]
+    share = n_caught.mean(axis=1) * ROWS_A_PACKET * PORT_SHAPES[0][0] / (shape[0] * master.rows_read)
     if not (kept := share >= LEAST_SHARE).any():
         raise InputError(
             f"{path} has no frame of which at least half was caught. Check the .raw files beside it."
@@ -100,6 +101,9 @@ def open_sls_raw(path: Path, skip_absent: bool) -> FrameFile:
         n_left_out
     )
     notes += [f"{n_masked:,} frames lack packets or whole ports. Those pixels are masked."] * bool(n_masked)
+    notes += [
+        f"Only {master.rows_read} rows of each module were read out (readnrows). The rest is masked."
+    ] * (master.rows_read < PORT_SHAPES[0][0])
     unset = Header(np.array([np.nan]), "slsReceiver's files do not record it.")
     return FrameFile(
         path,
@@ -164,13 +168,14 @@ def _read_port(master_path: Path, port: int, master: _Master) -> _Port:
                     raw[-64:] = bytes(64)
         except OSError as error:
             raise InputError(f"Cannot read {path}: {error.strerror}.") from None
-    headers, (column, row) = np.frombuffer(raw, _HEADER), divmod(port, master.ports.y)
-    if (
-        wrong := (headers["type"] != JUNGFRAU) | (headers["row"] != row) | (headers["column"] != column)
-    ).any():
+    headers = np.frombuffer(raw, _HEADER)
+    place = headers[
+        ["row", "column"]
+    ]  # Users may set it, and files are in the order of `hostname` all the same.
+    if (wrong := (headers["type"] != JUNGFRAU) | (place != place[:1])).any():
         raise InputError(
-            f"{paths[places[wrong.argmax()][0]]} has a frame that is not from a JUNGFRAU's row {row} and column "
-            f"{column}. The file is damaged or cropped, or the module's `row` or `column` was changed."
+            f"{paths[places[wrong.argmax()][0]]} has a frame that is not from the JUNGFRAU port of its first. The "
+            "file is damaged or cropped."
         )
     return _Port(paths, headers, np.array(places))
 

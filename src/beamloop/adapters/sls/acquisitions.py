@@ -14,9 +14,9 @@ import msgspec
 from beamloop.adapters.dectris.messages import End, Image, Parsed, Start
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT, Numbering
 from beamloop.adapters.files.sls_raw import LEAST_SHARE
-from beamloop.adapters.sls.header import TICKS_HZ
+from beamloop.adapters.sls.header import TICKS_HZ, Part
 from beamloop.adapters.sls.joiner import Frame
-from beamloop.adapters.sls.ports import JUMP_S, Position
+from beamloop.adapters.sls.ports import JUMP_S, START, Position, Stretch
 from beamloop.errors import InputError
 from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
@@ -57,7 +57,8 @@ class Acquisitions:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
         self._random = random
         self._last: Position | None = None
-        self._last_stray: Position | None = None  # The last that carried on the numbers.
+        self._senders: list[Stretch] = []  # Of the last frame.
+        self._unclaimed: dict[Stretch, Part] = {}  # The last strays of acquisitions that have no run.
         self._ended = True
         self._prompt_origin = -math.inf  # When timestamp 0 would have come, had it lain in no queue.
         self._earliest_origin = math.inf  # The same by the promptest frame, whether or not that was queued.
@@ -84,12 +85,11 @@ class Acquisitions:
         if last and goes_on:
             warnings += [_SKIPPED] * (number > last[1] + 1)
         elif last or not self._resumes(firsts, origin + unix_s - now, time_s):
-            yield from self.end()
-            name = f"jungfrau-{self._random.getrandbits(62):x}"
-            self.latest = Acquisition(name, self.latest.serial + 1, min(firsts), origin + unix_s - now)
-            self._prompt_origin = -math.inf
-            yield Start(self.latest.serial, name)
-        self._last, self._ended = frame.position, False
+            if any(it.ended for it in self._senders):
+                yield from self.end()
+            yield from self._passed_over(frame)
+            yield self._begin(min(firsts), origin + unix_s - now)
+        self._last, self._senders, self._ended, self._unclaimed = frame.position, frame.stretches, False, {}
         self._earliest_origin = min(
             self._earliest_origin + TICK_DRIFT * abs(time_s - self._last_time_s), origin
         )
@@ -97,15 +97,40 @@ class Acquisitions:
         self._prompt_origin = origin if frame.prompt else self._prompt_origin
         yield self._image(frame, time_s, self._masked(frame, warnings), warnings, now)
 
+    def _begin(self, first_number: int, began_at: float) -> Start:
+        name = f"jungfrau-{self._random.getrandbits(62):x}"
+        self.latest = Acquisition(name, self.latest.serial + 1, first_number, began_at)
+        self._prompt_origin = -math.inf
+        return Start(self.latest.serial, name)
+
     def _stray(self, frame: Frame, now: float) -> Image | InputError:
-        """Too few ports sent it, so it is lost. It is captured if a trusted one carries on the numbers."""
-        (falls, number), first = frame.position, self.latest.first_number
-        stamps = {place: it.timestamp for place, it in frame.parts.items() if it.first_number == first}
-        ticks = self._numbering.time_of(stamps)
-        if ticks is None or (falls, number - 1) not in (self._last, self._last_stray):
-            return InputError(f"Frames were lost. {_TOO_LITTLE}")
-        self._last_stray = frame.position
-        return self._image(frame, ticks / TICKS_HZ, InputError(_TOO_LITTLE), [_DROPPED + _TOO_LITTLE], now)
+        """Too few ports sent it, so it is lost. It is captured at once if a trusted one carries on the numbers."""
+        pairs = list(zip(frame.stretches, frame.parts.values(), strict=True))
+        stamps = {it.place: it.timestamp for port, it in pairs if self._last and port.first <= self._last}
+        if (ticks := self._numbering.time_of(stamps)) is not None:
+            return self._image(
+                frame, ticks / TICKS_HZ, InputError(_TOO_LITTLE), [_DROPPED + _TOO_LITTLE], now
+            )
+        for port, part in pairs:
+            if port.before.position >= (self._last or START):
+                self._unclaimed[port] = part
+        return InputError(f"Frames were lost. {_TOO_LITTLE}")
+
+    def _passed_over(self, frame: Frame) -> Iterator[Parsed]:
+        """Acquisitions of which only strays came. Until their port sent this frame, the rest could have been late."""
+        strays = [(port, it) for port, it in self._unclaimed.items() if port not in frame.stretches]
+        place = next((it.place for _, it in strays if it.place in frame.parts), None)
+        for part in (it for _, it in strays if it.place == place):
+            yield self._begin(part.first_number, -math.inf)
+            end, warnings = End(self.latest.serial, self.latest.name), (_DROPPED + _TOO_LITTLE,)
+            yield Image(
+                end.key,
+                part.frame_index,
+                part.timestamp / TICKS_HZ,
+                InputError(_TOO_LITTLE),
+                warnings=warnings,
+            )
+            yield end
 
     def _image(
         self, frame: Frame, time_s: float, pixels: Array | InputError, warnings: list[str], now: float

@@ -275,7 +275,11 @@ class Mover:
         wanted = reduction.Reduction(changes, order.order, replaces=old.order, revisions=old.revisions)
         try:
             async with asyncio.timeout(limit_s) as self._loading:
-                digest = await reducers.load(wanted, by_majority=order.targets.keys() == {RELOAD})
+                digest = await reducers.load(
+                    wanted,
+                    by_majority=order.targets.keys() == {RELOAD},
+                    keeps_files=order.targets.keys().isdisjoint({RELOAD, *reduction.FILES}),
+                )
                 stored = await reducers.store(digest, old.setup) if digest else None
         except TimeoutError:
             raise Refused(f"The edge nodes did not load it within {limit_s:g} s.") from None

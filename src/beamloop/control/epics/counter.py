@@ -121,10 +121,16 @@ class ImageCount:
 
     def _see(self, watched: _Watched, images: int, series: Series, span: Span) -> None:
         punctual = not series.behind_s and not 0 < series.late_below >= series.captured
+        of_a_new_series = _RATE_MARGIN * self.rate_hz * (span.received - self._read_at + self._lag_s)
+        if (
+            is_of_a_stream(series.id)
+            and watched.before.captured == series.first_frame
+            and images > of_a_new_series
+        ):
+            watched.reset_by = span.received + self._lag_s  # Some PVs are reset only by the trigger.
         running, watched.before = punctual and series.captured > watched.before.captured, series
         if span.sent < watched.reset_by and not (watched.started or _is_reset(watched, images)):
             return
-        of_a_new_series = _RATE_MARGIN * self.rate_hz * (span.received - self._read_at + self._lag_s)
         watched.tied = images > of_a_new_series and (running or (watched.tied and images >= watched.last))
         if _is_uncounted(series) and not watched.started:
             self._look_for_start(watched, images, series, span)

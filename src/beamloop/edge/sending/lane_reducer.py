@@ -54,6 +54,11 @@ class LaneReducer:
         """None while frames must be sent raw."""
         return self._reducers.get(self._using)
 
+    @property
+    def will_reduce(self) -> bool:
+        """While settings are in doubt, frames wait for a reducer that is on its way. No node knows of the doubt."""
+        return self.reducer is not None or (self.loading and self.doubts.several)
+
     def at(self, run: int, frame: int) -> Any:
         """The reducer of this frame's capture, or None."""
         return self._reducers.get(self._succession.at((run, frame)) or 0)
@@ -109,6 +114,9 @@ class LaneReducer:
             del self._news[place]
         else:
             self._news[place] = news
+            for replaced in news.replaced:
+                self.doubts.inherit(Settings(replaced.digest, replaced.knob_ev))
+                self._searches.inherit(replaced, news.digest)
         if heard := [news for _, news in sorted(self._news.items())]:
             if (latest := max(heard, key=lambda news: news.generation)).generation >= self.generation:
                 self.generation, self._using = latest.generation, latest.digest

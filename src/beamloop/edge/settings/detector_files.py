@@ -3,14 +3,17 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple, cast
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.detector import Thresholds
 from beamloop.control.reduction import FILES, Reduction, changed_detector
 from beamloop.edge.reduce_block import Reduces, succeeding
 from beamloop.edge.settings.file_check import unreadable
+from beamloop.edge.settings.setup_transfer import build, describe
 from beamloop.errors import InputError
 from beamloop.net.host import Host
 from beamloop.science.geometry import read_geometry
@@ -43,18 +46,28 @@ class DetectorFiles:
         self._files_read: object = None  # Their names and stamps, at the last load that succeeded.
         self._loads: dict[object, asyncio.Future[Loaded | InputError]] = {}  # The latest used comes last.
 
-    async def load(self, wanted: Reduction) -> Loaded:
+    async def load(self, wanted: Reduction, kept: Loaded | None = None) -> Loaded:
         """The reducer that the files give with the changes of `wanted`. Raises `InputError` if they give none.
 
+        With `kept`, its geometry, mask and calibration stay, since the files may have been edited or deleted.
         The work goes on if the caller gives up, and is done again only for another command or other files.
         """
         cluster = replace(self._cluster, detector=changed_detector(self._cluster.detector, wanted.changes))
+        if kept:
+            retune = partial(self._retuned, kept, cluster.detector.thresholds)
+            return await self._once((wanted.order, cluster.detector, kept.digest), retune)
         names = (getattr(cluster.detector, name) for name in FILES)
         files = *names, *await self._host.offload(_file_stamps, cluster)
-        key = wanted.order, cluster.detector, files
-        load = self._loads.pop(key, None) or asyncio.ensure_future(
-            self._host.offload(self._read, cluster, files)
-        )
+        return await self._once((wanted.order, cluster.detector, files), partial(self._read, cluster, files))
+
+    def _retuned(self, present: Loaded, thresholds: Thresholds) -> Loaded:
+        described = describe(cast("Any", present.reducer))
+        reducer = build(described._replace(setup=replace(described.setup, **asdict(thresholds))))
+        self._latest = succeeding(reducer, self._latest)
+        return present._replace(digest=reducer.digest, reducer=reducer)
+
+    async def _once(self, key: object, work: Callable[[], Loaded | InputError]) -> Loaded:
+        load = self._loads.pop(key, None) or asyncio.ensure_future(self._host.offload(work))
         self._loads = dict([*self._loads.items(), (key, load)][-LOADS_KEPT:])
         if isinstance(loaded := await asyncio.shield(load), InputError):
             raise InputError(str(loaded))

@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterable
 from typing import Any, NamedTuple
 
 from beamloop.config.detector import Thresholds
+from beamloop.edge.protocol import Replaced
 from beamloop.edge.settings.succession import Position
 
 _SPANS_KEPT = (
@@ -34,18 +35,31 @@ class Doubts:
     """The lane says what it follows, and whoever feeds it says which frames were late."""
 
     def __init__(self, now: Callable[[], float]) -> None:
+        self.told_of_lateness = False  # Whether the lane's feeder can tell which frames are late.
         self._now = now
         self._ended_at: dict[
             Settings, float
         ] = {}  # Of those that were replaced since the last punctual frame.
         self._latest: set[Settings] = set()
         self._since_punctual: set[Settings] = set()
+        self._at_first = self._since_punctual
         self._spans = deque[_Span](maxlen=_SPANS_KEPT)
+
+    @property
+    def several(self) -> bool:
+        """Whether several settings are possible for the lane's first frames, or for one that comes late now."""
+        return self.told_of_lateness and len(self._at_first | self._since_punctual) > 1
 
     def follow(self, settings: Settings) -> None:
         self._ended_at |= dict.fromkeys(self._latest - {settings}, self._now())
         self._latest = {settings}
         self._since_punctual.add(settings)
+
+    def inherit(self, settings: Settings) -> None:
+        """Note settings that a node has replaced. They are possible until the lane's first punctual frame."""
+        if self._since_punctual is self._at_first:
+            self._ended_at.setdefault(settings, self._now())
+        self._at_first.add(settings)
 
     def on_arrival(self, *, punctual: bool) -> set[Settings] | None:
         """What to `mark` the frames with that have just come, if anything. `punctual` is said of the newest.
@@ -57,7 +71,7 @@ class Doubts:
         recent = {it: at for it, at in self._ended_at.items() if at > since and not punctual}
         if punctual or len(recent) < len(self._ended_at):
             self._ended_at, self._since_punctual = recent, self._latest | recent.keys()
-        return None if punctual and len(possible) < 2 else possible
+        return None if punctual and len(possible) == 1 else possible
 
     def mark(self, first: Position, last: Position, possible: set[Settings]) -> None:
         if self._spans and self._spans[-1].possible is possible:
@@ -80,6 +94,7 @@ class Searches:
 
     def __init__(self) -> None:
         self._made_of: dict[int, tuple[int, Thresholds]] = {}  # By digest: that of the files, and the rest.
+        self._told: dict[int, tuple[int, Thresholds]] = {}  # By digest: another with its files, and the rest.
         self._unsearched = Counter[int]()
 
     def remember(self, reducer: Any) -> None:
@@ -87,6 +102,13 @@ class Searches:
         if hasattr(reducer, "doubting"):
             self._made_of[reducer.digest] = reducer.files_digest, reducer.thresholds
             del self._unsearched[reducer.files_digest]
+
+    def inherit(self, replaced: Replaced, in_force: int) -> None:
+        """Note settings whose reducer the lane may never have had, as a node with the digest `in_force` tells them."""
+        self._told[replaced.digest] = (
+            in_force if replaced.same_files else replaced.digest,
+            replaced.thresholds,
+        )
 
     def doubting(
         self, reducer: Any, possible: Collection[Settings], at_hand: Iterable[Any], n_frames: int
@@ -97,7 +119,11 @@ class Searches:
         by_files, others = {it.files_digest: it for it in at_hand}, list[Any]()
         groups = defaultdict[int, list[tuple[Thresholds, float]]](list)
         for digest, knob_ev in possible:
-            files, thresholds = self._made_of.get(digest, (digest, reducer.thresholds))
+            alike, thresholds = self._told.get(digest, (digest, reducer.thresholds))
+            files, thresholds = self._made_of.get(digest) or (
+                self._made_of.get(alike, (alike,))[0],
+                thresholds,
+            )
             groups[files].append((thresholds, knob_ev))
         for files, group in groups.items():
             if other := by_files.get(files):

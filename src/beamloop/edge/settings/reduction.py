@@ -7,6 +7,8 @@ agent, and the one in force is built from what its epoch has stored.
 import asyncio
 import logging
 import math
+from collections import deque
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import groupby
 from typing import Any, NoReturn
@@ -15,10 +17,12 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.detector import Thresholds
 from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
-from beamloop.edge.protocol import SetupNews
+from beamloop.edge.protocol import Replaced, SetupNews
 from beamloop.edge.reduce_block import Reduces, following, require_fit, succeeding
 from beamloop.edge.settings.detector_files import DetectorFiles, Loaded
+from beamloop.edge.settings.doubts import LONGEST_DOUBT_S
 from beamloop.edge.settings.earlier_reducers import EarlierReducers, NotRecalled
 from beamloop.edge.settings.in_force import InForce
 from beamloop.edge.settings.lane_setups import LaneSetups
@@ -33,6 +37,7 @@ ANSWER_WITHIN_S = 0.2
 BUILD_WITHIN_S = 4.0  # Raw frames are refused for at most so long, while the reducer in force is being built.
 LANES_CONNECT_WITHIN_S = 0.3  # After the node has started.
 LOOK_AGAIN_S = 2.0  # At files that do not give the reducer in force.
+REPLACED_KEPT = 64
 _DIFFERS = (
     "This node's geometry, mask, calibration or thresholds differ from the epoch's, and are not used. They come into "
     "force once most edge nodes have been restarted with the same files, or by the command: beamloop steer reload=1"
@@ -61,6 +66,8 @@ class LiveReducer:
         self._patient_until = -math.inf
         self._starting_until = math.inf
         self._switched = asyncio.Event()
+        self._latest = self.in_force.reduction
+        self._replaced = deque[tuple[float, Reduction]](maxlen=REPLACED_KEPT)  # With the end of the doubt.
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table, *jungfrau_settings: int) -> Records:
         """The records of these frames. Raises `NotRecalled` while the reducer of any of them is being built.
@@ -117,7 +124,9 @@ class LiveReducer:
         with suppress(TimeoutError):
             async with asyncio.timeout(ANSWER_WITHIN_S):
                 if not request.use:
-                    return ReductionLoading((await self._load_ahead(wanted)).digest)
+                    return ReductionLoading(
+                        (await self._load_ahead(wanted, keeps_files=request.keeps_files)).digest
+                    )
                 self.in_force.hear(wanted)
                 await self.followers.followed()
         return self._report(wanted) if request.use else ReductionLoading(None)
@@ -162,16 +171,29 @@ class LiveReducer:
         self.give_version(records := reduce(run, frames, info), _digest_of(reducer))
         return records
 
-    async def _load_ahead(self, wanted: Reduction) -> Loaded:
+    async def _load_ahead(self, wanted: Reduction, *, keeps_files: bool) -> Loaded:
         """Load a command's change, here and in the lanes, so that the switch takes no time."""
         await self.started.wait()
-        self._coming = wanted.order, (loaded := await self._files.load(wanted))
+        present = self._reducers.get(self.in_force.reduction.digest)
+        kept = None
+        if (
+            keeps_files
+            and present
+            and _digest_of(present)
+            and self.in_force.reduction.order == wanted.replaces
+        ):
+            kept = Loaded(_digest_of(present), present, self._own.unused_clen_mm if self._own else None)
+        self._coming = wanted.order, (loaded := await self._files.load(wanted, kept))
         self._announce()
         await self.followers.followed()
         return loaded
 
     def _switch(self) -> None:
         wanted = self.in_force.reduction
+        if (wanted.digest, wanted.knob_ev) != (self._latest.digest, self._latest.knob_ev):
+            self._replaced.append((self._host.now() + LONGEST_DOUBT_S, self._latest))
+            asyncio.get_running_loop().call_later(LONGEST_DOUBT_S + 1, self._announce)
+        self._latest = wanted
         if self._coming and self._coming[0] <= wanted.order:
             (self._own_order, self._own), self._unreadable, self._coming = self._coming, "", None
         self._patient_until, self._lacks = self._host.now() + BUILD_WITHIN_S, ""
@@ -241,8 +263,17 @@ class LiveReducer:
                 digest,
                 coming,
                 wanted.energies,
+                tuple(self._recently_replaced(wanted)),
             )
         )
+
+    def _recently_replaced(self, wanted: Reduction) -> Iterator[Replaced]:
+        for until, it in self._replaced:
+            if (old := it.setup) and (new := wanted.setup) and self._host.now() < until:
+                thresholds = Thresholds(old.min_peaks, old.false_peaks, old.lone_pixels)
+                yield Replaced(
+                    it.digest, it.knob_ev, thresholds, (old.geometry, old.files) == (new.geometry, new.files)
+                )
 
     def _troubles(self) -> list[str]:
         wanted = self.in_force.reduction
