@@ -1,5 +1,7 @@
 # N815: late images got later thresholds
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** After a stall of 8 s in which `min_peaks` was raised, 112 of 166 earlier hits were saved without pixels.
@@ -10,6 +12,8 @@
 
 **Test.** `tests/adapters/test_late_frames.py`.
 
-**Cost.** Late frames are searched once more for each setting in doubt, and are not sent raw to relieve the lane. With over six settings in doubt, or one whose reducer is gone, all late frames keep their pixels. A stream that cannot be dated is never punctual, so it gets there after three changes.
+**Cost.** Late blanks are searched once more for each mask, geometry or calibration in doubt, by the loosest thresholds and the lowest energy, and are not sent raw to relieve the lane.
+At first all late frames kept their pixels if over six settings were in doubt or a reducer was gone. A stream that cannot be dated got there after three changes, for good, which could fill the disks.
+Now a reducer with the same files stands in, a doubt ends an hour after its change, and only 10,000 frames keep their pixels for each set of files that the lane no longer has.
 
-**What is left.** The row is still a blank of the later settings, and its pixels are masked and counted by those. Only the gateway's lane knows of the doubt. So it is lost if the gateway restarts during the stall, or must send the block raw for want of a reducer. Other senders do not say that frames are late.
+**What is left.** The row is still a blank of the later settings, and its pixels are masked and counted by those. Only the gateway's lane acts on the doubt. So it is lost for a block that must go raw: one that spans the change, or whose reducer the lane cannot build. Other senders do not say that frames are late. For a restart, see N1007.

@@ -1,5 +1,7 @@
 # N816: late frames got a later energy
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** Of 121 weak hits that were queued while the energy went from 8 to 16 keV, 61 were saved without pixels.

@@ -1,5 +1,7 @@
 # N817: backlog passed for prompt
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** A gateway that was paused as an acquisition began counted up to 197 of 400 frames under the next setting.

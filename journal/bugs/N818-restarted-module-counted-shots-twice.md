@@ -1,5 +1,7 @@
 # N818: restarted module counted shots twice
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** One of two modules counted from 1 again, and about 100 shots were stored twice.
@@ -11,3 +13,5 @@
 **Test.** `tests/adapters/test_jungfrau_joiner.py`.
 
 **Cost.** That half stays masked until the detector pauses for 10 s.
+
+**Later.** A tester broke this fix, and it was replaced: see N1004.

@@ -1,5 +1,7 @@
 # N819: late receiver made a new run
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** A receiver woke 12 s after the end, and 200 shots gave 400 captured.
@@ -11,3 +13,5 @@
 **Test.** `tests/adapters/test_jungfrau_joiner.py`.
 
 **Cost.** That queue is dropped. Its frames were already saved with the port masked.
+
+**Later.** A tester broke this fix, and it was replaced: see N1005.

@@ -1,5 +1,7 @@
 # N820: outage joined two acquisitions
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** With `nextframenumber 1`, an outage across a boundary put two acquisitions into one run.
@@ -11,3 +13,5 @@
 **Test.** `tests/adapters/test_jungfrau_joiner.py`.
 
 **Cost.** A stream that falls over 1 s behind exactly at a gap, by more than its own length so far, is split into two runs.
+
+**Later.** A tester broke this fix, and it was replaced: see N1006 and N1011.

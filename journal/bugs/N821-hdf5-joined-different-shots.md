@@ -1,5 +1,7 @@
 # N821: hdf5 joined different shots
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** After one port discarded a frame, each later image held two shots.

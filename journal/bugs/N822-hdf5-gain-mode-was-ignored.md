@@ -1,5 +1,7 @@
 # N822: hdf5 gain mode was ignored
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** High gain with a normal calibration gave 2.27 times the photons.

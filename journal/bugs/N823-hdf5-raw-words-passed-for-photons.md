@@ -1,5 +1,7 @@
 # N823: hdf5 raw words passed for photons
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** Without a calibration, all blanks were hits.

@@ -1,5 +1,7 @@
 # N824: full buffer hid acquisitions
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** With a full buffer, two of nine acquisitions got no run.

@@ -1,5 +1,7 @@
 # N827: acquisition begun in an outage stayed stale
 
+**State.** Fixed.
+
 **Found by.** A model that tested 0.5.0.
 
 **How it showed.** Results stayed 3.4 s old after the gateway had caught up.

@@ -345,6 +345,20 @@ async def test_a_full_buffer_costs_whole_frames_which_are_listed_as_missing(hutc
     assert "buffer was full" in hutch.warnings
 
 
+UNSEEN = pytest.mark.xfail(strict=True, reason="N700: rows of a frame that never came look like new ones.")
+
+
+@pytest.mark.parametrize("earlier", [1, pytest.param(5, marks=UNSEEN)], ids=["seen", "unseen"])
+@in_hutch
+async def test_rows_that_repeat_an_earlier_frames_noise_are_masked_as_a_lost_packet(hutch, earlier):
+    parts = np.random.default_rng(0).integers(2000, 2030, (6, 256, 1024), np.uint16)
+    parts[:, :, -1] = 4 * np.arange(6)[:, np.newaxis]
+    parts[4, 28:32] = parts[earlier, 28:32]
+    await hutch.acquire(5, how=lambda index, port: {} if port else {"pixels": parts[index]})
+    assert await hutch.counts_when_final() == [[5, 5]]
+    assert hutch.masked == {4: {(0, 7)}}
+
+
 @in_hutch
 async def test_a_part_of_the_wrong_size_is_masked(hutch):
     await hutch.acquire(3, how=lambda *place: {"pixels": np.ones(4096, np.uint16)} if place == (1, 2) else {})

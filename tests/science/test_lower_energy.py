@@ -34,3 +34,10 @@ def test_weak_hits_at_a_third_of_the_knobs_energy_keep_their_pixels(background):
 def test_blanks_at_the_knobs_energy_keep_none(background, true_ev, drift):
     rng, mean = np.random.default_rng(0), water(GEOMETRY, background, background)
     assert not rows_at(true_ev, [in_kev(rng, mean, true_ev, drift) for _ in range(16)])["pixel_bytes"].any()
+
+
+def test_a_calibration_per_photon_counts_alike_at_any_energy_of_the_geometry():
+    rng, mean = np.random.default_rng(0), water(GEOMETRY)
+    frames = 6.0 * rng.poisson(mean)[np.newaxis]
+    reducer = Reducer(GEOMETRY, Calibration(0 * FLAT, FLAT, 6000, per_photon=True))
+    assert reducer.reduce(1, frames, numbered(1)).rows["background"] == pytest.approx(mean.mean(), rel=0.05)

@@ -50,6 +50,7 @@ class Calibration:
 
     def photons_per_adu(self, photon_ev: float | None = None) -> npt.NDArray[np.float32]:
         """For photons of this energy, or else of its own. NaN where a pixel cannot be calibrated."""
+        photon_ev = None if self.per_photon else photon_ev
         with np.errstate(divide="ignore", over="ignore"):
             scale = np.float32(1000 / (photon_ev or self.photon_energy_ev)) / self.gain
         scale[~(np.isfinite(scale) & np.isfinite(self.pedestal) & np.isfinite(self.gain))] = np.nan

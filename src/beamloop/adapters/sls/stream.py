@@ -15,6 +15,7 @@ from beamloop.adapters.dectris.messages import Parsed
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
 from beamloop.adapters.sls.header import parse_header
 from beamloop.adapters.sls.joiner import Joiner
+from beamloop.adapters.sls.stale_packets import StalePackets
 from beamloop.errors import InputError
 from beamloop.net.host import Host
 from beamloop.science.calibration import Calibration
@@ -41,6 +42,7 @@ class Streams:
         self._host, self._n_ports, self._shape = host, n_ports, (rows, columns)
         self._joiner = Joiner(n_ports, self._shape, buffer_bytes)
         self._acquisitions = Acquisitions(host.random, n_ports, earlier)
+        self._stale = [StalePackets() for _ in range(n_ports)]
         self._trouble: list[InputError] = []
         self._lock, self._turn = threading.Lock(), asyncio.Lock()
         self._gather_s, self._next_take_at = min(_GATHER_S, _ROUND_S / n_receivers), 0.0
@@ -132,7 +134,9 @@ class Streams:
         if frame:
             pixels = frame.pixels[part.place]
             size = socket.recv_into(pixels) if socket.get(zmq.RCVMORE) else 0
+            n_stale = self._stale[port].mask(pixels) if size == pixels.nbytes else 0
             with self._lock:
+                part.packet_number -= n_stale
                 self._joiner.close(frame, part, written=size == pixels.nbytes)
             if size != pixels.nbytes:
                 raise InputError(

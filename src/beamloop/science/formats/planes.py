@@ -42,7 +42,7 @@ class Planes:
         self.data = aligned_zeros((_whole_lines(window_at + (pixels + 2 * GROUP) * word.itemsize),), np.uint8)
         self.store, self.window = self.data.view(np.int64), self.data[window_at:].view(word)[:pixels]
         self.store[[_PIXELS, _WINDOW_AT, _ZEROS_AT]] = pixels, window_at, zeros_at
-        self.store[_FLAG] = 256**self.dtype.itemsize - 1
+        self.store[_FLAG] = 256 ** min(self.dtype.itemsize, 4) - 1  # Wider counts are never read as planes.
 
     @staticmethod
     def suit(dtype: np.dtype[Any], block_bytes: int) -> bool:

@@ -1,0 +1,17 @@
+# N1011: an outage joined two short acquisitions
+
+**State.** Fixed.
+
+**Rank.** 1
+
+**Found by.** A model that tested the first fixes of this round.
+
+**How it showed.** Two acquisitions that began under 1 s apart were one run.
+
+**Cause.** Timestamps had to count from 1 s later.
+
+**Fix.** Since the pace now rules out a backlog (N1006), 0.3 s is enough.
+
+**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+
+**Cost.** None. Starts that are closer still, with the same numbers and an outage across them, cannot be told from jitter.

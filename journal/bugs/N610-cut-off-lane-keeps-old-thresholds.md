@@ -1,0 +1,17 @@
+# N610: a lane that is cut off keeps the old thresholds
+
+**State.** Open.
+
+**Found by.** A model. It is a known issue of 0.5.0.
+
+**How it showed.** It stores hits of the new thresholds as blanks. The epoch warns of it.
+
+**Cause.** It cannot hear of the change.
+
+**Tried.** Only a measurement of the proposal to keep pixels by the loosest thresholds. Of 100 ideal synthetic blanks, those with at least one peak were 4 at `false_peaks` 0.05, 13 at 0.25, 74 at 3 and all at 1,024, the highest that is allowed.
+So the loosest thresholds keep everything. Half of `min_peaks` would cover most changes, and was not built: a lane's memory is bounded, so the extra pixels would cost sure hits in every outage, with or without a change.
+A fall of the energy is now covered as far as N609 is.
+
+**Test.** `test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank` in `tests/edge/test_missed_changes.py`, expected to fail.
+
+**Cost.** None.
