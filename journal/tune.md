@@ -149,3 +149,4 @@ The first try asked for a tenth, and cured none of the three, since their fits e
 
 The two that remain were not traced. With a jump every 15 s and no stop, the rule acted in none of 72 runs. Its cost for a jet that comes back both weaker and elsewhere, a second search, was not measured.
 Its test first asked for 80% at the last instant. One seed had found the peak, but was then reading a flank at 69%. So it asks for half over the whole run, where the three had 10 to 15%.
+Both were traced later, and the test asks for its 80% again: see [N661](bugs/N661-hold-stayed-on-the-floor.md).

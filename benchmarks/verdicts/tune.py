@@ -121,7 +121,8 @@ def play(world: World, seed: int, looks: list[Look] | None = None) -> Outcome:
             is_right = best is None or best.low <= optimum[now - 1, 0] <= best.high
             looks.append(Look((now - jumped) * SLICE_S, tracker.is_confirmed, is_right))
         may_move = len(recent) < recent.maxlen or now * SLICE_S > recent[0] + 60
-        if may_move and (target := tracker.next_place(world.move_s)) is not None:
+        left = DEFAULT_MOVES_A_MINUTE - 1 - sum(now * SLICE_S <= it + 60 for it in recent)
+        if may_move and (target := tracker.next_place(world.move_s, left)) is not None:
             place, asked = target, (2 * target - 1) * world.reach
             actual = actual.clip(asked - world.backlash / 2, asked + world.backlash / 2)
             recent.append(now * SLICE_S)

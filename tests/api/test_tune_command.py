@@ -11,8 +11,9 @@ import beamloop
 from beamloop.adapters.scans import Verdicts, tune
 from beamloop.api.client.client import Client
 from beamloop.cli.main import main
-from beamloop.errors import Refused
+from beamloop.errors import Refused, Unreachable
 from beamloop.model.trials import MISSED, Trial, TrialRequest, Tuning
+from tests.api.support import wait_until
 
 REQUEST = TrialRequest("tune-t", 0, tune={"jet_um": (0, 9)}, hold=True)
 HOLDING = Trial(REQUEST, {"jet_um": 0.0}, {}, tuning=Tuning(best={"jet_um": 5.0}), report=("Holding",))
@@ -57,3 +58,14 @@ def test_a_tune_that_waits_its_turn_does_not_begin_after_a_stop(hutch):
         colleague.steer(stop=True)
         stopped.set()
         assert "stopped before it began" in str(status.exception(60))
+
+
+def test_a_cancel_halts_a_tune_without_the_store(hutch):
+    hutch.instrument.move_s = 600
+    with beamloop.connect(hutch.urls) as client:
+        hold = client.tune(jet_um=(20, 60), hold=True)
+        wait_until(lambda: hutch.instrument.orders)
+        hutch.stop("store0")
+        with pytest.raises(Unreachable):
+            client._post_trial(f"trials/{hold.request.id}/cancel", {})
+        wait_until(lambda: None in hutch.instrument.orders)

@@ -39,10 +39,10 @@ def test_a_jet_that_starts_during_a_search_does_not_leave_it_on_a_flank(world):
     assert all(play(world, seed).last_share > 0.8 for seed in (4, 7, 9))
 
 
-@pytest.mark.parametrize("seed", [79, 96, 99])
+@pytest.mark.parametrize("seed", [79, 96, 99, 9168])
 def test_a_hold_does_not_take_the_return_of_the_jet_for_a_peak(seed):
-    """Judged over the whole run, since at any one instant a hold may be reading a flank."""
-    assert play(FAR._replace(off_s=(10, 20), seconds=70), seed).share > 0.5
+    outcome = play(FAR._replace(off_s=(10, 20), seconds=70), seed)
+    assert outcome.share > 0.5 and outcome.last_share > 0.8
 
 
 def test_a_jet_that_stops_for_a_moment_is_not_taken_for_a_peak():
@@ -95,3 +95,14 @@ def test_the_ring_is_of_the_frames_asked_for_with_beam_and_counts_each_once():
         rings.note(Records(Kind.FRAMES, 1, some, np.zeros(0, PEAK)))
     assert (rings.of(1, 0, 3).height, rings.of(1, 0, 3).monitor) == (2, 1)
     assert rings.of(2, 0, 3) is rings.of(1, 80, 83) is None
+
+
+@pytest.mark.xfail(strict=True, reason="The limits stand until readings show the jump.")
+def test_the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump():
+    looks = [it for seed in (4, 7, 9) for it in looks_of(WALKS._replace(jump_gap_s=30, seconds=200), seed)]
+    assert np.mean([it.is_right for it in looks if it.is_confirmed and it.since_jump_s < 2]) >= 0.9
+
+
+@pytest.mark.xfail(strict=True, reason="Two searches on so few crystals hardly fit into the time limit.")
+def test_a_tune_finds_a_faint_peak_without_a_ring():
+    assert all(play(ONCE._replace(rate_hz=500, ring=False), seed).last_share > 0.8 for seed in (37, 84, 108))

@@ -304,6 +304,17 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
     @routes.post("/trials/{id}/cancel", dict, {200: Trial})
     async def cancel(id: TrialId) -> Response:
         """Ask the trial to go back to the old setting and end. A tune ends where it is."""
-        if not (trial := await store.read(id)) or trial.state == "running":
-            await store.ask_to_end(EndRequest(id, "cancelled", "It was cancelled."))
+        try:
+            if not (trial := await store.read(id)) or trial.state == "running":
+                await store.ask_to_end(EndRequest(id, "cancelled", "It was cancelled."))
+        except Unreachable:
+            # A stop ends a tune in the same way, and needs no store.
+            if (
+                (tune := store.newest)
+                and tune.request.id == id
+                and tune.request.tune
+                and tune.state == "running"
+            ):
+                await services.steering.submit(Command(f"cancel-{id}", -1, stop=True), services.host.name)
+            raise
         return as_json(await known(id))

@@ -79,7 +79,11 @@ class Tuner:
             if self._tuning.dark and self._tuning.lit and self._may_move:
                 await self._move(self._tuning.dark)
                 continue
-            place = tracker.next_place(statistics.median(self._gaps_s)) if self._may_move else None
+            place = (
+                tracker.next_place(statistics.median(self._gaps_s), self._moves_left)
+                if self._may_move
+                else None
+            )
             self._show(tracker, reading)
             if place is not None and not tracker.has_ended:
                 await self._move(ranges.setting(place))
@@ -135,7 +139,7 @@ class Tuner:
                 here, dark_place = self._at, None
                 if (
                     self._has_left_the_light
-                    and self._has_a_spare_move
+                    and self._moves_left > 0
                     and await self._move(self._tuning.lit[-1])
                 ):
                     dark_place = here
@@ -219,12 +223,12 @@ class Tuner:
     @property
     def _may_move(self) -> bool:
         """One move of each minute is kept for the last. A reading that a pause has made old is no reason to move."""
-        return self._has_a_spare_move and self._host.now() < self._read_s + NO_FRAMES_AFTER_S
+        return self._moves_left > 0 and self._host.now() < self._read_s + NO_FRAMES_AFTER_S
 
     @property
-    def _has_a_spare_move(self) -> bool:
+    def _moves_left(self) -> int:
         recent = sum(move.seconds > self._runner.elapsed_s - 60 for move in self._tuning.moves)
-        return recent + 1 < self._request.moves_a_minute
+        return self._request.moves_a_minute - 1 - recent
 
     async def _move(self, targets: dict[str, float]) -> bool:
         """Returns whether the knobs are at the targets afterwards."""

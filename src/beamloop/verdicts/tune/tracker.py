@@ -29,6 +29,7 @@ JUMPED_SHARE = 0.6
 FLANK = 0.7  # In widths.
 DIM, DARK = (0.5, 0.75), 0.1  # Shares of the expected rate. The first is for the yield and for the ring.
 CHECK_AFTER_S = 0.5  # A hold that has stayed so long reads any flank that it has not seen.
+MOVES_FOR_A_FLANK = 2  # With fewer left of this minute's moves, a hold would be stuck there.
 MOST_HASTY_MOVES = 5  # In a row, for each knob. After more, a hold drops its fit and searches anew.
 DROPOUT_S = 2.0  # A jet that is dark for longer is searched for.
 SEARCH_AGAIN_S = 60.0
@@ -58,6 +59,9 @@ class Tracker:
         self._dim_s = 0.0  # For how long the readings have been far below what was expected.
         self._dim_rate = 0.0  # That of the last such reading.
         self._usual = 0.0  # The yield just before the jet was lost.
+        self._lost: tuple[Floats, float] | None = (
+            None  # That place and yield, until the next peak is checked.
+        )
         self._answers: list[Floats] = []  # The best places by its earlier searches, if it is no hold.
         self._search()
 
@@ -114,6 +118,12 @@ class Tracker:
             self.home, self._widths = self.peak.best()[:, 1], self.peak.widths
             if self._hold and self._read_s > 2:
                 self.peak.size = FEW
+        if self.phase == "holding" and self._refit and self._lost and self._share > JUMPED_SHARE:
+            home, usual = self._lost
+            if (
+                self.peak.expected(YIELD) < DARK * usual
+            ):  # The search has ended on a promise that was not kept.
+                self.phase, self.home, self._route, self._lost = "waiting", home, [home], None
 
     def _end_search(self) -> None:
         """A peak far below the lost one may be only the jet's return. Then it searches once more, from `home`."""
@@ -121,6 +131,7 @@ class Tracker:
         if self.home is not None and self.peak.expected(YIELD) < DIM[YIELD] * usual:
             self.phase, self._route = "waiting", [self.home]
             return
+        self._lost = (self.home, usual) if self.home is not None else None
         self.phase = "holding" if self._hold else "refining"
         self.peak.rule_out_flat()
         if self._hold:
@@ -141,7 +152,7 @@ class Tracker:
                     self.peak, self._visited = refit, [self._place]
             self._held_s += reading.seconds
 
-    def next_place(self, move_s: float) -> Floats | None:
+    def next_place(self, move_s: float, moves_left: float = math.inf) -> Floats | None:
         """Where to go now, or None to stay. A move loses `move_s` of beam. Ask only if the move can be made."""
         if self._dim_s or not self._read_s:
             return None
@@ -159,6 +170,8 @@ class Tracker:
             elif self._visited:
                 self._visited = [*self._visited[-SEARCH_MOVES:], self._place]
             return self._step_to(self.peak.most_promising())
+        if moves_left < MOVES_FOR_A_FLANK:
+            return None
         return self._unread_flank() if self._visited and self._read_s > CHECK_AFTER_S else None
 
     def _next_guess(self) -> Floats | None:
