@@ -95,3 +95,26 @@ def test_an_agent_of_the_last_release_is_sent_to_the_control_log_for_claims():
         assert (answer.name, answer.vouches) == ("edge0", False)
 
     tell(story)
+
+
+@pytest.mark.parametrize("rack", [EDGES[:2], EDGES[2:]], ids=["first", "second"])
+def test_a_series_gets_a_run_though_a_rack_dies_just_after_its_entry(rack):
+    async def story(world, a, b):
+        await runs_of(a, "p")
+        for node in rack:
+            world.power_loss(node.name)
+        assert len(set(await runs_of(b, "pq"))) == 2
+
+    tell(story)
+
+
+def test_series_get_runs_with_one_node_dead_and_one_that_cannot_write(monkeypatch):
+    def fail(*_):
+        raise OSError("Operation not permitted")
+
+    async def story(world, a, _):
+        world.kill("edge2")
+        monkeypatch.setattr(world.disks["edge3"], "replace", fail)
+        assert len(set(await runs_of(a, "pqrstu"))) == 6
+
+    tell(story)

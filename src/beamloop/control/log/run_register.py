@@ -149,7 +149,7 @@ class RunRegister:
 
         Raises `Unreachable` if too few nodes answer. It is safe to ask again.
         """
-        declined = 0
+        declined, failing = 0, set[str]()  # The nodes that answer, but have failed to enter a run.
         for _ in range(_TRIES):
             answers = await self._ask(AskRun(series.id, series.rearmed))
             if floor is None and not any(it.has_floor for it in answers.values()):
@@ -157,11 +157,14 @@ class RunRegister:
             run = known = max(it.run for it in answers.values())
             if self._is_valid(run, answers):
                 return run
-            if known <= declined:
+            if not self._suffice(able := [name for name in answers if name not in failing], 0):
+                break
+            if known <= declined or not self._suffice(able, known):
                 run = max(self.highest, above, floor or 0) + 1
-                while not self._suffice(list(answers), run):
+                while not self._suffice(able, run):
                     run += 1
             answers = await self._ask(AskRun(series.id, series.rearmed, enter=run, in_place_of=known))
+            failing.update(name for name in able if name not in answers)
             if self._is_valid(run, answers) and all(it.run == run for it in answers.values()):
                 return run
             declined = run
@@ -201,6 +204,8 @@ class RunRegister:
             if len(calls) - len(older) < min(COPIES, len(calls)) or not calls:
                 raise NoRegister("The edge nodes keep no register of runs.")
             if not (waiting := [it for it in calls.values() if not it.done()]):
+                if self._suffice(list(answers), 0):
+                    break  # They can give another run.
                 raise (NoRegister if older else Unreachable)("Two edge nodes must first note its run.")
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
         if expected := [call for name, call in calls.items() if name not in self._silent]:
