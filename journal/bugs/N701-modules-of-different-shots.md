@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What is left.** A module that begins a shot later looks like a receiver that is one period slower. And a missed fall or a restart together with a backlog mixed or doubled shots in 7 of 1,000 stories with three faults.
+**What is left.** A module that begins a shot later looks like a receiver that is one period slower. And a missed fall or a restart together with a backlog mixed or doubled shots in 6 of 1,000 stories with three faults.

@@ -152,7 +152,6 @@ def test_a_gateway_whose_machine_is_gone_is_named_and_holds_results_up_until_it_
 
 def test_held_images_are_not_missing_after_a_silence_of_over_ten_minutes():
     assert held_after(610) == held_after(86_400) == 0
-    assert held_after(610) == 0
 
 
 @pytest.mark.parametrize("ended", [False, True])
