@@ -21,6 +21,7 @@ from beamloop.control.steering import PREFIX, Steering, read_decision
 from beamloop.control.store import open_store
 from beamloop.model.commands import Command, Decision
 from beamloop.net.calls import Router
+from beamloop.net.health import Health, answer_health
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
 from beamloop.storage.service import Storage
@@ -179,6 +180,7 @@ class Bench:
     async def edge(self, host, cluster, node):
         storage = Storage(host, node, cluster.nodes("edge"))
         WatermarkReplica(host, storage.router)
+        answer_health(storage.router, Health)
         await storage.run()
 
     async def until(self, condition, within_s=30):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from beamloop.control.agent.counter import forgotten_series
-from beamloop.control.instrument import MAX_SERIES
+from beamloop.control.instrument import MAX_SERIES, ReadCounter
 from beamloop.sim.virtual.world import VirtualHost
 from beamloop.storage.client import LogClient
 from tests.control.bench import Bench, Instrument
@@ -327,5 +327,65 @@ def test_an_agent_gives_runs_while_the_edge_nodes_are_not_upgraded_yet(monkeypat
     async def story():
         await arm(bench, 3)
         assert [it.run for it in bench.instrument.armings] == [1, 2, 3, 4]
+
+    bench.run(story)
+
+
+def test_a_long_forgotten_series_is_counted_whole_though_the_detector_is_not_armed_again():
+    bench = Bench()
+
+    async def story():
+        [run] = await forget_series(bench, 1, saved=False)
+        log = LogClient(bench.world.host("writer"), bench.cluster.nodes("edge"))
+        for name in AWAY[1]:
+            bench.world.start(name)
+        for frames in ([1000, 50_000], [5]):
+            await asyncio.sleep(5)
+            await log.save(frame_records(np.array(frames), run))
+            await bench.until(
+                lambda frames=frames: all(bench.map.locate(run, it) for it in frames), within_s=5
+            )
+
+    bench.run(story)
+
+
+def test_a_late_series_raises_the_format_only_once_every_node_has_answered():
+    bench = Bench()
+
+    async def story():
+        runs = await forget_series(bench, 1, saved=False)
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await arm(bench, each_s=4)
+        bench.world.kill("edge2")
+        await save_frames(bench, runs)
+        await asyncio.sleep(5)
+        assert bench.world.hosts["agent0"].membership.members.known.stored_format == 1
+        assert not bench.map.locate(runs[0], 0)
+        bench.world.start("edge2")
+        await until_in_transitions(bench, runs)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    "wanted",
+    [
+        None,
+        pytest.param(
+            2, marks=pytest.mark.xfail(strict=True, reason="N1031: it would be safe only by a permit.")
+        ),
+    ],
+)
+def test_the_run_of_a_series_in_an_outage_of_an_agent_of_the_last_release(wanted, monkeypatch):
+    monkeypatch.setattr(
+        "beamloop.control.agent.agent_leader.ReadCounter", lambda current, *_: ReadCounter(current)
+    )
+    bench = Bench()
+
+    async def story():
+        await take_away(bench, AWAY[1])
+        await arm(bench, each_s=3)
+        assert bench.instrument.armings[-1].run == wanted
 
     bench.run(story)

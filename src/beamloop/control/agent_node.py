@@ -138,9 +138,7 @@ class Agent:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._hear_other_past(sequencer))
-                await self._tenure.run(
-                    cluster, mover, self._witness, lambda: self._steward.raise_format(needs_all=False)
-                )
+                await self._tenure.run(cluster, mover, self._witness, self._steward.raise_format)
         finally:
             self._tenure = None
 

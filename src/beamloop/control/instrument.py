@@ -82,7 +82,7 @@ class ReadCounter(Message, frozen=True):
     # The ids of the series that the agent has come to. A restarted counter may not know that it has a run.
     current: tuple[str, ...] = ()
     run_floor: int | None = None  # The runs up to this one may have been used.
-    committed_run: int = 0  # The epoch map is stored at least up to this run.
+    committed_run: int | None = None  # The epoch map is stored up to this run. Release 0.5 does not say.
 
 
 class CounterReading(Message, frozen=True):
@@ -281,12 +281,14 @@ def serve_counter(
     """
     window, uncounted, rises = _Window(), _Uncounted(), _Rises()
     run_floor: int | None = None
+    agent_chooses = False  # One of release 0.5 does, without the register.
     read_unasked, assign_unasked = unasked or (read, assign)
 
     async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
-        nonlocal run_floor
+        nonlocal run_floor, agent_chooses
+        agent_chooses = request.committed_run is None
         run_floor, now = request.run_floor, asyncio.get_running_loop().time()
-        uncounted.forget_up_to(request.committed_run)
+        uncounted.forget_up_to(request.committed_run or 0)
         return CounterReading(
             window.over(uncounted.added_to(rises.dated(read(), now)), request.current, now, uncounted.runs)
         )
@@ -313,7 +315,7 @@ def serve_counter(
                     lacking = [it for it in lacking if it.id not in (old or ())]
                     since = {it.id: since.get(it.id, now - 0.5 / RUNS_A_SECOND) for it in lacking}
                     is_overdue = lacking and now >= since[lacking[0].id] + AGENT_WAIT_S
-                    if is_overdue and len(uncounted.runs) < MAX_UNCOUNTED_SERIES:
+                    if is_overdue and not agent_chooses and len(uncounted.runs) < MAX_UNCOUNTED_SERIES:
                         await assign_from(register, lacking[0], listed)
                 except BeamloopError:
                     pass

@@ -153,12 +153,12 @@ class MembershipDriver:
         entry = await self._decide(lambda it: rules.retired(self._cluster, it, request, answers))
         return ChangeBegun(entry)
 
-    async def raise_format(self, *, needs_all: bool = True) -> FormatRaised:
+    async def raise_format(self) -> FormatRaised:
         await self._tell_all()
         while True:
             stored, known = await self._read_store(), self._members.known
             nodes = [it for it in known.with_all(self._cluster).node if known.stage(it.name) != Stage.RETIRED]
-            newest = max(await common_format(self._host, nodes, needs_all=needs_all), known.stored_format)
+            newest = max(await common_format(self._host, nodes), known.stored_format)
             if await self._write_store(stored, raised := replace(known, stored_format=newest)):
                 self._members.learn(raised)
                 return FormatRaised(known.stored_format, newest)

@@ -43,13 +43,13 @@ async def pause_repair(host: Host, cluster: Cluster, machine: str, for_s: float)
     return [node.name for node, has in zip(told, heard, strict=True) if not has and node not in away]
 
 
-async def common_format(host: Host, nodes: Sequence[Node], *, needs_all: bool = True) -> int:
-    """The newest format of the nodes that store anything. Raises `Refused` if they differ, or too few answer."""
+async def common_format(host: Host, nodes: Sequence[Node]) -> int:
+    """The newest format of the nodes that store anything. Raises `Refused` unless all answer, and name the same."""
     nodes = [node for node in nodes if node.role in _STORING_ROLES]
     healths = await asyncio.gather(*(ask_health(host, node.health_address) for node in nodes))
     formats = {node.name: it.newest_format for node, it in zip(nodes, healths, strict=True) if it}
     silent = [node.name for node in nodes if node.name not in formats]
-    if silent and (needs_all or not formats):
+    if silent:
         raise Refused(f"The format stays as it is, since {', '.join(silent)} did not answer.")
     newest = max(formats.values())
     if older := [name for name, its in formats.items() if its < newest]:

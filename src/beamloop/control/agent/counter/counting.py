@@ -214,6 +214,8 @@ class Counting:
             unread_s += (
                 MAX_ERROR_S  # A predecessor's count is dated by clock times, which may be off by that.
             )
+        if series.id.startswith(FORGOTTEN):
+            unread_s = math.inf  # Nobody has ever read it.
         step = "frames"
         if not series.recorded:
             step = self.leaps.judge(

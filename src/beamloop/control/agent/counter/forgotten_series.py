@@ -6,7 +6,7 @@ passed are searched again and again, and what turns up there gets an epoch *out 
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import closing, suppress
 from itertools import groupby
 from operator import attrgetter
@@ -83,7 +83,7 @@ class ForgottenSeries:
             self._ahead, self._searched = ahead, asyncio.Event()
             self._search_now.set()
             with suppress(TimeoutError):
-                async with asyncio.timeout(WAIT_S * bool(coming)):
+                async with asyncio.timeout(WAIT_S):
                     await self._searched.wait()
         whole = list(listed)
         for run, series in sorted(self._found.items()):
@@ -118,7 +118,7 @@ class ForgottenSeries:
         while True:
             await asyncio.sleep(SEARCH_EVERY_S)
             if known != len(epochs):
-                known, gaps = len(epochs), gaps_in(epochs)
+                known, gaps = len(epochs), gaps_in(epochs, sequencer.head.runs)
             older, turn = gaps[:-NEWEST_GAPS], turn + 1
             found = await self._search([*older[turn % (len(older) or 1) :][:1], *gaps[-NEWEST_GAPS:]])
             try:
@@ -171,12 +171,13 @@ class ForgottenSeries:
         return False
 
 
-def gaps_in(epochs: Sequence[Epoch]) -> list[Gap]:
+def gaps_in(epochs: Sequence[Epoch], newest_series: Collection[str]) -> list[Gap]:
     """The runs that the map has passed without an epoch, and the starts of those that only saved frames told of."""
     gaps, next_run = [], 1
     for run, group in groupby(sorted(epochs, key=attrgetter("place")), attrgetter("run")):
         its = list(group)
-        was_forgotten = its[-1].open_ended and all(it.kind == "transition" for it in its)
+        has_no_setting = all(it.kind == "transition" or it.end_frame == it.first_frame for it in its)
+        was_forgotten = f"{FORGOTTEN}{run}" in newest_series or (its[-1].open_ended and has_no_setting)
         if (next_run, 0) < (end := (run, its[0].first_frame if was_forgotten else 0)):
             gaps.append(Gap((next_run, 0), end))
         next_run = run + 1
