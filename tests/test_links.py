@@ -29,7 +29,7 @@ def test_the_manual_names_every_expected_failure_and_only_tests_that_exist():
     tests, expected_failures = set(), set()
     for path in Path(__file__).parent.glob("*/test_*.py"):
         for test in ast.parse(path.read_text()).body:
-            if isinstance(test, ast.FunctionDef):
+            if isinstance(test, ast.FunctionDef | ast.AsyncFunctionDef):
                 name = (
                     f"{path.parent.name}/{path.stem.removeprefix('test_')}::{test.name.removeprefix('test_')}"
                 )

@@ -195,14 +195,15 @@ class ArchiveWatch:
     def __init__(self, cluster):
         host, self._cluster = host_in(cluster, "benchmark"), cluster
         self._callers = {node: Caller(host, node.address) for node in cluster.node if node.address}
+        self._proof = host.membership.archive_proof
         self._lacking, self.lags_s = deque(), [0.0]
 
     @property
     def behind(self):
         return bool(self._lacking)
 
-    async def _ask(self, role, question=None):
-        return [await ask_holdings(self._callers[it], it, 10, question) for it in self._cluster.nodes(role)]
+    async def _ask(self, role):
+        return [await ask_holdings(self._callers[it], it, 10) for it in self._cluster.nodes(role)]
 
     async def run(self):
         while True:
@@ -215,7 +216,9 @@ class ArchiveWatch:
                     self._lacking.popleft()
                 self.lags_s.append(time.monotonic() - (self._lacking[0][0] if self._lacking else began))
             else:
-                await self._ask("edge", AskHoldings(at_edge, min(it.clock_s for it in edges)))
+                for node, told in zip(self._cluster.nodes("edge"), edges, strict=True):
+                    question = AskHoldings(at_edge, told.clock_s, self._proof(node.name, told.clock_s))
+                    await ask_holdings(self._callers[node], node, 10, question)
             await asyncio.sleep(0.1)
 
 

@@ -1,6 +1,6 @@
 # N828: an unseen end gave no warning
 
-**State.** Fixed.
+**State.** Beyond fixing.
 
 **Found by.** A model that tested 0.5.0.
 

@@ -131,3 +131,8 @@ def test_pulls_that_were_asked_for_before_a_surge_take_one_batch_of_its_network(
 def test_every_frame_of_a_deep_surge_is_counted_within_two_seconds(monkeypatch):
     run = Surge(30, monkeypatch)
     assert (run.counted_s - run.frames / RATE_HZ).max() < 2
+
+
+@pytest.mark.xfail(strict=True, reason="Rows go first, and here they take over a quarter of the network.")
+def test_pixels_get_nine_tenths_of_the_network_in_a_deep_surge(monkeypatch):
+    assert Surge(20, monkeypatch).saved_share(1, SURGE_S) * 20 > 0.9

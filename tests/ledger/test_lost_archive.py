@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import replace
 
 import msgspec
+import pytest
 
 from beamloop.adapters.audit import _recount, parts_of
 from beamloop.config.cluster import Node
@@ -32,7 +33,7 @@ def hits_trimmed_everywhere(hutch):
     return hits
 
 
-def test_results_list_exactly_the_pixels_that_went_with_the_archive_until_it_is_put_back(monkeypatch):
+def lose_the_archive(monkeypatch, then_the_ledger=False):
     monkeypatch.setattr("tests.ledger.hutch.frame_records", with_pixels)
     hutch = Hutch(ledgers=1)
     world, changed = hutch.world, msgspec.structs.replace
@@ -62,6 +63,12 @@ def test_results_list_exactly_the_pixels_that_went_with_the_archive_until_it_is_
         audited = await _recount(hutch.host, holders, READER, part, frozenset())
         assert total(audited.once).rows_alone == len(lost)
 
+        if then_the_ledger:
+            for name in *folders, "ledger0":
+                world.wipe(name)
+            world.start("ledger0")
+            await asyncio.sleep(30)
+            assert pixels().lost == len(lost)
         world.kill("ledger0")
         for name, files in folders.items():
             world.power_loss(name)
@@ -71,3 +78,12 @@ def test_results_list_exactly_the_pixels_that_went_with_the_archive_until_it_is_
         await hutch.until(lambda: not pixels().lost)
 
     hutch.run(story)
+
+
+def test_results_list_exactly_the_pixels_that_went_with_the_archive_until_it_is_put_back(monkeypatch):
+    lose_the_archive(monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, reason="Only an archive node that answers tells which pixels are lost.")
+def test_lost_pixels_stay_lost_for_a_wiped_ledger_while_the_archive_is_away(monkeypatch):
+    lose_the_archive(monkeypatch, then_the_ledger=True)
