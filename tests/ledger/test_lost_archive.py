@@ -33,12 +33,17 @@ def hits_trimmed_everywhere(hutch):
     return hits
 
 
-def lose_the_archive(monkeypatch, then_the_ledger=False):
+def small_hutch(monkeypatch):
     monkeypatch.setattr("tests.ledger.hutch.frame_records", with_pixels)
     hutch = Hutch(ledgers=1)
-    world, changed = hutch.world, msgspec.structs.replace
+    changed = msgspec.structs.replace
     nodes = [changed(it, disk_gib=8 / 1024) if it.role == "edge" else it for it in hutch.cluster.node]
     hutch.cluster = changed(hutch.cluster, node=(*nodes, *ARCHIVES))
+    return hutch
+
+
+def test_results_list_exactly_the_pixels_that_went_with_the_archive_until_it_is_put_back(monkeypatch):
+    world = (hutch := small_hutch(monkeypatch)).world
 
     def pixels():
         return hutch.seen.results[0].edge.pixels
@@ -63,12 +68,6 @@ def lose_the_archive(monkeypatch, then_the_ledger=False):
         audited = await _recount(hutch.host, holders, READER, part, frozenset())
         assert total(audited.once).rows_alone == len(lost)
 
-        if then_the_ledger:
-            for name in *folders, "ledger0":
-                world.wipe(name)
-            world.start("ledger0")
-            await asyncio.sleep(30)
-            assert pixels().lost == len(lost)
         world.kill("ledger0")
         for name, files in folders.items():
             world.power_loss(name)
@@ -80,10 +79,24 @@ def lose_the_archive(monkeypatch, then_the_ledger=False):
     hutch.run(story)
 
 
-def test_results_list_exactly_the_pixels_that_went_with_the_archive_until_it_is_put_back(monkeypatch):
-    lose_the_archive(monkeypatch)
-
-
 @pytest.mark.xfail(strict=True, reason="Only an archive node that answers tells which pixels are lost.")
 def test_lost_pixels_stay_lost_for_a_wiped_ledger_while_the_archive_is_away(monkeypatch):
-    lose_the_archive(monkeypatch, then_the_ledger=True)
+    world = (hutch := small_hutch(monkeypatch)).world
+
+    async def story():
+        await hutch.until(lambda: hutch.seen.current.edge.hits > 600)
+        hutch.beam_on = False
+        await asyncio.sleep(10)
+        for node in ARCHIVES:
+            world.wipe(node.name)
+            world.start(node.name)
+        await hutch.until(lambda: hutch.seen.current.edge.pixels.lost)
+        for node in ARCHIVES:
+            world.kill(node.name)
+        await asyncio.sleep(6)
+        world.wipe("ledger0")
+        world.start("ledger0")
+        await asyncio.sleep(20)
+        assert hutch.seen.current.edge.pixels.lost
+
+    hutch.run(story)
