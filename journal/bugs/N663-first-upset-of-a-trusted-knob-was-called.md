@@ -1,6 +1,6 @@
 # N663: the first upset of a trusted knob was called
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** A model that measured shifts of mostly real changes: see [smooth upsets](../smooth-upsets-and-the-level-after.md).
 
@@ -9,7 +9,9 @@
 **Cause.** Ten moves without an upset cut the wait from 4.5 s to 1.2 s. That bounded first upsets among all moves, but the promise is about the moves without effect.
 
 **Fix.** That trust is deleted. Only a declaration shortens the wait, and what is learnt can only lengthen it.
-An upset that outlasts the wait is another matter (N664): until it ends, it gives the frames of a change.
+
+**What is left.** An upset that outlasts the wait is called until it is learnt, since until it ends it gives the frames of a change. In shifts of 24 stays of 15 s, a halving for 12 to 18 s
+was called in 9.2% of 240 idle moves, before and after this fix. The expected failure is `test_a_first_upset_that_outlasts_the_wait_gets_no_verdict`.
 
 **Test.** `tests/verdicts/test_knob_memory.py::test_a_first_upset_gets_no_verdict_however_many_moves_have_made_none`.
 

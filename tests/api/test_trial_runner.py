@@ -597,6 +597,6 @@ def test_an_upset_that_earlier_moves_did_not_show_decides_nothing(quick):
 
 
 def test_an_upset_too_long_for_the_time_limit_ends_the_trial_before_it_moves():
-    trial = trial_with_an_upset(20.0, 20.0, 5.0, 50, 100)
+    trial = trial_with_an_upset(20.0, 20.0, 5.0, 50, 100, max_seconds=120)
     assert (trial.ending, trial.moves) == ("limit", 0)
     assert trial.reason.startswith("A move may upset the jet for 20.0 s, so no answer can come in less than")

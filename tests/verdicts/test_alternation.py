@@ -147,7 +147,7 @@ def test_an_ended_trial_never_says_that_it_is_too_early():
 
 
 def test_nothing_is_moved_for_an_answer_that_cannot_come_in_time():
-    assert played(stay(300), stay(600), move_s=20)[2] == 0
+    assert played(stay(300), stay(600), move_s=20, max_seconds=120)[2] == 0
 
 
 def test_a_stay_is_read_once_its_hits_are_answered_or_it_is_too_late():

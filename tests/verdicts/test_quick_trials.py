@@ -160,7 +160,7 @@ def test_a_deep_or_swelling_upset_is_seldom_taken_for_a_change(name):
 
 def test_long_stays_confirm_a_twofold_change_within_the_default_limit():
     row = ROWS["undeclared, calm: twofold"]
-    assert np.mean([run_trial(Alternation, row, 7, n).right for n in range(60)]) >= 0.8
+    assert np.mean([run_trial(Alternation, row, 7, n).right for n in range(60)]) >= 0.95
 
 
 @pytest.mark.xfail(

@@ -11,7 +11,13 @@ from beamloop.cli._options import Json, Url
 from beamloop.cli.steer import INTERRUPTED
 from beamloop.cli.trial import CUT_SHORT, print_trial
 from beamloop.errors import InputError
-from beamloop.model.trials import DEFAULT_MOVES_A_MINUTE, DEFAULT_SECONDS, MAX_MOVES_A_MINUTE, MISSED, Trial
+from beamloop.model.trials import (
+    DEFAULT_MOVES_A_MINUTE,
+    DEFAULT_TUNE_SECONDS,
+    MAX_MOVES_A_MINUTE,
+    MISSED,
+    Trial,
+)
 
 
 def tune(
@@ -30,7 +36,7 @@ def tune(
     ] = DEFAULT_MOVES_A_MINUTE,
     max_seconds: Annotated[
         float | None,
-        typer.Option(min=5, max=3600, help=f"Its time limit, {DEFAULT_SECONDS:g}. A hold has none."),
+        typer.Option(min=5, max=3600, help=f"Its time limit, {DEFAULT_TUNE_SECONDS:g}. A hold has none."),
     ] = None,
     epoch: Annotated[
         int | None, typer.Option(min=0, help="Begin only if this epoch is still the current one.")
@@ -85,7 +91,7 @@ def tune(
                     wait=not detach,
                     epoch=epoch,
                     moves_a_minute=moves_a_minute,
-                    max_seconds=max_seconds or DEFAULT_SECONDS,
+                    max_seconds=max_seconds or DEFAULT_TUNE_SECONDS,
                     progress=show,
                 )
         except KeyboardInterrupt:

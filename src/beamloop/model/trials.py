@@ -12,7 +12,8 @@ import msgspec
 
 from beamloop.model.results import Interval, Snapshot, Verdict
 
-DEFAULT_SECONDS, DEFAULT_MOVES = 180.0, 60
+DEFAULT_SECONDS, DEFAULT_MOVES = 300.0, 60
+DEFAULT_TUNE_SECONDS = 120.0  # What the clients ask for. A tune makes no long stays.
 DEFAULT_MOVES_A_MINUTE, MAX_MOVES_A_MINUTE = 40, 60
 COMMAND_PREFIX = "try-"
 TUNE_PREFIX = "tune-"  # A tune's id begins so. Then an epoch's cause alone shows that a tune opened it.

@@ -19,7 +19,7 @@ from beamloop.verdicts.mixture import Floats
 SLOWEST_S = 30.0  # The time constant of an upset.
 # The deviation of an upset's depth, in usual errors. With 5, a fifth of the upsets that halve the yield passed.
 USUAL_DEPTH = 15.0
-DEVIATIONS = 2.7  # Of the limits. They are looked at after every stay.
+DEVIATIONS = 3.0  # Of the limits. They are looked at after every stay.
 NEWEST_VALUES = 240  # Bounds the cost of a fit.
 # A grid of variances, in squares of the usual error: of a mean over one second, of the drift in one second, and of an
 # upset that is over within the wait.
