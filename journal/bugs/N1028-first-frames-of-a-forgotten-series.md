@@ -1,6 +1,6 @@
 # N1028: the first frames of a forgotten series got no epoch
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 2
 
@@ -15,3 +15,5 @@
 **Test.** `tests/control/test_runs_without_agents.py`, `test_a_long_forgotten_series_is_counted_whole_though_the_detector_is_not_armed_again`.
 
 **Cost.** None.
+
+The tester's case passes only when its checker sorts a run's epochs by first frame. As written, it expects them in that order by number.

@@ -108,13 +108,15 @@ def test_a_series_gets_a_run_though_a_rack_dies_just_after_its_entry(rack):
     tell(story)
 
 
-def test_series_get_runs_with_one_node_dead_and_one_that_cannot_write(monkeypatch):
-    def fail(*_):
-        raise OSError("Operation not permitted")
-
+def test_series_get_runs_with_one_node_dead_and_one_that_cannot_write():
     async def story(world, a, _):
         world.kill("edge2")
-        monkeypatch.setattr(world.disks["edge3"], "replace", fail)
-        assert len(set(await runs_of(a, "pqrstu"))) == 6
+        world.disks["edge3"].failing = True
+        runs = set()
+        for name in "pqrstu":
+            await a.tell_floor(0, {})
+            await asyncio.sleep(1)
+            runs.update(await runs_of(a, name))
+        assert len(runs) == 6
 
     tell(story)

@@ -170,14 +170,15 @@ def test_no_run_with_saved_frames_is_used_again_however_wrong_the_agents_clocks_
     bench.run(story)
 
 
-def test_a_stray_sender_among_the_runs_that_are_left_out_holds_up_no_series():
+@pytest.mark.parametrize("forgotten", [0, 3])
+def test_a_stray_sender_among_the_runs_that_are_left_out_holds_up_no_series(forgotten):
     bench = Bench()
     bench.check = lambda: None
 
     async def story():
         log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
         await take_away(bench, AWAY[1])
-        await arm(bench, 3)
+        await arm(bench, forgotten)
         for run, frame in ((3, 0), (3, 10**12), (4, 1 << 62), (10**6, 0)):
             await log.save(frame_records(np.array([frame]), run, hit=False))
         await lose_counter(bench)
@@ -186,7 +187,7 @@ def test_a_stray_sender_among_the_runs_that_are_left_out_holds_up_no_series():
             bench.world.start(name)
         await bench.until(lambda: bench.instrument.armings[-1].run, within_s=2)
         await bench.until(
-            lambda: bench.map.current.kind == "steady" and bench.map.current.run > 4, within_s=2
+            lambda: bench.map.current.kind == "steady" and bench.map.current.run == forgotten + 2, within_s=2
         )
         assert bench.map.current.run == bench.instrument.armings[-1].run < 1000
         assert all(it.leap or bench.map.final_end(it) - it.first_frame < 10**6 for it in bench.map.epochs)
