@@ -167,3 +167,38 @@ def test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_
         it.shots([index + 1], ports=[0])
     it.wait(3)
     assert "port 1" in " ".join(it.images[25].warnings)
+
+
+@pytest.mark.parametrize("set_back", [False, True])
+@pytest.mark.parametrize("count", [1, 3, 5])
+def test_a_backlog_of_short_acquisitions_is_joined_though_one_port_is_read_ahead(count, set_back):
+    it = Bench()
+    for turn in range(12):
+        for port, number in (0, turn), (1, turn - 2):
+            if 0 <= number < 10:
+                for index in range(count):
+                    it.now += 0.001
+                    it.send(port, index, 1 if set_back else 1 + number * count)
+                it.end(port)
+    assert it.captured() == [count] * 10
+    assert not any(image.warnings for image in it.images)
+
+
+@pytest.mark.xfail(strict=True, reason="N1037: it looks like a module that sends counted shots again.")
+def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone():
+    it = Bench()
+    it.shots(range(49))
+    it.shots([49], ports=[0])
+    it.end()
+    it.wait(2)
+    it.shots(range(50), first=51, ports=[1])
+    assert it.captured() == [50, 50]
+
+
+@pytest.mark.xfail(strict=True, reason="N1035: so short a tail does not show that it is no backlog.")
+def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_their_own_run():
+    it = Bench()
+    it.shots(range(100))
+    it.wait(6)
+    it.shots(range(150, 160))
+    assert it.captured() == [100, 160]

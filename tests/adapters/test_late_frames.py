@@ -1,6 +1,7 @@
 """Frames that are queued while the settings change keep the pixels of their hits. Real reducers, in virtual time."""
 
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,7 +9,9 @@ from msgspec.structs import replace
 
 from beamloop.config.detector import Thresholds
 from beamloop.control.steering import Steering
+from beamloop.edge.protocol import SetupNews
 from beamloop.edge.reduce_block import following
+from beamloop.edge.sending.lane_reducer import LaneReducer
 from beamloop.edge.settings.doubts import LONGEST_DOUBT_S, MOST_UNSEARCHED, Doubts, Searches, Settings
 from beamloop.model.commands import Command
 from beamloop.model.records import Kind
@@ -121,3 +124,16 @@ def test_a_backlog_that_is_read_before_any_node_has_answered_inherits_their_doub
     doubts.mark((1, 10), (1, 19), doubts.on_arrival(punctual=True))
     doubts.inherit(old)
     assert [doubts.between(it, it) for it in ((1, 5), (1, 15), (1, 25))] == [{old}, {old}, set()]
+
+
+TOO_MANY = pytest.mark.xfail(strict=True, reason="N1036: a lane keeps only three sets of files.")
+
+
+@pytest.mark.parametrize("files", [(1, 2, 2, 2), pytest.param((1, 2, 3, 4), marks=TOO_MANY)])
+def test_a_gateways_lane_keeps_the_reducer_of_a_mask_in_doubt(files):
+    lane = LaneReducer(SimpleNamespace(now=lambda: 0.0), [], None, lambda: None)
+    lane.doubts.told_of_lateness = True
+    for n, files_digest in enumerate(files, 1):
+        lane._reducers[n] = SimpleNamespace(files_digest=files_digest)
+        lane.hear(0, SetupNews(n, n, n, n - 1, (1, n), n))
+    assert 1 in lane._reducers

@@ -200,10 +200,11 @@ class Joiner:
             part, position = frame.parts.pop(place), (stretch.round, frame.position[1])
             if moves and place in frame.filled and position > self._front:
                 new = self._frame_at(position, stretch.pace, frame.arrived_at, frame.prompt)
-                if new.pixels.size and new.parts.setdefault(place, part) is part:
-                    new.pixels[place] = frame.pixels[place]
+                if new.parts.setdefault(place, part) is part:
                     new.stretches.append(stretch)
-                    new.filled.add(place)
+                    if new.pixels.size:
+                        new.pixels[place] = frame.pixels[place]
+                        new.filled.add(place)
             frame.stretches.remove(stretch)
             frame.filling.discard(place)
             frame.filled.discard(place)

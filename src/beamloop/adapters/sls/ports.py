@@ -33,6 +33,9 @@ class Pace:
     """When a port's timestamp 0 would have come, by its parts since its acquisition began or its timestamps jumped."""
 
     jumped: bool = False
+    queued: bool = (
+        False  # It began on the heels of what may be a backlog, so its times of arrival show nothing.
+    )
     origin: float = math.inf  # By the promptest part.
     latest_origin: float = math.inf
     first_origin: float = math.inf
@@ -47,12 +50,20 @@ class Pace:
 
     def matches(self, other: "Pace") -> bool:
         """Whether the two have sent alike timestamps at the same time."""
+        if any(it.queued and it.is_backlog is not False for it in (self, other)):
+            return False
         overlap = min(self.time_s, other.time_s) > max(self.first_s, other.first_s) - _IN_STEP_S
         return overlap and abs(self.origin - other.origin) < _IN_STEP_S
 
     @property
     def heard_at(self) -> float:
         return self.latest_origin + self.time_s
+
+    def may_hold_up(self, now: float) -> bool:
+        """Whether a part that comes now may have lain in a queue behind these."""
+        span_s = self.time_s - self.first_s
+        live = span_s > _IN_STEP_S and self.first_origin - self.origin < span_s / 10
+        return not live and abs(now - self.heard_at) < 2 * _IN_STEP_S
 
     @property
     def is_steady(self) -> bool:
@@ -139,6 +150,7 @@ class Ports:
         self._resumed_at = now if now > self._heard_at + _LONG_PAUSE_S else self._resumed_at
         self._heard_at, time_s = now, part.timestamp / TICKS_HZ
         if fell or it.ended or part.first_number != it.first_number:
+            pace = Pace(queued=it.pace.may_hold_up(now))
             if it.model and it.pace.is_steady and it.model.pace.is_steady:
                 it = it.model
             follows = it.follows if it.is_forgotten(front) else it.at
@@ -148,6 +160,7 @@ class Ports:
                 part.first_number,
                 after_pause=now < self._resumed_at + _IN_STEP_S,
                 before=it.reach,
+                pace=pace,
             )
         elif (
             part.packet_number

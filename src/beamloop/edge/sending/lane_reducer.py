@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 
 RETRY_S = 0.5
 HANG_ALARM_S = 600.0
+FILES_KEPT = 3  # A reducer can take hundreds of megabytes.
 
 Build = Callable[[Described], Any]
 
@@ -149,6 +150,9 @@ class LaneReducer:
     def _forget(self) -> None:
         """A reducer that some node still uses is kept, since the lane may have to follow that node."""
         kept = {*self._succession, self._next, *(news.digest for news in self._news.values())}
+        if self.doubts.several:  # Late frames may need each mask, geometry and calibration that it had.
+            by_files = {getattr(it, "files_digest", 0): digest for digest, it in self._reducers.items()}
+            kept.update(list(by_files.values())[-FILES_KEPT:])
         self._reducers = {digest: it for digest, it in self._reducers.items() if digest in kept}
         self._failures = {digest: it for digest, it in self._failures.items() if digest in kept}
         self._unfetched &= kept
