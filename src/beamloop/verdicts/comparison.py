@@ -18,7 +18,6 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
-from beamloop.verdicts.counts.stoppage import is_the_moves_doing
 from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
 from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.explanation import Question, explain
@@ -69,8 +68,6 @@ class Terms(NamedTuple):
 
 def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     """The verdict on the later epoch against the earlier, or the other way round."""
-    if _stopped_the_jet(pair):
-        return _on_a_stopped_jet(pair.later, terms)
     backwards, standing = terms.backwards, dict(zip(STANDARDS, terms.standing, strict=True))
     ends = ratios_between(pair.later.start, pair.earlier.end, pair.later.lessons.profile)
     if "resolution" in ends:
@@ -117,26 +114,6 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
         frames=new.frames,
         held_s=round(question.went_back_s or pair.later.seconds, 1),
         wait_s=round(pair.later.wait_s, 1),
-    )
-
-
-def _stopped_the_jet(pair: Pair) -> bool:
-    earlier, later = pair.earlier, pair.later
-    return not pair.between.stays and is_the_moves_doing(
-        later.stoppage, earlier.stoppage, pair.gap_s, later.wait_s, earlier.lessons.watched_s
-    )
-
-
-def _on_a_stopped_jet(later: Evidence, terms: Terms) -> Verdict:
-    call: Call = "better" if terms.backwards else "worse"
-    return Verdict(
-        terms.against,
-        hit_rate=call,
-        yield_=call,
-        headline="Better: the jet runs" if terms.backwards else "Worse: no jet",
-        detail=f"The jet has been gone for {later.stoppage.lasted_s:.0f} s, since the move to the later setting.",
-        held_s=round(later.stoppage.lasted_s, 1),
-        wait_s=round(later.wait_s, 1),
     )
 
 
