@@ -104,3 +104,11 @@ def test_stop_halts_the_motors_though_its_withdrawals_cannot_be_decided(hutch, o
     expect(opened.locator("#reply")).to_contain_text("No answer yet")
     opened.click("#stop")
     until(opened, lambda: None in hutch.instrument.orders)
+
+
+def test_a_second_press_of_stop_in_an_outage_halts_again(hutch, opened):
+    hutch.stop("store0")
+    opened.click("#stop")
+    until(opened, lambda: hutch.instrument.orders.count(None) == 2)  # For the stop and for its copy.
+    opened.click("#stop")
+    until(opened, lambda: hutch.instrument.orders.count(None) == 3)

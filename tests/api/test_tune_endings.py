@@ -263,3 +263,21 @@ def test_in_vacuum_a_hold_searches_for_a_jet_that_has_left_it_in_the_dark(bench)
         await bench.follows_to(-15, 90)
 
     bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="An undecided stop is only in the agents' memory.")
+def test_a_stop_in_an_outage_ends_a_hold_though_every_agent_restarts(bench):
+    async def story():
+        await bench.holding()
+        bench.world.kill("store0")
+        assert (await bench.send(stop=True)).status == "unknown"
+        agents = [node.name for node in bench.cluster.nodes("agent")]
+        for name in agents:
+            bench.world.kill(name)
+        await asyncio.sleep(1)
+        for name in (*agents, "store0"):
+            bench.world.start(name)
+        await asyncio.sleep(30)
+        assert bench.trial.state == "ended"
+
+    bench.run(story)

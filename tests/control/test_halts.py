@@ -107,3 +107,53 @@ def test_a_halt_writes_only_stop_and_only_to_records_that_move(monkeypatch):
         assert set(bench.written) == {("m.STOP", 1)}
 
     bench.run(story)
+
+
+def test_the_retry_of_a_stop_leaves_a_later_move_by_hand_alone_and_a_new_stop_halts_it(monkeypatch):
+    bench = bench_with_records(monkeypatch, x_mm="m", y_mm="n")
+
+    async def story():
+        bench.fields["m.DMOV"] = 0
+        bench.world.kill("store0")
+        await bench.steering.submit(stop := bench.command(stop=True))
+        assert set(bench.written) == {("m.STOP", 1)}
+        bench.written.clear()
+        bench.fields["m.DMOV"] = bench.fields["n.DMOV"] = 0
+        assert HALTED in (await bench.steering.submit(stop)).reason
+        assert not bench.written
+        await bench.send(stop=True)
+        assert set(bench.written) == {("m.STOP", 1), ("n.STOP", 1)}
+
+    bench.run(story)
+
+
+def test_the_retry_of_a_stop_goes_only_to_the_record_that_ignored_it(monkeypatch):
+    bench = bench_with_records(monkeypatch, x_mm="m", y_mm="n")
+
+    async def story():
+        bench.fields["m.DMOV"], bench.fields["m.DISP"] = 0, 1
+        bench.world.kill("store0")
+        await bench.steering.submit(stop := bench.command(stop=True))
+        bench.written.clear()
+        bench.fields["n.DMOV"] = 0
+        assert HALTED not in (await bench.steering.submit(stop)).reason
+        assert set(bench.written) == {("m.STOP", 1)}
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="A standby does not know a move's knobs.")
+def test_the_stop_of_one_move_halts_it_without_the_store_and_the_active_agent():
+    bench = Bench()
+
+    async def story():
+        bench.instrument.move_s = 10.0
+        await bench.send(id="move", set={"jet_um": 100.0})
+        await asyncio.sleep(1)
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        await bench.send(stop=True, only="move")
+        await asyncio.sleep(10)
+        assert bench.instrument.values(bench.world.now())["jet_um"] < 50
+
+    bench.run(story)

@@ -34,6 +34,7 @@ from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
 TIMEOUT_S = 0.5
+HALTS_KEPT = 64
 
 
 class Devices:
@@ -51,6 +52,8 @@ class Devices:
         self.images = ImageCount(config.counter_lag_s, rate_hz)
         self._channels: Channels | None = None
         self._epics: EpicsMotors | None = None
+        # By knob: the ids of the newest stops that its motor record has obeyed.
+        self._halted = {name: deque[str]([], HALTS_KEPT) for name, knob in config.knobs.items() if knob.pv}
 
     @asynccontextmanager
     async def connected(self) -> AsyncIterator[None]:
@@ -153,7 +156,7 @@ class Devices:
             await self._tell_gateway(term, order._replace(only=only), {})
 
     async def halt(self, command: str, only: tuple[str, ...], permit: Permit) -> None:
-        """Halts all knobs, or those in `only`, without an order. It starts no motion, so it may be repeated."""
+        """Halts all knobs, or those in `only`, without an order. A repeat leaves out those that have obeyed."""
 
         async def halt_gateway() -> None:
             knobs = tuple(name for name in only if name in self._gateway_knobs)
@@ -163,10 +166,13 @@ class Devices:
                 await self._gateway.call(HaltKnobs(command, latest.order, knobs), Done, timeout_s=TIMEOUT_S)
 
         async def halt_record(name: str) -> None:
-            if self._epics and self._config.knobs[name].pv and (name in only or not only):
+            if self._epics and command not in self._halted[name] and (name in only or not only):
+                may_overtake = self.has_move_in_flight()
                 await self._epics.record(name).halt(lambda _: permit())
+                if not may_overtake:
+                    self._halted[name].append(command)
 
-        await tell_each(halt_gateway(), *map(halt_record, self._config.knobs))
+        await tell_each(halt_gateway(), *map(halt_record, self._halted))
 
     async def _read_images(self, channels: Channels, name: str) -> int | None:
         """Series must get their runs without it, or no frame could be saved."""

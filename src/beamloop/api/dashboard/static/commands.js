@@ -18,6 +18,7 @@ let ownIds = [];
 let decisions = 0; // As last heard.
 let shown = null;
 let stopping = false;
+let haltsAt = 0; // When the latest stop halts the motors, if it is still undecided.
 let settledFrom = null; // The epoch that this page's last move ended, from when that has settled until results show it.
 
 export const isSending = () => stopping || undecided.size > 0;
@@ -70,14 +71,17 @@ export async function submit(fields) {
   return reply;
 }
 
+const halt = () => post("commands", newCommand({ epoch: NO_EPOCH, stop: true }));
+
 export async function stop() {
+  if (stopping && now() > haltsAt) halt(); // Each stop halts once, and a motor may have been started since.
   if (stopping) return;
   stopping = true;
-  const haltsAt = now() + HALTS_AFTER_S;
+  haltsAt = now() + HALTS_AFTER_S;
   const line = newLine();
   const slow = setTimeout(() => {
     line("mixed", "? No answer yet, so it may or may not have stopped. Asking again.", { open: true });
-    post("commands", newCommand({ epoch: NO_EPOCH, stop: true })); // Withdrawals need the store, and a halt does not.
+    halt(); // Withdrawals need the store, and a halt does not.
   }, 1000);
   line("undecided", "Stopping…", { open: true });
   let command = newCommand({ epoch: shown?.epoch ?? 0, stop: true });
