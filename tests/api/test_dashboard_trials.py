@@ -107,8 +107,9 @@ def test_stop_halts_the_motors_though_its_withdrawals_cannot_be_decided(hutch, o
 
 
 def test_a_second_press_of_stop_in_an_outage_halts_again(hutch, opened):
-    hutch.stop("store0")
-    opened.click("#stop")
-    until(opened, lambda: hutch.instrument.orders.count(None) == 2)  # For the stop and for its copy.
-    opened.click("#stop")
-    until(opened, lambda: hutch.instrument.orders.count(None) == 3)
+    with hutch.without("store0"):
+        opened.click("#stop")
+        until(opened, lambda: hutch.instrument.orders.count(None) == 1)
+        opened.click("#stop")
+        until(opened, lambda: hutch.instrument.orders.count(None) == 2)
+    expect(opened.locator("#reply [data-open]")).to_have_count(0)
