@@ -27,8 +27,12 @@ from tests.control.test_reduction import GEOMETRY
 from tests.edge.test_reducing_lanes import spotted
 from tests.science.frames import numbered
 
+FORGOTTEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N1007: nodes keep replaced settings only in memory."
+)
 
-@pytest.mark.parametrize("restart", [False, True])
+
+@pytest.mark.parametrize("restart", ["", "gateway", pytest.param("all", marks=FORGOTTEN)])
 def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blanks_do_not(tmp_path, restart):
     it, hit = Narrow(stream_delay_s=0.05), spotted(200)[0].astype(np.uint16)
     (tmp_path / "g").write_text(GEOMETRY)
@@ -48,6 +52,9 @@ def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blank
         await asyncio.sleep(2)
         if restart:
             it.world.kill("gateway")
+            for node in it.cluster.nodes("edge") if restart == "all" else ():
+                it.world.kill(node.name)
+                it.world.start(node.name)
             it.world.start("gateway")
         it.stalled = False
         await it.until(lambda: not it.queue)

@@ -103,6 +103,7 @@ class Receiver:
             on_lost=self._on_lost,
             on_reduced=self._on_reduced,
         )
+        self._lane.doubts.told_of_lateness = True
         self._held: list[_Held] = []
         self._ended = ""
         self._counted: dict[str, int] = {}
@@ -141,7 +142,6 @@ class Receiver:
                 self._closed = True
 
     async def _read(self) -> NoReturn:
-        self._lane.doubts.told_of_lateness = True
         await self._tell(ReportSightings(self._number, [], drained=False, joins=True))
         while True:
             if self._stopping:
