@@ -1,5 +1,6 @@
 """Which setting gave more during a trial: how often that is wrong, and that it never passes for a verdict."""
 
+import dataclasses
 import re
 from random import Random
 
@@ -169,3 +170,11 @@ def test_long_stays_confirm_a_twofold_change_within_the_default_limit():
 def test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change():
     row = ROWS["declares 0, to old only, down 20%, back over 2 s"]
     assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(20)]) <= 0.05
+
+
+@pytest.mark.xfail(strict=True, reason="An upset that is flat at first asks for no long stay.")
+def test_a_deep_upset_that_holds_for_twelve_seconds_is_seldom_taken_for_a_change():
+    row = ROWS["undeclared, to new only, halved, back over 30 s"]
+    jet = dataclasses.replace(row.jet, upset=-1.1, upset_s=(12, 12), upset_shape="holds")
+    row = dataclasses.replace(row, jet=jet)
+    assert np.mean([run_trial(Alternation, row, 7, n).false for n in range(20)]) <= 0.05
