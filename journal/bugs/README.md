@@ -18,166 +18,166 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 | [N604](N604-both-copies-in-one-rack.md) | 1 | fixed |
 | N605 | L | open |
 | N606 | 3 | open |
-| N607 | 2 | open |
-| N608 | 2 | open |
+| [N607](N607-another-past-is-in-no-epoch.md) | 2 | open |
+| [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | 2 | open |
 | [N609](N609-jump-of-the-energy-by-hand.md) | 1 | open |
-| N610 | 2 | open |
-| N611 | 2 | open |
+| [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | open |
+| [N611](N611-reused-buffer-outside-the-sample.md) | 2 | open |
 | N612 | S | open |
 | N613 | 2 | open |
 | N614 | S | open |
 | N615 | 2 | open |
-| N616 | 2 | open |
-| N617 | 2 | open |
+| [N616](N616-rows-waited-behind-pixels.md) | 2 | open |
+| [N617](N617-slow-disks-at-a-surges-start.md) | 2 | open |
 | N618 | S | open |
 | N619 | 3 | open |
-| N620 | 2 | open |
-| N621 | 2 | open |
+| [N620](N620-blocks-were-stored-several-times.md) | 2 | open |
+| [N621](N621-shortage-gives-up-pixels-that-had-room.md) | 2 | open |
 | N622 | 3 | open |
 | N623 | 2 | open |
 | N624 | 3 | open |
-| N625 | 2 | open |
+| [N625](N625-held-functions-owned-their-pixels.md) | 2 | fixed |
 | [N626](N626-counter-that-reads-high.md) | 1 | open |
 | N627 | 2 | open |
-| N628 | 1 | open |
-| N629 | 1 | open |
-| N630 | 1 | open |
-| N631 | 2 | open |
+| [N628](N628-series-got-a-second-run.md) | 1 | fixed |
+| [N629](N629-forgotten-series-was-never-counted.md) | 1 | fixed |
+| [N630](N630-no-run-in-an-outage.md) | 1 | fixed |
+| [N631](N631-change-of-gateway-waited-for-claims.md) | 2 | fixed |
 | N632 | 2 | open |
-| [N633](N633-cut-off-rack-called-missing.md) | 1 | open |
-| N634 | 2 | open |
+| [N633](N633-cut-off-rack-called-missing.md) | 1 | fixed |
+| [N634](N634-held-images-were-called-missing.md) | 2 | fixed |
 | N635 | L | open |
 | N636 | L | open |
 | N637 | L | open |
 | N638 | 3 | open |
 | N639 | 2 | open |
-| N640 | 2 | open |
+| [N640](N640-runs-rested-on-wall-clocks.md) | 2 | open |
 | N641 | 3 | open |
 | N642 | 3 | open |
 | N643 | S | open |
-| N644 | 2 | open |
-| N645 | 3 | open |
+| [N644](N644-client-turned-stale-late.md) | 2 | open |
+| [N645](N645-naming-a-dead-lane.md) | 3 | open |
 | N646 | 3 | open |
 | N647 | S | open |
 | N648 | S | open |
 | N649 | 3 | open |
-| [N650](N650-trials-trusted-a-knob-that-seemed-calm.md) | 1 | open |
-| N651 | 2 | open |
+| [N650](N650-trials-trusted-a-knob-that-seemed-calm.md) | 1 | fixed |
+| [N651](N651-trials-trust-a-declared-0.md) | 2 | open |
 | N652 | S | open |
 | N653 | L | open |
-| N654 | 2 | open |
+| [N654](N654-move-undid-a-recent-turn.md) | 2 | beyond fixing |
 | N655 | L | open |
 | N656 | L | open |
 | N657 | L | open |
 | [N658](N658-stop-needed-the-store.md) | 1 | fixed |
 | N659 | L | open |
-| N660 | 2 | open |
-| N661 | 2 | open |
+| [N660](N660-limits-just-after-a-jump.md) | 2 | open |
+| [N661](N661-hold-stayed-on-the-floor.md) | 2 | open |
 | N662 | S | open |
-| N663 | 1 | open |
+| [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | open |
 | N664 | L | open |
 | N665 | L | open |
-| N666 | 2 | open |
+| [N666](N666-the-table-of-false-verdicts-was-old.md) | 2 | open |
 | N667 | L | open |
-| N668 | 1 | open |
+| [N668](N668-a-move-that-stops-the-jet-has-no-verdict.md) | 1 | open |
 | N669 | 3 | open |
-| N670 | 2 | open |
+| [N670](N670-an-overload-keeps-in-step-with-a-pattern.md) | 2 | open |
 | N671 | 2 | open |
 | N672 | S | open |
 | N673 | S | open |
 | N674 | L | open |
 | N675 | L | open |
-| N676 | 3 | open |
+| [N676](N676-lost-frames-lengthened-the-wait.md) | 3 | fixed |
 | N677 | L | open |
 | N678 | 3 | open |
 | N679 | 3 | open |
 | N680 | L | open |
 | N681 | 3 | open |
-| N682 | 2 | open |
+| [N682](N682-weak-plates-beside-salt-were-neither-hits-nor-indexed.md) | 2 | open |
 | N683 | 3 | open |
 | N684 | 3 | open |
 | N685 | 3 | open |
 | N686 | 3 | open |
-| N687 | 2 | open |
+| [N687](N687-a-stopped-jet-behind-a-window-counts-as-blanks-after-a-start.md) | 2 | open |
 | N688 | 3 | open |
-| N689 | 2 | open |
+| [N689](N689-a-reused-indexing-version-kept-the-wrong-intensities.md) | 2 | fixed |
 | [N690](N690-a-failing-merge-stayed-working.md) | 2 | fixed |
 | [N691](N691-a-vertical-polarisation-could-not-be-given.md) | 1 | fixed |
 | [N692](N692-a-large-mtz-file-was-refused.md) | 2 | fixed |
-| N693 | 2 | open |
-| N694 | 2 | open |
-| N695 | 2 | open |
+| [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | open |
+| [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | open |
+| [N695](N695-differences-from-dials-on-real-frames.md) | 2 | open |
 | N696 | 3 | open |
 | N697 | L | open |
-| N698 | 2 | open |
+| [N698](N698-the-scripts-had-not-been-run.md) | 2 | fixed |
 | N699 | S | open |
-| N700 | 2 | open |
-| N701 | 1 | open |
+| [N700](N700-duplicate-hid-a-lost-packet.md) | 2 | open |
+| [N701](N701-modules-of-different-shots.md) | 1 | open |
 | N702 | 3 | open |
 | N703 | L | open |
 | N704 | L | open |
 | N705 | 3 | open |
 | N706 | L | open |
 | N707 | 3 | open |
-| N708 | 2 | open |
+| [N708](N708-the-centres-secret-can-make-up-records.md) | 2 | open |
 | N709 | 3 | open |
 | N710 | 3 | open |
-| N711 | 2 | open |
+| [N711](N711-local-users-on-loopback.md) | 2 | open |
 | N712 | 3 | open |
 | [N713](N713-changing-data-kept-the-tokens.md) | 1 | fixed |
 | N714 | 3 | open |
-| N715 | 2 | open |
+| [N715](N715-a-missed-retire-kept-the-next-experiment-from-beginning.md) | 2 | fixed |
 | N716 | L | open |
 | N717 | 3 | open |
-| N718 | 2 | open |
+| [N718](N718-narrow-partner-test-passed-by-its-seed.md) | 2 | fixed |
 | N719 | 3 | open |
 | [N801](N801-export-chose-salvaged-rows.md) | 1 | fixed |
 | [N802](N802-salvaged-rows-passed-for-whole-records.md) | 2 | fixed |
 | [N803](N803-dead-node-stayed-paused.md) | 2 | fixed |
 | [N804](N804-silent-nodes-pixels-were-called-lost.md) | 2 | fixed |
 | [N805](N805-trimming-took-the-mask.md) | 2 | fixed |
-| [N806](N806-agent-that-reaches-one-rack.md) | 1 | open |
-| [N807](N807-move-while-series-is-unlisted.md) | 1 | open |
-| [N808](N808-new-agent-forgot-held-frames.md) | 2 | open |
-| [N809](N809-restarted-ledger-forgot-held-frames.md) | 2 | open |
-| N810 | 2 | open |
-| N811 | 2 | open |
-| [N812](N812-store-outage-during-a-move.md) | 3 | open |
-| N813 | 3 | open |
-| N814 | 3 | open |
-| [N815](N815-late-images-got-later-thresholds.md) | 1 | open |
-| [N816](N816-late-frames-got-a-later-energy.md) | 1 | open |
-| [N817](N817-backlog-passed-for-prompt.md) | 1 | open |
-| [N818](N818-restarted-module-counted-shots-twice.md) | 1 | open |
-| [N819](N819-late-receiver-made-a-new-run.md) | 1 | open |
-| [N820](N820-outage-joined-two-acquisitions.md) | 1 | open |
-| [N821](N821-hdf5-joined-different-shots.md) | 1 | open |
-| [N822](N822-hdf5-gain-mode-was-ignored.md) | 1 | open |
-| [N823](N823-hdf5-raw-words-passed-for-photons.md) | 1 | open |
-| [N824](N824-full-buffer-hid-acquisitions.md) | 2 | open |
-| N825 | 2 | open |
-| [N826](N826-frames-of-too-few-ports-were-not-missing.md) | 2 | open |
-| [N827](N827-acquisition-begun-in-an-outage-stayed-stale.md) | 2 | open |
-| N828 | 2 | open |
-| N829 | 3 | open |
-| N830 | 3 | open |
-| N831 | 3 | open |
-| [N832](N832-tune-undid-a-turn-back.md) | 1 | open |
+| [N806](N806-agent-that-reaches-one-rack.md) | 1 | fixed |
+| [N807](N807-move-while-series-is-unlisted.md) | 1 | fixed |
+| [N808](N808-new-agent-forgot-held-frames.md) | 2 | fixed |
+| [N809](N809-restarted-ledger-forgot-held-frames.md) | 2 | fixed |
+| [N810](N810-series-of-an-outage-got-wrong-times.md) | 2 | fixed |
+| [N811](N811-glimpse-called-old-frames-fresh.md) | 2 | fixed |
+| [N812](N812-store-outage-during-a-move.md) | 3 | fixed |
+| [N813](N813-store-outage-wasted-all-but-31-series.md) | 3 | fixed |
+| [N814](N814-restarted-ledger-gave-no-glimpse.md) | 3 | fixed |
+| [N815](N815-late-images-got-later-thresholds.md) | 1 | fixed |
+| [N816](N816-late-frames-got-a-later-energy.md) | 1 | fixed |
+| [N817](N817-backlog-passed-for-prompt.md) | 1 | fixed |
+| [N818](N818-restarted-module-counted-shots-twice.md) | 1 | fixed |
+| [N819](N819-late-receiver-made-a-new-run.md) | 1 | fixed |
+| [N820](N820-outage-joined-two-acquisitions.md) | 1 | fixed |
+| [N821](N821-hdf5-joined-different-shots.md) | 1 | fixed |
+| [N822](N822-hdf5-gain-mode-was-ignored.md) | 1 | fixed |
+| [N823](N823-hdf5-raw-words-passed-for-photons.md) | 1 | fixed |
+| [N824](N824-full-buffer-hid-acquisitions.md) | 2 | fixed |
+| [N825](N825-series-got-the-count-before.md) | 2 | fixed |
+| [N826](N826-frames-of-too-few-ports-were-not-missing.md) | 2 | fixed |
+| [N827](N827-acquisition-begun-in-an-outage-stayed-stale.md) | 2 | fixed |
+| [N828](N828-unseen-end-gave-no-warning.md) | 2 | beyond fixing |
+| [N829](N829-lost-last-images-never-turned-missing.md) | 3 | fixed |
+| [N830](N830-partial-readout-was-refused.md) | 3 | fixed |
+| [N831](N831-placed-modules-were-refused.md) | 3 | fixed |
+| [N832](N832-tune-undid-a-turn-back.md) | 1 | fixed |
 | [N833](N833-aborted-tune-went-on.md) | 1 | fixed |
 | [N834](N834-tune-rested-where-it-lost-the-beam.md) | 1 | fixed |
-| [N835](N835-hold-swept-in-the-dark.md) | 1 | open |
+| [N835](N835-hold-swept-in-the-dark.md) | 1 | fixed |
 | [N836](N836-ended-tune-moved-later.md) | 1 | fixed |
 | [N837](N837-hold-outlived-an-outage.md) | 1 | fixed |
 | [N838](N838-second-motor-started-after-stop.md) | 1 | fixed |
 | [N839](N839-ctrl-c-let-the-motor-run.md) | 1 | fixed |
 | [N840](N840-peak-in-a-flat-distance.md) | 1 | fixed |
 | [N841](N841-stored-tune-ended-every-api.md) | 1 | fixed |
-| N842 | 2 | open |
-| N843 | 2 | open |
+| [N842](N842-closed-terminal-cancelled-a-hold.md) | 2 | fixed |
+| [N843](N843-tune-called-late-frames-missing.md) | 2 | fixed |
 | [N844](N844-stop-with-a-used-id.md) | 2 | fixed |
-| N845 | 2 | open |
-| N846 | 2 | open |
-| N847 | 3 | open |
+| [N845](N845-stalled-hold-exited-with-0.md) | 2 | fixed |
+| [N846](N846-new-series-repeated-a-turn-by-hand.md) | 2 | fixed |
+| [N847](N847-first-live-look-said-no-frames.md) | 3 | fixed |
 | [N848](N848-huge-count-of-decisions.md) | 3 | fixed |
 | [N849](N849-mtz-cell-and-wavelength.md) | 1 | fixed |
 | [N850](N850-merge-ends-at-first-distance.md) | 1 | fixed |
@@ -205,30 +205,75 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 | [N872](N872-the-crystfel-script-twinned-a-pseudo-symmetric-lattice.md) | 2 | fixed |
 | [N873](N861-N873-wild-frame-age.md) | 2 | fixed |
 | [N874](N874-centres-report-hid-a-dead-edge-node.md) | 2 | fixed |
-| N875 | 2 | open |
+| [N875](N875-export-of-a-backup-did-without-the-archive.md) | 2 | fixed |
 | [N876](N876-the-nxmx-master-lacked-required-fields.md) | 3 | fixed |
-| N877 | 2 | open |
-| N878 | 3 | open |
-| N879 | 3 | open |
+| [N877](N877-reports-stayed-bright-without-the-api.md) | 2 | fixed |
+| [N878](N878-live-view-spoke-of-a-transition.md) | 3 | fixed |
+| [N879](N879-hold-claimed-a-commands-target.md) | 3 | fixed |
 | [N1001](N1001-slow-export-undid-a-later-ones-data-set.md) | 1 | fixed |
 | [N1002](N1002-dials-script-lacked-earlier-epochs.md) | 1 | fixed |
 | [N1003](N1003-paused-store-misled-a-trial-about-its-client.md) | 2 | fixed |
-| N1004 | 1 | open |
-| N1005 | 1 | open |
-| N1006 | 1 | open |
-| N1007 | 1 | open |
-| N1008 | 1 | open |
+| [N1004](N1004-missed-acquisition-lost-all-later-ones.md) | 1 | fixed |
+| [N1005](N1005-late-queue-counted-an-acquisition-again.md) | 1 | fixed |
+| [N1006](N1006-hiccup-split-an-acquisition.md) | 1 | fixed |
+| [N1007](N1007-restarted-gateway-forgot-its-doubts.md) | 1 | open |
+| [N1008](N1008-upgrade-with-new-data-kept-the-tokens.md) | 1 | fixed |
 | [N1009](N1009-an-export-without-pixels-stripped-another-epoch.md) | 3 | fixed |
-| N1010 | 2 | open |
-| N1011 | 1 | open |
-| N1012 | 1 | open |
-| N1013 | 2 | open |
-| N1014 | 1 | open |
+| [N1010](N1010-acquisition-of-too-few-ports.md) | 2 | fixed |
+| [N1011](N1011-outage-joined-short-acquisitions.md) | 1 | fixed |
+| [N1012](N1012-threshold-loaded-an-edited-mask.md) | 1 | fixed |
+| [N1013](N1013-deleted-mask-blocked-thresholds.md) | 2 | fixed |
+| [N1014](N1014-store-restart-counted-first-copies-as-two.md) | 1 | fixed |
 | N1015 | 3 | open |
-| N1016 | 2 | open |
-| N1017 | 1 | open |
-| N1018 | 1 | open |
-| N1019 | 1 | open |
-| N1020 | 1 | open |
-| N1021 | 1 | open |
-| N1022 | 2 | open |
+| [N1016](N1016-cut-off-racks-pixels-were-called-lost.md) | 2 | fixed |
+| [N1017](N1017-bluesky-began-a-tune-after-stop.md) | 1 | fixed |
+| [N1018](N1018-successor-rested-in-the-dark.md) | 1 | fixed |
+| [N1019](N1019-failover-forgot-a-turn-back.md) | 1 | fixed |
+| [N1020](N1020-hold-swept-after-a-blink.md) | 1 | fixed |
+| [N1021](N1021-cancel-halted-nothing-after-a-command.md) | 1 | fixed |
+| [N1022](N1022-takeover-renewed-a-holds-patience.md) | 2 | fixed |
+| [N1023](N1023-an-mtz-kept-its-indexing-after-a-leave-out.md) | 1 | fixed |
+| [N1024](N1024-quality-repeated-a-mended-failure.md) | 3 | fixed |
+| [N1025](N1025-nxmx-times-were-the-epochs-start.md) | 3 | fixed |
+| [N1026](N1026-lost-home-node-stopped-all-runs.md) | 1 | fixed |
+| [N1027](N1027-forgotten-series-waited-for-an-arming.md) | 1 | fixed |
+| [N1028](N1028-first-frames-of-a-forgotten-series.md) | 2 | fixed |
+| [N1029](N1029-format-rose-past-silent-nodes.md) | 2 | fixed |
+| [N1030](N1030-two-runs-in-a-half-upgraded-cluster.md) | 1 | fixed |
+| [N1031](N1031-mixed-builds-give-no-run-in-an-outage.md) | 2 | open |
+| [N1032](N1032-lost-pixels-counted-as-saved-again.md) | 2 | open |
+| [N1033](N1033-pause-put-ports-a-round-apart.md) | 1 | fixed |
+| [N1034](N1034-pause-dropped-a-healthy-module.md) | 1 | fixed |
+| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | open |
+| [N1036](N1036-long-backlog-lost-hits-after-a-mask.md) | 1 | open |
+| [N1037](N1037-lone-module-hid-an-acquisition.md) | 2 | open |
+| [N1038](N1038-one-stop-halted-later-moves-by-hand.md) | 2 | fixed |
+| [N1039](N1039-N1040-a-move-was-blamed-for-a-shutter-or-an-unwatched-jet.md) | 1 | fixed |
+| [N1040](N1039-N1040-a-move-was-blamed-for-a-shutter-or-an-unwatched-jet.md) | 2 | fixed |
+| [N1041](N1041-hold-goes-on-after-a-forgotten-stop.md) | 2 | open |
+| [N1042](N1042-stop-of-one-move-needs-the-active-agent.md) | 2 | open |
+| [N1043](N1043-a-flat-upset-misleads-a-trial.md) | 1 | open |
+| [N1101](N1101-unread-hits-were-called-lost.md) | 2 | fixed |
+| [N1102](N1102-unaligned-bad-sectors-were-not-mended.md) | 3 | fixed |
+| [N1103](N1103-raw-path-took-no-sample.md) | 2 | fixed |
+| [N1104](N1104-on-reduced-came-twice.md) | 3 | fixed |
+| [N1301](N1301-per-photon-calibration-was-rescaled.md) | 2 | fixed |
+| [N1302](N1302-wide-compressed-frames-overflowed.md) | 2 | fixed |
+| [N1401](N1401-cancelled-trial-makes-its-waiting-turn.md) | 3 | open |
+| [N1402](N1402-paused-api-resumed-a-tune.md) | 2 | fixed |
+| [N1403](N1403-nan-in-a-fit-ended-every-api.md) | 3 | fixed |
+| [N1404](N1404-script-missed-a-turn-in-its-own-move.md) | 2 | fixed |
+| [N1405](N1405-hung-api-ended-a-trial.md) | 3 | fixed |
+| [N1406](N1406-paused-bluesky-tune-returned-nothing.md) | 3 | fixed |
+| [N1407](N1407-cancel-needed-the-store.md) | 2 | fixed |
+| [N1601](N1601-a-standby-on-the-same-machine-passed-for-a-spare.md) | 2 | fixed |
+| [N1602](N1602-a-slow-export-deleted-the-masters.md) | 2 | fixed |
+| [N1603](N1603-a-killed-export-left-a-stream-of-other-events.md) | 2 | fixed |
+| [N1604](N1604-optional-work-could-end-the-ledger.md) | 3 | fixed |
+| [N1605](N1605-a-note-could-hold-control-characters.md) | 3 | fixed |
+| [N1606](N1606-one-error-ended-a-counters-own-assigning.md) | 2 | fixed |
+| [N1607](N1607-leave-out-ignored-after.md) | 3 | fixed |
+| [N1701](N1701-a-streak-with-ice-or-salt-in-the-same-frame-counted-as-a-hit.md) | 2 | open |
+| [N1702](N1702-seventeen-aims-or-four-space-groups-starved-each-other.md) | 2 | fixed |
+| [N1703](N1703-growth-promised-a-resolution-for-noise.md) | 3 | fixed |
+| [N1704](N1704-a-weak-beginning-left-the-indexing-unresolved.md) | 3 | fixed |
