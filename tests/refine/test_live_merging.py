@@ -161,12 +161,18 @@ def test_a_nearly_full_disk_stops_the_merge_and_says_so(tmp_path, monkeypatch):
     with closing(RunningMerge(tmp_path)) as merge:
         taken = give(merge, stills, order=[0])
         with monkeypatch.context() as patch:
-            patch.setattr("shutil.disk_usage", lambda _: (100 << 30, 95 << 30, 5 << 30))
+            patch.setattr("shutil.disk_usage", lambda _: (100 << 30, 100 << 30, 1000))
             with pytest.raises(Refused):
                 give(merge, stills)
             figures = merge.figures([EPOCH], sample.cell.text(), QUESTION)
         assert "nearly full" in figures.reason and figures.quality.crystals == taken
         assert give(merge, stills) == 60 - taken
+
+
+def test_a_small_merge_goes_on_in_the_last_gigabytes_of_a_large_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: (250 << 30, 245 << 30, 5 << 30))
+    with closing(RunningMerge(tmp_path)) as merge:
+        assert give(merge, Sample("P4").stills(60)[0]) == 60
 
 
 def test_a_merge_whose_child_has_died_does_not_go_on_with_an_empty_one(tmp_path):

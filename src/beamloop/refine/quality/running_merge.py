@@ -21,8 +21,8 @@ from beamloop.science.merging import Merge, choose_seed, mtz_bytes, quality, ref
 from beamloop.science.merging.seed import reach_of
 
 LAST_SPACE_GROUPS = 3  # Each has a merge of its own. Earlier ones are given up once they are not wanted.
-# The file stops growing when less than both is free, since the disk may be an archive node's too.
-LEAST_FREE_SHARE, LEAST_FREE_BYTES = 0.1, 20 << 30
+# The file leaves as much free as it takes, up to this, since the disk may be an archive node's too.
+MOST_LEFT_FREE_BYTES = 20 << 30
 THREADS = 4  # Each has sums of its own. A further one is used only when a step is too large for the others.
 STEP_BYTES = 16 << 20  # Of intensities, for each thread and merge. So no call takes long.
 _BYTES_AN_ADD = 4 << 20
@@ -178,8 +178,8 @@ class RunningMerge:
         return replace(figures, mtz=mtz)
 
     def _lack_of_room(self) -> str:
-        total, _, free = shutil.disk_usage(self.folder)
-        if free >= min(LEAST_FREE_SHARE * total, LEAST_FREE_BYTES):
+        *_, free = shutil.disk_usage(self.folder)
+        if free > min(os.fstat(self._file.fileno()).st_size, MOST_LEFT_FREE_BYTES):
             return ""
         return f"No more is merged, since the disk of {self.folder} is nearly full. Make room there."
 
