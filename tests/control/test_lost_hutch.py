@@ -12,6 +12,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.set_apart import other_pasts
+from beamloop.adapters.snapshot import Snapshot
 from beamloop.archive import node as archive
 from beamloop.cli.node import node as node_command
 from beamloop.config.file import read_cluster, write_cluster
@@ -122,6 +124,36 @@ def test_the_epochs_after_a_backup_come_back_with_the_archive(away):
         assert 2.0 in [it.setting.get("jet_um") for it in await site.epochs() if it.kind == "steady"]
 
     site.world.run(story())
+
+
+@pytest.mark.parametrize("ending", ["link down", "link up", "plain restart"])
+def test_an_export_finds_the_epochs_that_a_backup_has_set_apart(ending):
+    site, away = Site(), CENTRE * (ending != "link up")
+
+    async def story():
+        await site.take_a_run()
+        backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
+        await asyncio.sleep(3)
+        site.instrument.turn("jet_um", 2.0)
+        await asyncio.sleep(8)
+        if ending == "plain restart":
+            backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
+        site.lose_hutch([])
+        site.instrument.turn("jet_um", 3.0)
+        for name, files in backup.items():
+            site.world.rollback(name, files)
+        site.up(*HUTCH, *(it for it in CENTRE if it not in away))
+        await asyncio.sleep(8)
+        site.up(*away)
+        await asyncio.sleep(15)
+        today = await stored_map(open_store(host := site.world.host("reader"), site.cluster))
+        return today, await other_pasts(Snapshot(host, site.cluster, today, {}), 1.0)
+
+    today, pasts = site.world.run(story())
+    apart = [past.map.epochs[number] for past in pasts for number in past.numbers]
+    assert [it.setting["jet_um"] for it in apart] == ([1.0, 2.0] if ending == "link down" else [])
+    if apart:
+        assert apart[0].first_frame == today.final_end(apart[0])
 
 
 def test_an_old_store_among_empty_edge_nodes_uses_no_run_again():

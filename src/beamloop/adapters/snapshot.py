@@ -42,6 +42,7 @@ class Snapshot(NamedTuple):
     silent: frozenset[str] = frozenset()  # The edge nodes that may know of later epochs, and did not answer.
     # The hutch is stopped, or started without the archive. Only the archive can tell that from a backup.
     may_be_backup: bool = False
+    was_restarted: bool = False  # The whole hutch was, at some time. Only then can there be another past.
 
     @property
     def holders(self) -> list[Node]:
@@ -151,7 +152,7 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
             # A silent node may have the only copy of a boundary below the watermark that the others keep.
             lacking, mark = testimony.noted_after(sequence) if silent else (lacking, testimony.watermark)
             for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
-                snapshot.map.apply(_of_the_map(writes), None)
+                snapshot.map.apply(of_the_map(writes), None)
         snapshot = snapshot._replace(silent=frozenset(silent))
     return snapshot._replace(may_be_backup=True)
 
@@ -170,15 +171,16 @@ async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S)
         await asyncio.sleep(0.2)
 
 
-def _of_the_map(entries: dict[str, bytes]) -> dict[str, bytes]:
+def of_the_map(entries: dict[str, bytes]) -> dict[str, bytes]:
     return {key: value for key, value in entries.items() if key.startswith(epoch_map.PREFIX)}
 
 
 def _decoded(host: Host, cluster: Cluster, entries: dict[str, bytes]) -> Snapshot:
     epochs = epoch_map.EpochMap()
-    epochs.apply(_of_the_map(entries), None)
+    epochs.apply(of_the_map(entries), None)
     results = (decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX))
     if epochs.rate_hz:  # The file may have been edited since.
         cluster = replace(cluster, detector=replace(cluster.detector, rate_hz=epochs.rate_hz))
     unchecked = entries.get(RUN_FLOOR_KEY, b"0") != entries.get(COMPARED_KEY, b"0")
-    return Snapshot(host, cluster, epochs, {it.epoch: it for it in results}, may_be_backup=unchecked)
+    by_epoch, was_restarted = {it.epoch: it for it in results}, RUN_FLOOR_KEY in entries
+    return Snapshot(host, cluster, epochs, by_epoch, may_be_backup=unchecked, was_restarted=was_restarted)

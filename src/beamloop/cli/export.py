@@ -67,6 +67,7 @@ def export(
             disputed,
             without_pixels,
             data_sets,
+            other_pasts,
         ) = run_to_end(
             "export",
             lambda: export_all(
@@ -97,8 +98,11 @@ def export(
     if transitions:
         print(f"Wrote {sum(transitions.values()):,} hits from transitions into {out / TRANSITIONS}")
     if unplaced:
+        unknown = "" if other_pasts else ", so that their setting is unknown,"
+        print(f"Wrote {unplaced:,} hits that lie in no epoch{unknown} into {out / UNPLACED}")
+    for place, count in other_pasts.items():
         print(
-            f"Wrote {unplaced:,} hits that lie in no epoch, so that their setting is unknown, into {out / UNPLACED}"
+            f"{count:,} hits are newer than a backup that was put back. They are also under their settings in {place}"
         )
     if disputed:
         these = f"{disputed:,} hits that share their numbers with other frames"

@@ -11,6 +11,7 @@ import asyncio
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -35,16 +36,22 @@ from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
 from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, write_report, write_tags_csv
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
+from beamloop.adapters.set_apart import other_pasts
 from beamloop.adapters.snapshot import Snapshot, newest, open_cluster
 from beamloop.adapters.unplaced import Stretch
-from beamloop.errors import BeamloopError, InputError, require
+from beamloop.errors import BeamloopError, InputError, Unreachable, require
 from beamloop.ledger.publishing.published_high_water import after_disputes
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Result
 
 PART_FRAMES = 1_000_000
 _WAIT_S = 0.1
+_WITNESS_PATIENCE_S = 10.0
 _SENSOR = "nxmx.json"
+
+_Held = tuple[
+    list[tuple[str, Receipt]], list[dict[str, str]]
+]  # A folder's receipts, and its table of epochs.
 
 
 class Exported(NamedTuple):
@@ -62,6 +69,20 @@ class Exported(NamedTuple):
     disputed: int  # Those that share their numbers with other frames. They are written only with pixels.
     without_pixels: int  # Hits that are only listed, because their pixels are not saved.
     data_sets: list[Path]  # Their folders.
+    other_pasts: Mapping[Path, int] = {}  # The hits in the folder of each.
+
+
+class _Asked(NamedTuple):
+    """See `export`."""
+
+    numbers: Sequence[int]
+    run: int | None
+    pixels: bool
+    progress: Callable[[str], None]
+    without: Sequence[str]
+    nxmx: bool
+    sensor: Sensor | None
+    unplaced: bool = True
 
 
 async def export(
@@ -85,7 +106,7 @@ async def export(
             require(module, "files")
     progress("Reading the epochs")
     # Before the map is read, so that neither can be ahead of it because of a faster export.
-    earlier, table = list(receipts.receipts_in(folder)), read_csv(folder / "epochs.csv")
+    before = _held_in(folder)
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
         holders = [node.name for node in snapshot.holders]
         if others := sorted({*without} - {*holders}):
@@ -93,52 +114,85 @@ async def export(
                 f"--without names {others[0]}, but the edge and archive nodes in service are "
                 f"{', '.join(holders)}."
             )
-        with ExitStack() as stack:
-            source = stack.enter_context(closing(Source(snapshot)))
-            stretches = await source.unplaced(PART_FRAMES)
-            epochs = ended_epochs(source.map, source.results)
-            stretches = [it for it in stretches if run in (None, it.run)]
-            chosen = _chosen(epochs, numbers, run, bool(stretches and not numbers))
-            unplaced = [
-                unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers
-            ]
-            flags = pixels and (nxmx or (folder / receipts.FOLDER / _SENSOR).exists())
-            wanted = {it.number for it in chosen} | _outdated(epochs, earlier, flags)
-            had_pixels = {name for name, it in earlier if it.basis.pixels}
-            listed = [it for it in epochs if it.number in wanted]
-            parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
-            try:
-                claim_folder(folder, snapshot.host.membership.experiment)
-                await require_same_origin(folder, snapshot.host.membership.experiment, source)
-                require_same_past(folder, epochs)
-                await require_same_runs(folder, epochs, source)
-                require_same_epochs(folder, earlier, source.map.epochs)
-                sensor = _sensor_of(folder, nxmx, sensor)
-                helpers = stack.enter_context(open_helpers())
-                exporter = PartExporter(source, folder, pixels, helpers, progress, flags=sensor is not None)
-                if not (tables_kept := counts_more(table, epochs, source.results)):
-                    _write_tables(source, listed, folder)
-                # An epoch that nobody asked for is written again as it was, whatever this command leaves out.
-                as_before = {
-                    it.number: PartExporter(source, folder, True, helpers, progress, flags=sensor is not None)
-                    for it in listed
-                    if not pixels and it not in chosen and f"{it.number:04d}" in had_pixels
-                }
-                exporters = defaultdict(lambda: exporter, as_before)
-                done, failures = await _export_parts(exporters, parts, progress)
-                exporter.drop_placed()
-                progress("Writing the data sets")
-                data_sets = (
-                    await _write_newest_data_sets(snapshot, folder)
-                    if pixels or (folder / DATA_SETS).exists()
-                    else []
-                )
-            except OSError as error:
-                if isinstance(error, BeamloopError):
-                    raise
-                raise InputError(
-                    f"Cannot write into {folder}: {error.strerror or error}. Check the disk."
-                ) from None
+        asked = _Asked(numbers, run, pixels, progress, without, nxmx, sensor)
+        exported = await _export_past(snapshot, folder, asked, before)
+        return exported._replace(other_pasts=await _export_other_pasts(snapshot, folder, asked))
+
+
+def _held_in(folder: Path) -> _Held:
+    return list(receipts.receipts_in(folder)), read_csv(folder / "epochs.csv")
+
+
+async def _export_other_pasts(snapshot: Snapshot, folder: Path, asked: _Asked) -> dict[Path, int]:
+    """Each gets a folder of its own, since its epochs' numbers are today's too."""
+    if asked.numbers or not snapshot.was_restarted:
+        return {}
+    try:
+        pasts = await other_pasts(snapshot, 0.0 if asked.without else _WITNESS_PATIENCE_S)
+    except Unreachable:
+        if len(asked.without) < 2:
+            raise
+        return {}  # Those nodes may have had both copies of a change.
+    written, sensor = {}, _sensor_of(folder, False, None)
+    for past in pasts:
+        if numbers := [it for it in past.numbers if asked.run in (None, past.map.epochs[it].run)]:
+            place = folder / f"other_past_{datetime.fromtimestamp(past.opened_unix_s, UTC):%Y%m%d_%H%M%S}"
+            exported = await _export_past(
+                snapshot._replace(map=past.map, results={}, due=None),
+                place,
+                asked._replace(numbers=numbers, nxmx=sensor is not None, sensor=sensor, unplaced=False),
+                _held_in(place),
+            )
+            written[place] = sum(exported.steady.values())
+    return written
+
+
+async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: _Held) -> Exported:
+    (numbers, run, pixels, progress, without, nxmx, sensor, _), (earlier, table) = asked, before
+    with ExitStack() as stack:
+        source = stack.enter_context(closing(Source(snapshot)))
+        stretches = await source.unplaced(PART_FRAMES) if asked.unplaced else []
+        epochs = ended_epochs(source.map, source.results)
+        stretches = [it for it in stretches if run in (None, it.run)]
+        chosen = _chosen(epochs, numbers, run, bool(stretches and not numbers))
+        unplaced = [unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers]
+        flags = pixels and (nxmx or (folder / receipts.FOLDER / _SENSOR).exists())
+        wanted = {it.number for it in chosen} | _outdated(epochs, earlier, flags)
+        had_pixels = {name for name, it in earlier if it.basis.pixels}
+        listed = [it for it in epochs if it.number in wanted]
+        parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
+        try:
+            claim_folder(folder, snapshot.host.membership.experiment)
+            await require_same_origin(folder, snapshot.host.membership.experiment, source)
+            require_same_past(folder, epochs)
+            await require_same_runs(folder, epochs, source)
+            require_same_epochs(folder, earlier, source.map.epochs)
+            sensor = _sensor_of(folder, nxmx, sensor)
+            helpers = stack.enter_context(open_helpers())
+            exporter = PartExporter(source, folder, pixels, helpers, progress, flags=sensor is not None)
+            if not (tables_kept := counts_more(table, epochs, source.results)):
+                _write_tables(source, listed, folder)
+            # An epoch that nobody asked for is written again as it was, whatever this command leaves out.
+            as_before = {
+                it.number: PartExporter(source, folder, True, helpers, progress, flags=sensor is not None)
+                for it in listed
+                if not pixels and it not in chosen and f"{it.number:04d}" in had_pixels
+            }
+            exporters = defaultdict(lambda: exporter, as_before)
+            done, failures = await _export_parts(exporters, parts, progress)
+            exporter.drop_placed()
+            progress("Writing the data sets")
+            data_sets = (
+                await _write_newest_data_sets(snapshot, folder)
+                if pixels or (folder / DATA_SETS).exists()
+                else []
+            )
+        except OSError as error:
+            if isinstance(error, BeamloopError):
+                raise
+            raise InputError(
+                f"Cannot write into {folder}: {error.strerror or error}. Check the disk."
+            ) from None
     used = [exporter, *as_before.values()]
     _require_whole(
         source, folder, done, failures, [name for it in used for name in it.setups.lacking], without

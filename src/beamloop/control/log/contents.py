@@ -10,7 +10,7 @@ So are whole openings between it and the one that it follows.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from copy import copy
 from itertools import groupby, pairwise
 from typing import NamedTuple
@@ -178,6 +178,15 @@ class ControlLogContents:
         earlier._entries = {place: entry for place, entry in self._entries.items() if place <= end}
         earlier._set_apart = None
         return earlier
+
+    def earlier_openings(self) -> Iterator["ControlLogContents"]:
+        """The entries as they stood at the end of each opening but the last. The newest comes first."""
+        for opened in sorted({place[0] for place in self._entries} - {self.last_opened}, reverse=True):
+            earlier = copy(self)
+            earlier._entries = {place: entry for place, entry in self._entries.items() if place[0] <= opened}
+            earlier._follows = {it: follows for it, follows in self._follows.items() if it <= opened}
+            earlier.last_opened, earlier._set_apart = opened, None
+            yield earlier
 
     def require_own_past(self, sequence: int, opened: int) -> None:
         """Of a store that has reached `sequence` in the opening `opened`. Later entries would not fit another's."""
