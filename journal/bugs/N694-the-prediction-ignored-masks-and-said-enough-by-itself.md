@@ -1,6 +1,6 @@
 # N694: the prediction ignored masks and said Enough by itself
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that read the code.
 
@@ -11,7 +11,7 @@ scan in steps within the tolerance had other data sets live than in an export.
 around the epoch that was asked about, and the export around the earliest.
 
 **Fix.** The job carries each epoch's stored mask. Only a merge gives "Enough", so a shared polar axis, which orientations cannot show, no
-longer decides it. The time still needed is that for the orientations, and says that a weak signal takes longer. The ledger divides epochs
+longer decides it. The ledger divides epochs
 as the export does. Values within a tolerance remain one position, which is what that setting means.
 
 **Test.** `test_a_mask_file_hides_its_reflections`, `test_the_prediction_is_given_the_mask_that_the_frames_were_reduced_with`,
@@ -21,5 +21,7 @@ as the export does. Values within a tolerance remain one position, which is what
 **Cost.** The ledger fetches each mask once. A script that waits for the word "Enough" in a cluster without an archive must read
 `predicted.outlook`.
 
-**What is left.** `beam_time_needed_s` does not allow for the measured signal. `test_a_weak_signal_lengthens_the_time_that_is_still_needed`
-is expected to fail.
+**The time still needed.** The odds of CC1/2 grow as the number of crystals, so the merge forecasts the crystals that its weakest shell needs. The ledger
+takes the larger of that and the orientations' need. While a shell's CC1/2 cannot be told from 0, `beam_time_needed_s` is null, which costs that figure early in a data set.
+On simulated weak stills, 800 crystals forecast about 1,040, and 1,000 did. A first version forgot the rejected crystals, and forecast fewer than there were. `refine/live_merging::a_weak_signal_lengthens_the_time_that_is_still_needed` was an expected failure, and passes.
+A weak signal was not tried on real processes.

@@ -112,6 +112,10 @@ def test_a_long_shift_is_sampled_only_when_asked_and_its_beam_time_is_the_summar
         summary = (await ask(shift, SummaryQuery(answer.epoch, answer.target_indexed), SummaryAnswer)).summary
         assert answer.beam_time_needed_s == summary.beam_time_needed_s
         assert answer.beam_time_needed_s.value > 0
+        for_signal = CompletenessQuery(0, AIM, 3 * answer.predicted.crystals_needed)
+        longer = (await ask(shift, for_signal, CompletenessAnswer)).completeness
+        assert longer.target_indexed == pytest.approx(3 * answer.target_indexed, abs=3)
+        assert longer.beam_time_needed_s.value > 3 * answer.beam_time_needed_s.value
 
     Shift(2, story).play()
 

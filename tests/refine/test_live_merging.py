@@ -221,7 +221,16 @@ def test_the_old_reference_answers_while_all_is_merged_again_in_steps(tmp_path, 
     assert answers == sorted(answers) and answers[0] < 790 and answers[-1] == 820
 
 
-@pytest.mark.xfail(strict=True, reason="The time still needed follows from the orientations alone.")
+def test_the_crystals_that_a_weak_signal_is_said_to_need_about_do():
+    stills = (sample := Sample("P422")).stills(1200, noise=200.0)[0]
+
+    def needed(crystals):
+        return at_once(stills.take(np.arange(int(crystals))), sample.cell).crystals_needed
+
+    assert needed(100) is None and (forecast := needed(400)) > 400
+    assert needed(1.5 * forecast) == 0
+
+
 def test_a_weak_signal_lengthens_the_time_that_is_still_needed():
     shell, for_orientations = Shell(None, 2.8, 1000, 0.9, 9.0), Interval(5.0, 4.0, 6.0)
     predicted = Prediction("P 4", False, 2, 5e-4, 300, 300, shell, [shell], [], "rising", 350)

@@ -39,7 +39,8 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
     async def encoded(epoch: int, aim: Aim) -> bytes:
         # First, so that a broker hears of the merge before it is busy with the prediction.
         merged = await services.ask_ledger(QualityQuery(epoch, aim), QualityAnswer)
-        answer = await services.ask_ledger(CompletenessQuery(epoch, aim), CompletenessAnswer)
+        least = (figures.crystals_needed or 0) if (figures := merged.report.figures) else 0
+        answer = await services.ask_ledger(CompletenessQuery(epoch, aim, least), CompletenessAnswer)
         return msgspec.json.encode(worded(answer.completeness, merged.report))
 
     @routes.get("/epochs/{n}/completeness", Worded)

@@ -53,6 +53,8 @@ class Quality(Snapshot, frozen=True):
     is_enough: bool  # Up to there, every shell has a useful CC1/2 and meets the aim, and the symmetry holds.
     differences: list[Difference]  # For each pair of tags.
     meets_aim: bool = False  # As `is_enough`, whatever the symmetry.
+    # In all, for a useful CC1/2 in each of those shells. 0: they have it. None: some have too little signal to tell.
+    crystals_needed: int | None = 0
 
 
 # `working`: indexed frames are still to be merged. `centre_silent`: some are, and no broker answers.

@@ -1,12 +1,12 @@
 """A predicted completeness in words, the same for the terminal and the dashboard."""
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from beamloop.api.wording.quality_wording import WordedMerge, is_old, worded_merge
 from beamloop.api.wording.wording import setting_text
 from beamloop.ledger.quality.queries import NO_ARCHIVE
 from beamloop.model.completeness import Completeness, Prediction, State
-from beamloop.model.quality import USEFUL_CC_HALF, MergeReport
+from beamloop.model.quality import USEFUL_CC_HALF, MergeReport, Quality
 
 _STATES: dict[State, str] = {
     "current": "",
@@ -34,7 +34,7 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
     figures = merged.figures if merged else None
     aim, overall = it.aim, predicted.overall
     headline = (
-        _merged_answer(_answer(it, predicted), report)
+        _merged_answer(_answer(it, predicted, figures), report)
         + f" {merged.headline if merged else ''}" * bool(figures)
         + f" Predicted: {overall.completeness:.1%} complete to {overall.high_a:.2f} Å, "
         f"multiplicity {overall.multiplicity:,.1f}."
@@ -61,6 +61,8 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
         and f"Each crystal can then be indexed in {predicted.indexing_choices} ways. "
         "The figures assume that merging will tell them apart.",
     ]
+    if figures and figures.crystals_needed is None:
+        it = replace(it, target_indexed=None, beam_time_needed_s=None)
     return Worded(**asdict(it), headline=headline, notes=[note for note in notes if note], merged=merged)
 
 
@@ -82,9 +84,11 @@ def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
     return "Not known yet: the orientations would do, but no intensities are merged."
 
 
-def _answer(it: Completeness, predicted: Prediction) -> str:
+def _answer(it: Completeness, predicted: Prediction, figures: Quality | None) -> str:
     needed = it.beam_time_needed_s
-    if predicted.outlook == "enough":
+    if predicted.outlook == "enough" and not (
+        figures and figures.crystals_needed and needed and needed.value
+    ):
         return "Enough."
     if predicted.outlook == "unknown":
         return "Cannot tell yet: the detector has moved, and too few crystals have been counted since."
@@ -100,10 +104,8 @@ def _answer(it: Completeness, predicted: Prediction) -> str:
         )
     if not needed.value:
         return "Enough, once the hits that are already saved have been counted."
-    return (
-        f"Not yet: about {_duration(needed.value)} more, for {it.target_indexed:,} indexed frames in all. "
-        "A weak signal takes longer."
-    )
+    doubt = "" if figures and figures.crystals_needed is not None else " A weak signal takes longer."
+    return f"Not yet: about {_duration(needed.value)} more, for {it.target_indexed:,} indexed frames in all.{doubt}"
 
 
 def _duration(seconds: float) -> str:

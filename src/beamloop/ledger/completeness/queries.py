@@ -13,6 +13,7 @@ class CompletenessQuery(Message, frozen=True):
 
     epoch: int
     aim: Aim
+    least_crystals: int = 0  # What the merged signal needs, however few the orientations do.
 
 
 class CompletenessAnswer(Message, frozen=True):

@@ -138,7 +138,7 @@ class CompletenessService:
                 round(now - question.as_of, 1) if question.predicted else None,
                 state,
                 question.reason if state == "failed" else "",
-                *self._still_needed(question, predicted, books),
+                *self._still_needed(question, predicted, books, query.least_crystals),
                 data_set.knobs,
             )
         )
@@ -179,13 +179,17 @@ class CompletenessService:
         return "current" if unchanged else "working"
 
     def _still_needed(
-        self, question: _Question, predicted: Prediction | None, books: Sequence[EpochEntries]
+        self,
+        question: _Question,
+        predicted: Prediction | None,
+        books: Sequence[EpochEntries],
+        least_crystals: int,
     ) -> tuple[int | None, Interval | None]:
         accounts = self._accounts
         if predicted is None or predicted.crystals_needed is None or not books:
             return None, None
         accounts.fold()
-        more: float = predicted.crystals_needed - predicted.crystals
+        more: float = max(predicted.crystals_needed, least_crystals) - predicted.crystals
         if math.isinf(more := more * question.tag_share_ratio if more > 0 else more):
             return None, None
         target = max(1, round((predicted.crystals + more) * question.frames_a_crystal))

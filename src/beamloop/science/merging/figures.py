@@ -118,7 +118,18 @@ def quality(merge: Merge, aim: Aim | None = None, tag: int | None = None) -> Qua
         reference.symmetry_holds and meets_aim,
         [difference(merge, *pair) for pair in combinations(sorted(merge.sums), 2)],
         meets_aim,
+        _crystals_needed(halves, aimed_a, crystals + int(tally[1])),
     )
+
+
+def _crystals_needed(halves: _Halves, resolution_a: float, crystals: int) -> int | None:
+    """The odds of CC1/2 are the signal's variance over the noise's, so they grow as the number of crystals."""
+    cc_half, error = np.array([halves.cc_half(span) for span, _ in halves.spans(resolution_a, SHELLS)]).T
+    if not (cc_half >= _SURE_SIGMAS * error).all():
+        return None
+    if (least := cc_half.min()) >= USEFUL_CC_HALF:
+        return 0
+    return math.ceil(float(crystals * USEFUL_CC_HALF / (1 - USEFUL_CC_HALF) * (1 - least) / least))
 
 
 def _meets(halves: _Halves, aim: Aim, resolution_a: float) -> bool:
