@@ -10,7 +10,7 @@ from beamloop.config.cluster import Node
 from beamloop.net.disk import FolderDisk
 from beamloop.net.stamps import SPARE_SUFFIX, STAMP_SUFFIX
 from beamloop.net.tokens import renew_tokens
-from beamloop.net.trust.credentials import DATA_FILE, make_credentials
+from beamloop.net.trust.credentials import NOTED_FILE, make_credentials
 from tests.storage.site import Site
 
 
@@ -30,7 +30,7 @@ def test_a_change_of_data_gives_every_machine_the_same_new_tokens(tmp_path):
 @pytest.mark.parametrize(("data", "renewed"), [("first", False), ("next", True)])
 def test_an_upgrade_keeps_the_tokens_only_with_the_data_that_they_served(tmp_path, data, renewed):
     keys = make_credentials(tmp_path / "keys").folder
-    (keys / DATA_FILE).unlink()  # Release 0.5 wrote none.
+    (keys / NOTED_FILE).unlink()  # Release 0.5 wrote none.
     old = (keys / "steer.token").read_text()
     cluster = Site().cluster
     nodes = (*cluster.node, Node("door", "api", "127.0.0.1:9990"))
@@ -39,6 +39,17 @@ def test_an_upgrade_keeps_the_tokens_only_with_the_data_that_they_served(tmp_pat
     FolderDisk(tmp_path / data / "door").replace(f"{data}-1{STAMP_SUFFIX}")
     assert [renew_tokens(cluster), renew_tokens(cluster)] == [renewed, False]
     assert ((keys / "steer.token").read_text() != old) == renewed
+
+
+@pytest.mark.parametrize("change", [{"data": "next"}, {"experiment": "next"}])
+def test_a_copy_of_the_first_credentials_never_lets_the_last_team_back_in(tmp_path, change):
+    made, keys = make_credentials(tmp_path / "made").folder, tmp_path / "keys"
+    cluster = replace(Site().cluster, credentials=str(shutil.copytree(made, keys)))
+    assert not renew_tokens(cluster)
+    for _ in range(2):
+        shutil.copytree(made, keys, dirs_exist_ok=True)
+        renew_tokens(replace(cluster, earlier_experiments=(cluster.experiment,), **change))
+        assert not any(it.read_text() == (made / it.name).read_text() for it in keys.glob("*.token"))
 
 
 def test_the_shipped_service_may_write_the_tokens_beside_its_cluster_file():

@@ -17,7 +17,7 @@ from beamloop.net.trust.ranks import Trust
 HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
 _STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker"}
 ARCHIVE_SECRET = "archive.secret"
-DATA_FILE = "tokens.data"  # The `data` that the tokens belong to. Blank while they are unused.
+NOTED_FILE = "tokens.noted"  # It says that no release before 0.6 made the tokens, so every use is noted.
 _VALID_DAYS = 3650
 
 
@@ -123,7 +123,7 @@ def make_credentials(folder: Path, hosts: Iterable[str] = ()) -> Credentials:
         name: secrets.token_urlsafe(32).encode() + b"\n"
         for name in ("view.token", "steer.token", ARCHIVE_SECRET)
     }
-    files[DATA_FILE] = b"\n"
+    files[NOTED_FILE] = b"\n"
     for rank, secret in _secrets_from(Trust.HUTCH, secrets.token_urlsafe(32).encode()).items():
         files[f"{_STEMS[rank]}.secret"] = secret + b"\n"
     for name, content in (files | _certificates({*hosts, "localhost", "127.0.0.1"})).items():
