@@ -54,6 +54,7 @@ class Stay:
         self._slices["hits"] = self._slices["usable_hits"] = self._answered["hits"]
         firsts = np.arange(len(self._slices)) * self._size
         self._slices["no_jet"] = np.add.reduceat(columns[0] & ~frames.jet, firsts, dtype=int)
+        self.dark = np.zeros(len(self._slices), np.uint16)
         self.advance(0)
 
     def advance(self, slices: int) -> None:

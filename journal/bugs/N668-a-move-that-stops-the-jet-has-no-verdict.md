@@ -1,18 +1,23 @@
-# N668: a move that stops the jet has no verdict
+# N668: a move that stopped the jet had no verdict
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model, while it worked on [drop-outs](../dropouts.md).
 
-**How it showed.** A move that kills the jet altogether stays undecided.
+**How it showed.** After a move that steered the jet out of the beam, the verdict read "Too early to tell" for the whole stay.
 
-**Cause.** Such a stay has no frames with jet, and so no rates to compare.
+**Cause.** Such a stay has no frames with jet, and so no rates to compare. Its one long drop-out was discarded as an accident.
 
-**Fix.** fe0d613b blamed the move for a drop-out that began within its wait and outlasted every earlier one. That called at most 1.7% of
-idle moves on six jets, and worked in a drill. But a tester then got false verdicts from it in plain use (N1039, N1040), so it was taken
-out: a wrong verdict is worse than none. The next try needs a count of dark frames in each slice, and must add all time without beam or
-frames to the move's gap.
+**Fix.** `verdicts/counts/stoppage.py` blames the move if the jet was seen to run just before it, was seen to be gone just after it, and has stayed away for longer than it ever has.
+The crystals must have gone with the ring, and a knob must have changed. The verdict is withdrawn if the jet comes back.
 
-**Test.** The expected failure in `tests/verdicts/test_stoppage.py`.
+**What failed.** The first fix, fe0d613b, [blamed moves for a shutter and for an unwatched jet](N1039-N1040-a-move-was-blamed-for-a-shutter-or-an-unwatched-jet.md).
 
-**Cost.** None.
+**Test.** `tests/verdicts/test_stoppage.py`. Six of its cases fail with the rule switched off. On real processes at 200 Hz, the verdict came 5.2 s after the command,
+and stood after the ledger was killed and restarted. It was not run beside a ledger of 0.5.0.
+
+**Cost.** On six jets that drop out by themselves, at most 2% of 1,000 idle moves are blamed. Those are the rows of that test. A checkpoint grows by up to 12 kB for an epoch with dark frames.
+
+**What one move cannot show.** In vacuum a missed jet may give dark frames, like a shutter, and then stays undecided. A clog that begins well into a stay withdraws "Better" and lowers
+the setting's rank, but one spell of it is not called "Worse": it gives the frames of `test_dropouts_that_come_by_chance_are_seldom_put_down_to_a_move`. A trial counts both against the setting.
+"No gain larger than 1%" for a fall to 0.6 was a true bound from few frames.

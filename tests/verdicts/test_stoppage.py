@@ -1,18 +1,120 @@
-"""A move that stops the jet should be worse, and a drop-out that only happens to follow a move is not."""
+"""A move that stops the jet is worse. A drop-out that follows it by chance is not, nor one that began unseen."""
 
+import numpy as np
 import pytest
 
-from tests.ledger.books import calm_review, finished
-from tests.verdicts.test_dropouts import stay
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.page_cache import PageCache
+from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.judging.verdict_state import VerdictState
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import BatchId, RowFlag
+from beamloop.verdicts.counts.stoppage import Stoppage, is_the_moves_doing, stoppage_of
+from tests.ledger.books import GRID, calm_review, finished
+from tests.ledger.hutch import frame_records
+from tests.ledger.test_insights import READER
+from tests.verdicts.test_dropouts import slices_of, spells, stay
+
+RUNS, GONE, RINGLESS, SHUT, NO_BEAM, LOST = "r", "g", "c", "s", "b", "l"
 
 
-@pytest.mark.xfail(strict=True, reason="A stay without jet has no rates to compare.")
-def test_a_move_that_stops_the_jet_is_worse_within_seconds():
+def folded(*stays, places=(0, 1, 2)):
+    """The last book, and its verdict. Each stay has a letter for each second, and its records come twice."""
+    tally = EpochJoin(Grid.at(1000), READER)
+    judge, ends = Judge(tally, VerdictConfig()), [0, *np.cumsum([1000 * len(it) for it in stays]).tolist()]
+    epochs = [Epoch(n, "steady", 1, ends[n], ends[n + 1], {"jet_um": places[n]}) for n in range(len(stays))]
+    tally.apply_map(epochs, Watermark(1, ends[-1], ends[-1], 0, 0))
+    for second, state in enumerate("".join(stays)):
+        hit = np.random.default_rng(second).random(1000) < 0.01 * (state in (RUNS, RINGLESS))
+        records = frame_records(1000 * second + np.arange(1000), hit=hit)
+        records.rows["flags"] |= RowFlag.NO_SOLVENT.value * (state != RUNS)
+        records.rows["background"] *= state not in (SHUT, NO_BEAM)
+        records.rows["monitor"] = 0 if state == NO_BEAM else np.nan
+        for stream in () if state == LOST else (1, 2):
+            tally.take(BatchId(stream, second), records)
+        judge.note(tally.fold())
+    return tally.books[-1], judge.show(tally.books[-1]).verdict
+
+
+@pytest.mark.parametrize("stops_s", [0, 0.5])
+def test_a_move_that_stops_the_jet_is_worse_within_seconds(stops_s):
     finished(review := calm_review(), 0, 0.1, seconds=10)
-    verdicts = stay(review, 1, 0.1, lambda times_s: times_s >= 0, seconds=15)
-    assert all(it.yield_ == "worse" for it in verdicts[5:])
+    verdicts = stay(review, 1, 0.1, lambda times_s: times_s >= stops_s, seconds=15)
+    assert {(it.hit_rate, it.yield_, it.headline) for it in verdicts[5:]} == {
+        ("worse", "worse", "Worse: no jet")
+    }
+    assert (review.verdict(0, 1).yield_, review.best([0, 1])) == ("better", 0)
+    successor = calm_review()
+    for number in 0, 1:
+        successor.restore(number, review.checkpoint(number))
+    assert successor.verdict(1, 0).yield_ == "worse"
+
+
+@pytest.mark.parametrize("after", [GONE * 6, GONE * 3 + SHUT * 5 + GONE * 3, GONE * 6 + NO_BEAM * 9])
+def test_a_jet_that_was_seen_to_be_gone_for_long_enough_is_put_down_to_the_move(after):
+    assert folded(RUNS * 5 + SHUT * 20 + RUNS * 5, after)[1].headline == "Worse: no jet"
+
+
+@pytest.mark.parametrize("after", [SHUT * 12, GONE + SHUT * 12, SHUT * 320])
+def test_a_shutter_that_closes_at_a_move_is_no_stopped_jet(after):
+    book, verdict = folded(RUNS * 12, after)
+    assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
+    assert EpochEntries.restored(book.saved(), book.grid, PageCache(book.grid)).dark[30] == 50
+
+
+@pytest.mark.parametrize("unwatched", [NO_BEAM, SHUT, LOST])
+@pytest.mark.parametrize(("before_s", "after_s"), [(8, 0), (0, 8), (3, 3)])
+def test_a_jet_that_stopped_unwatched_is_not_put_down_to_the_move(unwatched, before_s, after_s):
+    verdict = folded(RUNS * 30 + unwatched * before_s, unwatched * after_s + GONE * 30)[1]
+    assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
+
+
+def test_a_ring_that_goes_while_the_crystals_stay_is_not_worse():
+    assert folded(RUNS * 12, RINGLESS * 12)[1].hit_rate == "undecided"
+    slices = slices_of(np.ones(3000, bool))
+    slices["included"], slices["no_jet"], slices["hits"] = 500, 500, 5
+    ringless = stoppage_of(slices, np.zeros(300, int), 0.05, Stoppage())
+    assert not is_the_moves_doing(ringless, Stoppage(0.0), 0.5, 4.5, watched_s=60, hit_rate=0.01)
+
+
+def test_only_the_move_at_which_the_jet_stopped_is_blamed():
+    assert folded(RUNS * 30, GONE * 2, GONE * 30)[1].yield_ == "undecided"
+    assert folded(RUNS * 12, GONE * 12, places=(0, 0))[1].yield_ == "undecided"
+
+
+def test_a_jet_that_comes_back_within_the_wait_was_only_upset():
+    finished(review := VerdictState(GRID), 0, 0.1, seconds=10)
+    assert all(it.yield_ != "worse" for it in stay(review, 1, 0.1, lambda times_s: times_s < 4, seconds=8))
+
+
+def test_the_call_is_withdrawn_if_the_jet_comes_back_later():
+    finished(review := calm_review(), 0, 0.1, seconds=10)
+    verdicts = stay(review, 1, 0.1, lambda times_s: times_s < 6, seconds=8)
+    assert verdicts[5].yield_ == "worse" != verdicts[7].yield_
 
 
 def test_a_jet_that_had_stopped_before_the_move_is_not_put_down_to_it():
     stay(review := calm_review(), 0, 0.1, lambda times_s: times_s > 10, seconds=14)
     assert all(it.yield_ == "undecided" for it in stay(review, 1, 0.1, lambda times_s: times_s >= 0))
+
+
+@pytest.mark.parametrize(("move_s", "wait_s"), [(0.5, 1.2), (0.5, 4.5), (7, 4.5)])
+@pytest.mark.parametrize(("gap_s", "length_s"), [(2, 0.3), (1, 2), (8, 5), (20, 2), (40, 10), (120, 30)])
+def test_dropouts_that_come_by_chance_seldom_pass_for_a_stopped_jet(gap_s, length_s, move_s, wait_s):
+    moves, size, dark = 1000, round(20 * move_s) + 300, np.zeros(300, int)
+    whole = slices_of(spells(np.random.default_rng(1), 10 * moves * size, gap_s, length_s))
+    whole["included"], blamed = whole["captured"], 0
+    for shift in whole.reshape(-1, 20, size):
+        before, watched_s, ran_s = Stoppage(), 0.0, 0.0
+        for slices in shift[:, -300:]:
+            looks = [stoppage_of(slices[:end], dark, 0.05, before) for end in range(15, 301, 15)]
+            blamed += ran_s > 0 and any(
+                is_the_moves_doing(it, before, move_s, wait_s, watched_s=watched_s, hit_rate=0.5)
+                for it in looks
+            )
+            ran_s = 0.05 * np.count_nonzero(slices["usable"])
+            before, watched_s = looks[-1] if ran_s else before, watched_s + ran_s
+    assert blamed <= 0.02 * moves

@@ -18,6 +18,7 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
+from beamloop.verdicts.counts.stoppage import is_the_moves_doing
 from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
 from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.explanation import Question, explain
@@ -49,6 +50,7 @@ class Pair(NamedTuple):
     later: Evidence
     gap_s: float
     between: Between = NOTHING_BETWEEN
+    move_s: float | None = None  # The part of the gap that has frames, if one move is all that lies in it.
 
 
 class Terms(NamedTuple):
@@ -68,6 +70,8 @@ class Terms(NamedTuple):
 
 def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     """The verdict on the later epoch against the earlier, or the other way round."""
+    if _stopped_the_jet(pair):
+        return _on_a_stopped_jet(pair.later, terms)
     backwards, standing = terms.backwards, dict(zip(STANDARDS, terms.standing, strict=True))
     ends = ratios_between(pair.later.start, pair.earlier.end, pair.later.lessons.profile)
     if "resolution" in ends:
@@ -114,6 +118,31 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
         frames=new.frames,
         held_s=round(question.went_back_s or pair.later.seconds, 1),
         wait_s=round(pair.later.wait_s, 1),
+    )
+
+
+def _stopped_the_jet(pair: Pair) -> bool:
+    earlier, later = pair.earlier, pair.later
+    level = earlier.end.estimates.get("hit_rate")
+    if pair.move_s is None or level is None or level.none_seen:
+        return False
+    old = earlier.stoppage._replace(unseen_s=earlier.stoppage.unseen_s + pair.gap_s - pair.move_s)
+    watched_s, hit_rate = earlier.lessons.watched_s, math.exp(level.log_value)
+    return is_the_moves_doing(
+        later.stoppage, old, pair.move_s, later.wait_s, watched_s=watched_s, hit_rate=hit_rate
+    )
+
+
+def _on_a_stopped_jet(later: Evidence, terms: Terms) -> Verdict:
+    call: Call = "better" if terms.backwards else "worse"
+    return Verdict(
+        terms.against,
+        hit_rate="undecided" if terms.hits_differ else call,
+        yield_=call,
+        headline="Better: the jet runs" if terms.backwards else "Worse: no jet",
+        detail="The jet has been gone since the move to the later setting. It misses the beam, or has stopped.",
+        held_s=round(later.stoppage.lasted_s, 1),
+        wait_s=round(later.wait_s, 1),
     )
 
 

@@ -19,6 +19,7 @@ from beamloop.model.results import Interval
 from beamloop.verdicts.counts.dropouts import PER_FRAME, Dropouts, times_factor
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
 from beamloop.verdicts.counts.rates import hit_counts, yield_from
+from beamloop.verdicts.counts.stoppage import Stoppage
 from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
@@ -91,6 +92,7 @@ class Evidence:
     # What `mean.seconds` does not count: slices that were lost whole, and the middle of a very long stay.
     left_out_s: float = 0.0
     hidden_s: float = 0.0  # For this long an upset hid the level that `start` gives.
+    stoppage: Stoppage = field(default_factory=Stoppage)
 
     @property
     def seconds(self) -> float:
@@ -154,7 +156,7 @@ def weigh(
     `earlier` is what the steady epochs before have taught. `steps` are those that this epoch has shown so far.
     """
     if not tallies["frames"].any():
-        return Evidence(earlier)
+        return Evidence(earlier, wait_s=wait_for(upset_s))
     hits, repeat = hit_counts(tallies, earlier.repeat)
     with_data = np.flatnonzero(hits.trials)
     first, end, size = int(with_data[0]), int(with_data[-1]) + 1, len(tallies)

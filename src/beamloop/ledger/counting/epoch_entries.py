@@ -42,6 +42,7 @@ _OF_OUTCOMES = (
 _PAGE_POLL_S = 0.001
 _STAMPS = itertools.count(1)
 CHUNK_SLICES = 2000
+DARK_SLICES = 6000  # Dark frames are counted in so many of the first slices, which last five minutes.
 # An epoch that grows by more at once holds a leap, though the agent of a release before 0.3 did not mark it.
 MAX_STEP_S = 48 * 3600
 
@@ -57,6 +58,7 @@ class Findings(msgspec.Struct):
     newest_crystals: bytes = b""
     cells_superseded: bool = False  # The stored cell histograms are those of an earlier indexing version.
     earlier: tuple[int, int] = (0, 0)  # The refined and the indexed hits of the last version that had most.
+    dark: bytes = b""  # `EpochEntries.dark`, without the zeros at its end.
 
 
 class SavedBook(msgspec.Struct, frozen=True):
@@ -147,6 +149,7 @@ class EpochEntries:
             jet_unknown=findings.jet_unknown,
             cells_superseded=True,
             earlier=earlier,
+            dark=findings.dark,
         )
         for name in _OF_OUTCOMES:
             self._slices[name] = self._totals[_FIELDS.index(name)] = 0
@@ -194,6 +197,18 @@ class EpochEntries:
     def slice_s(self) -> float:
         """How long one slice of this epoch lasts."""
         return self.grid.slice_frames / self.rate_hz
+
+    @property
+    def dark(self) -> Table:
+        """For each of the first slices, how many of its frames without jet have next to no photons."""
+        return np.frombuffer(self.findings.dark.ljust(2 * DARK_SLICES, b"\0"), "<u2")
+
+    def note_dark(self, window: int, places: kernels.Places) -> None:
+        """Count these frames of a window in `dark`. Give each only once."""
+        indices = window * self.grid.window_slices + places // self.grid.slice_frames
+        if len(indices := indices[indices < DARK_SLICES]):
+            counts = self.dark + np.bincount(indices, minlength=DARK_SLICES)
+            self.findings.dark = counts.astype("<u2").tobytes().rstrip(b"\0")
 
     @property
     def sparse(self) -> bool:

@@ -23,8 +23,9 @@ from beamloop.ledger.counting.page_cache import MAX_UNSAVED_BYTES, PLOTS_PAGE, P
 from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.ledger.counting.strays import Strays
 from beamloop.ledger.indexing.vectors import RecentVectors
-from beamloop.model.entries import Grid
+from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.live import DARK_PHOTONS
 from beamloop.model.records import FRAME_KINDS, Author, BatchId, Kind, Records, Table, outcome_version
 from beamloop.science.screening.screening import count_jet_unknown
 from beamloop.storage.batch import Lot
@@ -327,8 +328,14 @@ class EpochJoin:
         records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
         if parcel.kind in FRAME_KINDS:
             q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
-            read = self.reader.marks(records, book.epoch, q), book.epoch
-            book.findings.conflicts += kernels.fold_rows(page, places, records, origins, *read, news)
+            marks = self.reader.marks(records, book.epoch, q)
+            book.findings.conflicts += kernels.fold_rows(
+                page, places, records, origins, marks, book.epoch, news
+            )
+            if (no_jet := marks & Mark.NO_JET.value != 0).any():
+                book.note_dark(
+                    number, places[no_jet & (news != 0) & (records.rows["background"] < DARK_PHOTONS)]
+                )
             self._note_energies(book, records.rows["photon_ev"])
             book.findings.jet_unknown += count_jet_unknown(records.rows["flags"].compress(news))
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):

@@ -46,6 +46,10 @@ class KeptSlices:
         indices = self.indices(len(slices))
         return slices.take(indices[self.are_spread(indices)])
 
+    def ends_of(self, slices: Table) -> Table:
+        """Of all an epoch's slices, those that its verdicts rest on."""
+        return np.concatenate([slices[:END_SLICES], slices[self.tail_start :]]) if self.dropped else slices
+
     def indices(self, size: int) -> Integers:
         """The slice of each row."""
         return np.concatenate([self._older, np.arange(self.tail_start, size)])

@@ -62,6 +62,10 @@ class Book(Protocol):
         """A SLICE for every slice so far."""
 
     @property
+    def dark(self) -> Table:
+        """For each of the first slices, how many of its frames without jet have next to no photons."""
+
+    @property
     def captured(self) -> int: ...
 
     @property

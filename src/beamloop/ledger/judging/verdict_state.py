@@ -25,6 +25,7 @@ from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
 from beamloop.verdicts.counts.dropouts import dropouts_of_stay
 from beamloop.verdicts.counts.outcomes import SENT
+from beamloop.verdicts.counts.stoppage import stoppage_of
 from beamloop.verdicts.counts.tally import with_screened
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.headline import with_likely_change
@@ -299,11 +300,16 @@ class VerdictState:
                     *tables, *past, sample.book.slice_s, steady=steady, upset_s=history.upset_s(each)
                 )
                 history.learn_from(each, evidence)
-                before = history.evidence(history.reference_of(each)).end.dropouts
-                slices = sample.book.slices
+                before = history.evidence(history.reference_of(each))
+                slices, slice_s = sample.book.slices, sample.book.slice_s
                 dropouts = dropouts_of_stay(
-                    slices, sample.kept.spread_of(slices), sample.book.slice_s, before
+                    slices, sample.kept.spread_of(slices), slice_s, before.end.dropouts
                 )
+                if steady:
+                    stoppage = stoppage_of(
+                        sample.kept.ends_of(slices), sample.book.dark, slice_s, before.stoppage
+                    )
+                    evidence = dataclasses.replace(evidence, stoppage=stoppage)
                 history.record(each, evidence.with_dropouts(*dropouts))
                 self._tags.outdate(each)
 

@@ -345,8 +345,10 @@ class ShiftEvidence:
         return gap_s
 
     def _pair(self, earlier: int, later: int) -> Pair:
-        gap_s = self.gap_s(earlier, later)
-        return Pair(self.evidence(earlier), self.evidence(later), gap_s, self.between(earlier, later))
+        gap_s, between = self.gap_s(earlier, later), self.between(earlier, later)
+        is_one_move = self.steady_before(later) == earlier and not self.is_same_setting(earlier, later)
+        move_s = self.seconds_between(earlier, later) if is_one_move else None
+        return Pair(self.evidence(earlier), self.evidence(later), gap_s, between, move_s)
 
 
 @lru_cache(maxsize=64)
