@@ -104,23 +104,30 @@ def test_a_recovery_that_starts_with_the_link_down_waits_for_the_archive(stamped
 OTHER_PAST = pytest.mark.xfail(strict=True, reason="The hutch has gone on, and the map holds only one past.")
 
 
+async def put_a_backup_back(site, away, is_old=True):
+    """An old one has the knob at 1. It then stood at 2, and stands at 3 now."""
+    await site.take_a_run()
+    backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
+    await asyncio.sleep(3)
+    site.instrument.turn("jet_um", 2.0)
+    await asyncio.sleep(8)
+    backup = backup if is_old else {name: site.world.disks[name].snapshot() for name in HUTCH}
+    site.lose_hutch([])
+    site.instrument.turn("jet_um", 3.0)
+    for name, files in backup.items():
+        site.world.rollback(name, files)
+    site.up(*HUTCH, *(it for it in CENTRE if it not in away))
+    await asyncio.sleep(8)
+    site.up(*away)
+    await asyncio.sleep(15)
+
+
 @pytest.mark.parametrize("away", [(), pytest.param(CENTRE, marks=OTHER_PAST)], ids=["link up", "link down"])
 def test_the_epochs_after_a_backup_come_back_with_the_archive(away):
     site = Site()
 
     async def story():
-        await site.take_a_run()
-        backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
-        site.instrument.turn("jet_um", 2.0)
-        await asyncio.sleep(8)
-        site.lose_hutch([])
-        site.instrument.turn("jet_um", 3.0)
-        for name, files in backup.items():
-            site.world.rollback(name, files)
-        site.up(*HUTCH, *(it for it in CENTRE if it not in away))
-        await asyncio.sleep(8)
-        site.up(*away)
-        await asyncio.sleep(15)
+        await put_a_backup_back(site, away)
         assert 2.0 in [it.setting.get("jet_um") for it in await site.epochs() if it.kind == "steady"]
 
     site.world.run(story())
@@ -128,24 +135,10 @@ def test_the_epochs_after_a_backup_come_back_with_the_archive(away):
 
 @pytest.mark.parametrize("ending", ["link down", "link up", "plain restart"])
 def test_an_export_finds_the_epochs_that_a_backup_has_set_apart(ending):
-    site, away = Site(), CENTRE * (ending != "link up")
+    site = Site()
 
     async def story():
-        await site.take_a_run()
-        backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
-        await asyncio.sleep(3)
-        site.instrument.turn("jet_um", 2.0)
-        await asyncio.sleep(8)
-        if ending == "plain restart":
-            backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
-        site.lose_hutch([])
-        site.instrument.turn("jet_um", 3.0)
-        for name, files in backup.items():
-            site.world.rollback(name, files)
-        site.up(*HUTCH, *(it for it in CENTRE if it not in away))
-        await asyncio.sleep(8)
-        site.up(*away)
-        await asyncio.sleep(15)
+        await put_a_backup_back(site, CENTRE * (ending != "link up"), is_old=ending != "plain restart")
         today = await stored_map(open_store(host := site.world.host("reader"), site.cluster))
         return today, await other_pasts(Snapshot(host, site.cluster, today, {}), 1.0)
 
