@@ -15,7 +15,7 @@ import cProfile
 import logging
 import pstats
 from functools import partial
-from itertools import pairwise
+from itertools import dropwhile, pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.store import open_store
 from beamloop.ledger import node as ledger
+from beamloop.ledger.ledger_state import UNKNOWN_AGE_S
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.refine import broker_node, worker_node
 from beamloop.science.geometry import tiled_geometry
@@ -133,7 +134,9 @@ class Surge:
         refined, tries, calls, fetched = (self.counts() - before) / options.measure_s
         ledger_cores = cpu.cpu_s[self.leader()] / options.measure_s
         broker_cores = max(s for name, s in cpu.cpu_s.items() if "broker" in name) / options.measure_s
-        times, ages = np.array([(at, head.current.edge.age_s) for at, head in self.heads]).T
+        # The first frames of all have no earlier reading of the counter, and so no known age.
+        dated = dropwhile(lambda it: it[1].current.edge.age_s == UNKNOWN_AGE_S, self.heads)
+        times, ages = np.array([(at, head.current.edge.age_s) for at, head in dated]).T
         oldest_s = (ages + np.diff(times, append=self.world.now())).max()
         leaders = [head.ledger for _, head in self.heads]
         changes = sum(a != b for a, b in pairwise(leaders))

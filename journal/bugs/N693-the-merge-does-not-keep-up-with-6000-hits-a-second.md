@@ -1,16 +1,22 @@
-# N693: the merge does not keep up with 6000 hits a second
+# N693: The merge does not keep up with 6000 hits a second
 
 **State.** Open.
 
 **Found by.** A model that measured the centre.
 
-**How it showed.** Only 54% were merged, the ledger changed leader, and `python -m benchmarks.centre.centre_merge` had not ended after 280
-s.
+**How it showed.** In `python -m benchmarks.centre.centre_merge`, only 54% were merged, a result was 86,400 s old, the ledger changed
+leader, and it had not ended after 280 s.
 
-**Cause.** One broker merges a data set. The change of leader and the long run have not been traced.
+**Cause.** The age was that of the very first result, at 0.1 s, when no earlier reading of the counter dates the frames. It is rightly
+called unknown, and the benchmark counted it. The run is only long: on a machine at twice its load it ended by itself after 313 s. The
+ledger's longest step was then 51 ms, and it kept its lease. The benchmark holds processes up by their real time, so a stalled host can
+change the leader; that was not seen again.
 
-**Fix.** None. A further run, on four busy cores, was stopped after 270 s without a result.
+**Fix.** The benchmark leaves out the results before the first known age. What is left is speed: one broker merges a data set, and on that
+loaded machine it merged 11%.
 
 **Test.** None but the benchmark.
 
 **Cost.** None.
+
+**Rank.** S
