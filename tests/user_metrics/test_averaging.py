@@ -203,6 +203,23 @@ def test_frames_that_are_saved_long_after_their_turn_are_added_once():
     site.play(story)
 
 
+def test_a_hit_whose_pixels_come_after_its_row_is_missing_for_a_function_of_photons_until_then():
+    site, late = Beamline(bright=Function(over="hits", photons=True)), range(200, 250)
+
+    async def story():
+        await site.log.save(Records(Kind.ROWS, 1, (whole := records_of(late)).rows, whole.details))
+        await site.beam(2, withheld=late)
+        await site.end_epoch()
+        await asyncio.sleep(20)
+        assert (await site.shown())["bright"].epochs[0].missing == 10
+        await site.log.save(whole)
+        await asyncio.sleep(60)
+        mean, hits = (await site.shown())["bright"].epochs[0], np.arange(0, site.epochs[0].end_frame, 5)
+        assert (mean.missing, mean.frames, mean.mean) == (0, len(hits), pytest.approx(hits.mean()))
+
+    site.play(story)
+
+
 def test_seconds_in_which_the_function_is_slow_or_fails_keep_their_weight():
     def late(number):
         return number >= 10 * RATE_HZ

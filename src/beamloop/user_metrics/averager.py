@@ -142,6 +142,7 @@ class Averager:
         sums.origin = epoch.run, epoch.first_frame
         first = self._host.random.choice(covered)
         second = await self._frames.second(epoch, range(first, min(first + size, end)))
+        second = second.as_seen(self._takes_photons)
 
         began = self._host.now()
         await self._add(sums, epoch, second, len(covered))
@@ -171,7 +172,7 @@ class Averager:
         self._looks[key] = now + (wait_s := 2 * self._looks[key][1]), wait_s
         epoch, gap, frames = known[key[0]], gaps[key], range(gaps[key].first, gaps[key].end)
         try:
-            second = await self._frames.second_again(epoch, frames)
+            second = (await self._frames.second_again(epoch, frames)).as_seen(self._takes_photons)
         except Unreachable:
             return
         absent = np.unpackbits(np.frombuffer(gap.absent, np.uint8), count=len(frames)).astype(bool)

@@ -52,8 +52,20 @@ class Second:
         elif population == "blanks":
             chosen &= self.marks & Mark.STORED_HIT.value == 0
         if with_pixels:
-            chosen &= (self.records.rows["pixel_bytes"] > 0) & (self.places["kind"] == Kind.FRAMES)
+            chosen &= self.records.rows["pixel_bytes"] > 0
         return np.flatnonzero(chosen)
+
+    def as_seen(self, with_pixels: bool) -> "Second":
+        """For a function that takes pixels, a frame is missing while only its row has arrived."""
+        rows = self.records.rows
+        here = (self.places["kind"] == Kind.FRAMES) | (rows["pixel_bytes"] == 0) | (not with_pixels)
+        return replace(
+            self,
+            records=replace(self.records, rows=rows[here]),
+            places=self.places[here],
+            marks=self.marks[here],
+            missing=self.missing + int((~here).sum()),
+        )
 
     def frame(self, index: int) -> Records:
         rows, first = self.records.rows[index : index + 1], int(self.places["first_peak"][index])
