@@ -11,7 +11,7 @@ from PIL import Image
 from beamloop.api.documents import HitPicture
 from beamloop.model.insights import LatestHit
 from beamloop.model.records import Records, Table
-from beamloop.science.cell import parse_cell
+from beamloop.science.cell import has_volume, parse_cell
 from beamloop.science.energies import own_energies
 from beamloop.science.geometry import Geometry
 from beamloop.science.indexing import predict_spots
@@ -90,6 +90,7 @@ class Assembler:
         predicted = [
             place
             for basis, resolution_a in zip(hit.bases, hit.resolutions_a, strict=True)
+            if has_volume(basis)
             for place in self._places(
                 predict_spots(np.array(basis), parse_cell(hit.cell), geometry, resolution_a)
             )

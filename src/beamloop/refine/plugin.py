@@ -19,7 +19,7 @@ import numpy.typing as npt
 from beamloop.errors import InputError
 from beamloop.model.records import CRYSTAL, Table
 from beamloop.net.children import Request, serve
-from beamloop.science.cell import Cell, Matrix, parse_cell
+from beamloop.science.cell import Cell, Matrix, has_volume, parse_cell
 from beamloop.science.resolution import resolution_a
 
 FindBases: TypeAlias = Callable[[Matrix], Iterable[npt.ArrayLike]]
@@ -29,6 +29,7 @@ Plugin: TypeAlias = Callable[[Cell, Sequence[str]], AbstractContextManager[FindB
 
 MAX_CRYSTALS = 32
 _FITS_TURNS = 0.2
+_MOST_VOLUMES = 10.0
 
 
 class Frame(IntEnum):
@@ -48,13 +49,19 @@ def load_plugin(name: str) -> Plugin:
 
 
 def describe(q: Matrix, bases: Iterable[npt.ArrayLike], cell: Cell) -> Table:
-    """CRYSTALs, the one with the most peaks first. A basis that explains fewer than three peaks is no crystal."""
+    """CRYSTALs, the one with the most peaks first.
+
+    A basis that explains fewer than three peaks is no crystal. Nor is a far too small or large one, which fits any.
+    """
     crystals = []
-    for basis in bases:
-        turns = q @ (cell.to_primitive @ np.reshape(basis, (3, 3))).T
+    for basis in (np.reshape(np.asarray(it, np.float64), (3, 3)) for it in bases):
+        size = abs(np.linalg.det(basis) / np.linalg.det(cell.basis)) if has_volume(basis) else 0.0
+        if not 1 / _MOST_VOLUMES < size < _MOST_VOLUMES:
+            continue
+        turns = q @ (cell.to_primitive @ basis).T
         lengths = np.linalg.norm(q[(abs(turns - turns.round()) < _FITS_TURNS).all(axis=1)], axis=1)
         if len(lengths) >= 3:
-            crystals.append((np.reshape(basis, (3, 3)), resolution_a(np.sort(lengths)), len(lengths)))
+            crystals.append((basis, resolution_a(np.sort(lengths)), len(lengths)))
     return np.array(sorted(crystals, key=lambda crystal: -crystal[2])[:MAX_CRYSTALS], CRYSTAL)
 
 

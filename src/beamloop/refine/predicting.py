@@ -126,7 +126,7 @@ async def _fetch(caller: Caller, job: PredictionJob) -> bytes:
 
 def work_out(encoded: bytes) -> Prediction | str:
     """For the child. A broker itself loads no kernels."""
-    from beamloop.science.cell import parse_cell
+    from beamloop.science.cell import has_volume, parse_cell
     from beamloop.science.completeness.counting import half_width_of
     from beamloop.science.completeness.predict import Exposed, predict
     from beamloop.science.geometry import stored_geometry
@@ -135,7 +135,7 @@ def work_out(encoded: bytes) -> Prediction | str:
     widths = []
     for each in job.spotted:
         (crystal,), q = np.frombuffer(each.crystal, ORIENTED), np.frombuffer(each.q, "<f4").reshape(-1, 3)
-        if n_indexed := min(int(crystal["n_indexed"]), len(q)):
+        if (n_indexed := min(int(crystal["n_indexed"]), len(q))) and has_volume(crystal["basis"]):
             basis, photon_ev = crystal["basis"].astype(np.float64), float(crystal["photon_ev"])
             widths.append(half_width_of(basis, q.astype(np.float64), n_indexed, photon_ev))
     measured = float(f"{np.median(widths):.2g}") if widths else USUAL_HALF_WIDTH

@@ -144,6 +144,13 @@ def cell_parameters(basis: npt.NDArray[np.floating]) -> Matrix:
     return np.concatenate([edges, np.degrees(np.arccos(cosines.clip(-1, 1)))], axis=-1, dtype=np.float64)
 
 
+def has_volume(bases: npt.ArrayLike) -> npt.NDArray[np.bool_]:
+    """Releases before 0.6 stored whatever a plug-in gave, also a basis that has no reciprocal one."""
+    return np.asarray(
+        abs(np.linalg.det(np.nan_to_num(np.asarray(bases, np.float64), posinf=0, neginf=0))) > 1
+    )
+
+
 def read_cell(path: str | Path) -> Cell:
     """Read a CrystFEL cell file, or the CRYST1 record of a PDB file. Raises `InputError` for anything else."""
     try:

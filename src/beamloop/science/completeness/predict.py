@@ -2,14 +2,14 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from beamloop.errors import InputError
 from beamloop.model.completeness import LEAST_AT_A_DISTANCE, Aim, Outlook, Prediction, Shell
 from beamloop.model.records import Table
-from beamloop.science.cell import Cell
+from beamloop.science.cell import Cell, has_volume
 from beamloop.science.completeness.counting import GROUPS, Counter
 from beamloop.science.completeness.growth import Growth
 from beamloop.science.completeness.reflections import symmetry_of, unique_reflections
@@ -33,6 +33,10 @@ class Exposed:
 
 def predict(cell: Cell, exposed: Sequence[Exposed], total: int, aim: Aim, half_width: float) -> Prediction:
     """`exposed` is in the order of time, and is a fair sample of `total` crystals."""
+    sound = (replace(each, crystals=each.crystals[has_volume(each.crystals["basis"])]) for each in exposed)
+    exposed = [each for each in sound if len(each.crystals)]
+    if not exposed:
+        raise InputError("The indexer gave only lattices without a volume. Mend it, and index again.")
     limits_a = np.concatenate([each.crystals["resolution_a"] for each in exposed])
     used, resolution_a = len(limits_a), aim.resolution_a or round(float(np.median(limits_a)), 2)
     symmetry = symmetry_of(cell, aim.space_group)

@@ -18,7 +18,7 @@ import numpy as np
 
 from beamloop.errors import InputError
 from beamloop.model.records import PEAK, Table
-from beamloop.science.cell import Cell, Matrix, cell_parameters
+from beamloop.science.cell import Cell, Matrix, cell_parameters, has_volume
 from beamloop.science.formats.peak_lines import peak_lists
 from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.layout import PHOTON_EV
@@ -288,10 +288,14 @@ class ChunkFormat:
         if self._cell is None:
             return
         bases, cell = np.array([crystal.basis for crystal in crystals]).reshape(-1, 3, 3), self._cell
+        bases[~(sound := has_volume(bases))] = cell.basis
         reciprocals = 10 * np.linalg.inv(bases).swapaxes(1, 2)
-        for crystal, (a, b, c, alpha, beta, gamma), reciprocal in zip(
-            crystals, cell_parameters(bases).tolist(), reciprocals.tolist(), strict=True
+        for crystal, (a, b, c, alpha, beta, gamma), reciprocal, is_sound in zip(
+            crystals, cell_parameters(bases).tolist(), reciprocals.tolist(), sound, strict=True
         ):
+            if not is_sound:
+                yield ""
+                continue
             lines = [
                 "--- Begin crystal",
                 f"Cell parameters {a / 10:.5f} {b / 10:.5f} {c / 10:.5f} nm, {alpha:.5f} {beta:.5f} {gamma:.5f} deg",

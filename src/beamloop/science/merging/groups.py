@@ -6,6 +6,7 @@ It goes by the crystal's orientation, so that one which stays in the beam, or co
 import numpy as np
 
 from beamloop.model.records import Table
+from beamloop.science.cell import has_volume
 from beamloop.science.completeness.reflections import Symmetry
 from beamloop.science.merging.unique import Floats, Integers, Uniques
 
@@ -19,8 +20,8 @@ _REFLECTION, _DIRECTION = np.array([1, 2, 4]), np.array([6, 3, 2]) / 7
 
 def reciprocal_bases(crystals: Table) -> Floats:
     """a*, b* and c* of each INTEGRATED crystal, as rows. All 0 if its basis has no volume."""
-    bases = np.nan_to_num(crystals["basis"]).astype(np.float64)
-    stars, sound = np.zeros_like(bases), abs(np.linalg.det(bases)) > 1
+    bases = crystals["basis"].astype(np.float64)
+    stars, sound = np.zeros_like(bases), has_volume(bases)
     stars[sound] = np.linalg.inv(bases[sound]).mT
     return np.asarray(stars)
 
