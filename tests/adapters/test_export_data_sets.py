@@ -235,6 +235,27 @@ def test_the_users_files_stay_however_like_ours_they_are_named(exported, tmp_pat
     assert ({*folder.rglob("*.*")}, {*copy.rglob("*")}) == (own, copied)
 
 
+def test_an_edited_file_and_one_whose_name_is_now_needed_are_kept(exported, tmp_path):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    folder = write_data_sets(export, EPOCHS[:1], exported.cluster.instrument, None)[0]
+    for name in "crystfel.sh", "geometry_2.geom":
+        (folder / name).write_text(name)
+    withdraw_data_set(export, 0, EPOCHS)
+    write_data_sets(export, EPOCHS, exported.cluster.instrument, None)
+    assert (folder / "geometry_2.geom").read_text() == "geometry_2.geom"
+    assert (folder / "crystfel_yours_1.sh").read_text() == "crystfel.sh"
+    assert "geometry_3.geom" in (folder / "crystfel.sh").read_text()
+
+
+def test_without_its_notes_an_export_claims_no_script_that_it_would_not_have_written(exported, tmp_path):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    own = write_data_sets(export, EPOCHS, exported.cluster.instrument, None)[0] / "dials.sh"
+    own.write_text("mine")
+    shutil.rmtree(export / ".progress/data_sets")
+    write_data_sets(export, EPOCHS, exported.cluster.instrument, None)
+    assert own.read_text() == "mine"
+
+
 def test_indexamajig_is_given_the_orientations_by_their_full_path(exported):
     """CrystFEL 0.12 looks for a relative one in the folder above."""
     script = (exported.data_sets[0] / "crystfel.sh").read_text()

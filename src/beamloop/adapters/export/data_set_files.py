@@ -3,10 +3,11 @@
 All of it is derived from the epochs' files, so it covers every epoch that the export's folder holds.
 """
 
+import logging
 import math
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import compress, count
 from pathlib import Path
@@ -14,6 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_128_hexdigest as _digest
 
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.cxi import frames_in, has_flags
@@ -29,13 +31,15 @@ from beamloop.model.exclusions import Exclusion, spans_by_epoch
 from beamloop.science.cell import Cell, read_cell
 from beamloop.science.geometry import parse_geometry
 
+log = logging.getLogger(__name__)
+
 FOLDER = "data_sets"
 _LATEST_UNIX_S = 1e11  # Earlier releases could store a time that is no date.
 _UP = "../.."  # From a data set's folder to the export's.
 _LOCK = "data_sets.lock"
 _NO_TAG = "all"
 _FACTS = "data_set.json"
-_FIXED_NAMES = "hits.lst", "split.lst", "orientations.sol", "sample.cell", "crystfel.sh", "dials.sh", _FACTS
+_FIXED_NAMES = "hits.lst", "orientations.sol", "sample.cell", "crystfel.sh", _FACTS
 _LINES = (
     b"Event: ",
     b"hit = ",
@@ -82,7 +86,7 @@ def write_data_sets(
         ]
         # A new cell can join a data set to an earlier one.
         for joined in filter(Path.exists, {_folder_of(folder, epoch) for epoch in epochs} - {*written}):
-            _make_way(joined)
+            _make_way(joined, {})
         return written
 
 
@@ -92,23 +96,39 @@ def withdraw_data_set(folder: Path, epoch: int, epochs: Sequence[Epoch]) -> None
         ours = {_folder_of(folder, it) for it in epochs}  # The user may keep copies beside them.
         for path in list((folder / FOLDER).glob(f"*/{_FACTS}")):
             if path.parent in ours and epoch in msgspec.json.decode(path.read_bytes())["epochs"]:
-                _make_way(path.parent)
+                _make_way(path.parent, {})
 
 
-def _make_way(folder: Path, names: Collection[str] = ()) -> None:
-    """Note the `names` that are about to be written into a data set's folder, and remove the others noted before.
+def _make_way(folder: Path, texts: Mapping[str, str], masters: Collection[str] = ()) -> None:
+    """Note what is about to be written into a data set's folder, and remove the rest of what was noted before.
 
+    A text is ours only with the content that was noted. Any other is the user's, and is renamed if it is in the way.
     Folders that this leaves empty go too.
     """
     note = folder.parents[1] / receipts.FOLDER / FOLDER / f"{folder.name}.json"
-    noted = msgspec.json.decode(note.read_bytes(), type=set[str]) if note.exists() else {*_unnoted(folder)}
-    for name in sorted(noted - {*names}, key=lambda it: it == _FACTS):  # The facts lead a next try here.
+    if note.exists():
+        noted = msgspec.json.decode(note.read_bytes(), type=set[tuple[str, str]])
+    else:
+        noted = {(name, _digest_at(folder / name)) for name in _unnoted(folder)}
+    ours = {name: digest for name, digest in noted if _digest_at(folder / name) == digest}
+    coming = {name: _digest(text.encode()) for name, text in texts.items()} | dict.fromkeys(masters, "")
+    for name in texts.keys() - ours.keys():
+        if _digest_at(path := folder / name) not in ("", coming[name]):
+            spare = (path.with_stem(f"{path.stem}_yours_{number}") for number in count(1))
+            log.warning("Your %s is now %s.", name, path.rename(next(it for it in spare if not it.exists())))
+    for name in sorted(ours.keys() - coming.keys(), key=_FACTS.__eq__):  # The facts lead a next try here.
         (folder / name).unlink(missing_ok=True)
     for path in *folder.glob("masters/tag_*"), folder / "masters", folder:
         with suppress(OSError):
             path.rmdir()
     note.parent.mkdir(exist_ok=True)
-    put(note, msgspec.json.encode(sorted(names)))
+    kept = {(name, digest) for name, digest in ours.items() if name in coming}  # Until they are replaced.
+    put(note, msgspec.json.encode(sorted(kept | coming.items())))
+
+
+def _digest_at(path: Path) -> str:
+    """Empty if there is no such file, and for a master, which nobody edits."""
+    return _digest(path.read_bytes()) if path.suffix != ".h5" and path.exists() else ""
 
 
 def _unnoted(folder: Path) -> Iterator[str]:
@@ -116,14 +136,22 @@ def _unnoted(folder: Path) -> Iterator[str]:
     if not (folder / _FACTS).exists():
         return
     yield from _FIXED_NAMES
+    if msgspec.json.decode((folder / _FACTS).read_bytes())["hits"].keys() - {_NO_TAG}:
+        yield "split.lst"
     for path in folder.glob("masters/tag_*/*.h5"):
         if re.fullmatch(r"epoch_\d+(_\d+)?_master", path.stem):
-            yield str(path.relative_to(folder))
-    for number in count(1):
-        pair = f"geometry_{number}.lst", f"geometry_{number}.geom"
+            yield from (str(path.relative_to(folder)), "dials.sh")
+    for stem in _geometry_stems(folder):
+        pair = f"{stem}.lst", f"{stem}.geom"
         if not all((folder / name).exists() for name in pair):
             return
         yield from pair
+
+
+def _geometry_stems(folder: Path) -> Iterator[str]:
+    """Each of ours comes with a list. A geometry without one is the user's, and keeps its name."""
+    stems = (f"geometry_{number}" for number in count(1))
+    return (it for it in stems if (folder / f"{it}.lst").exists() or not (folder / f"{it}.geom").exists())
 
 
 def _folder_of(export: Path, first: Epoch) -> Path:
@@ -153,6 +181,7 @@ def _write_one(
     )
     lines.update({"hits.lst": [], "orientations.sol": []})
     counts, left_out = defaultdict[str, int](int), spans_by_epoch(exclusions)
+    free_stems = _geometry_stems(folder)
     for epoch in exported:
         geometry = (export / f"epoch_{epoch.number:04d}.geom").read_text()
         for stream in streams[epoch.number]:
@@ -160,7 +189,7 @@ def _write_one(
             hits = list(_hits_in(stream))
             kept = are_kept(np.array([hit.frame for hit in hits]), left_out.get(epoch.number, ()))
             for hit in compress(hits, kept):
-                stem = stems.setdefault(geometry, f"geometry_{len(stems) + 1}")
+                stem = stems[geometry] = stems.get(geometry) or next(free_stems)
                 line = f"{_UP}/{cxi.name} //{hit.event}"
                 lines["hits.lst"].append(line)
                 lines[f"{stem}.lst"].append(line)
@@ -196,7 +225,7 @@ def _write_one(
         }
         if sum(len(its) for _, its, _ in masters.values()) == len(lines["hits.lst"]):
             texts["dials.sh"] = dials_script(cell, polarisation)
-    _make_way(folder, [*texts, *masters])
+    _make_way(folder, texts, masters)
     folder.mkdir(parents=True, exist_ok=True)
     if sensor:
         for name, master in masters.items():
