@@ -27,6 +27,7 @@ collide gets the next that is free. A node with a digest that the agent has not 
 import asyncio
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import combinations
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -38,7 +39,7 @@ from beamloop.config.instrument import RELOAD
 from beamloop.control.instrument import Setting
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.model.records import BatchId, reduction_version
-from beamloop.model.setups import Setup
+from beamloop.model.setups import Setup, Veto, loosest
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
@@ -51,7 +52,36 @@ FILES = ("geometry", "mask", "calibration")
 LIVE_WITHIN_S = 1.0
 POLL_S = 0.01
 MAX_ENERGIES = 128  # A frame from before them all is counted at the geometry's, and stays out of verdicts.
+MAX_REPLACED = 12  # Beyond it, the oldest are merged.
 MAX_VERSIONS = 1024  # Beyond it, the oldest that are not in use are forgotten.
+
+
+class Replaced(msgspec.Struct, frozen=True):
+    """Settings that are in force no more. A late frame may still be theirs: see `edge/settings/doubts.py`."""
+
+    generation: int  # The last that had them.
+    unix_s: float  # When the next was committed.
+    digest: int  # Of a reducer with their files.
+    setup: Setup
+    knob_evs: tuple[float, ...]  # The lowest energy of the knob, and 0 if the geometry's applied.
+    veto: Veto
+
+    def covering(self, older: "Replaced") -> "Replaced":
+        """One that stands for both, which have the same files."""
+        evs = {*self.knob_evs, *older.knob_evs}
+        lowest = {min(evs), min(evs - {0.0}, default=0.0)}
+        return msgspec.structs.replace(
+            self, knob_evs=tuple(sorted(lowest)), veto=loosest([self.veto, older.veto])
+        )
+
+
+def _shortened(replaced: list[Replaced]) -> list[Replaced]:
+    """One fewer. The oldest that has the files of a later one is merged into that."""
+    for (first, older), (second, newer) in combinations(enumerate(replaced), 2):
+        if older.setup.files_key == newer.setup.files_key:
+            merged = [*replaced[:second], newer.covering(older), *replaced[second + 1 :]]
+            return merged[:first] + merged[first + 1 :]
+    return replaced[1:]  # Nobody has reducers for so many files, so its frames keep their pixels anyway.
 
 
 class Reduction(msgspec.Struct, frozen=True):
@@ -66,6 +96,7 @@ class Reduction(msgspec.Struct, frozen=True):
     replaces: int = -1  # The `order` of the settings that apply before that frame. -1: not known.
     revisions: int = 0  # Raised when settings are committed without a command.
     energies: KnobEnergies = ()  # Of the knob `photon_ev`, for a calibration. They are no part of `digest`.
+    replaced: tuple[Replaced, ...] = ()  # All earlier settings, oldest first.
 
     @property
     def knob_ev(self) -> float:
@@ -76,6 +107,16 @@ class Reduction(msgspec.Struct, frozen=True):
         """The same settings under a higher generation, with this energy from that run and frame on."""
         energies = (*(it for it in self.energies if it[0] < since), (since, knob_ev))
         return msgspec.structs.replace(self.above(self.generation), energies=energies[-MAX_ENERGIES:])
+
+    def succeeding(self, old: "Reduction", unix_s: float) -> "Reduction":
+        """The same settings, with `old` and its forerunners as those that they replace."""
+        replaced = list(old.replaced)
+        if old.setup and (old.setup, old.knob_ev) != (self.setup, self.knob_ev):
+            replaced.append(
+                Replaced(old.generation, unix_s, old.digest, old.setup, (old.knob_ev,), old.setup.veto)
+            )
+        kept = _shortened(replaced) if len(replaced) > MAX_REPLACED else replaced
+        return msgspec.structs.replace(self, replaced=tuple(kept))
 
     @property
     def generation(self) -> int:

@@ -47,7 +47,6 @@ from beamloop.edge.sending.reducing import CallSharing, Overwritten, Reduced, re
 from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
-from beamloop.edge.settings.doubts import Doubts
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within
@@ -152,11 +151,6 @@ class Lane:
         """The edge nodes' reducer, or None while the lane lacks it."""
         return self._reducer.reducer
 
-    @property
-    def doubts(self) -> Doubts:
-        """Where a gateway says which frames came late."""
-        return self._reducer.doubts
-
     def reducer_at(self, run: int, frame: int) -> Any:
         """The one that was in force when this frame was captured, or None if the lane lacks it."""
         return self._reducer.at(run, frame)
@@ -174,6 +168,7 @@ class Lane:
         *,
         tags: npt.ArrayLike | None = None,
         jungfrau_settings: tuple[int, ...] = (),
+        taken_after: float | None = None,
     ) -> None:
         """Queue frames that are saved or lost together. Never waits: when the buffer is full, some are lost.
 
@@ -181,6 +176,8 @@ class Lane:
         settled. A function in place of pixels is called on another thread, each time that they are needed.
         `tags` has, for each frame, the place of its tag among the cluster file's `names`.
         `jungfrau_settings` has the modules' `detSpec3`. The frames are lost unless their calibration fits them all.
+        `taken_after` is for a source that counts frames only as they arrive: the earliest that these can have been
+        captured, by the host's `now`. They keep their pixels if they may be hits under any settings since then.
         """
         if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
             raise InputError(
@@ -189,6 +186,7 @@ class Lane:
         ticket = next(self._tickets)
         block = Block(ticket, run, info.copy(), pixels, 0, self._host.now(), offered_info=info)
         block.jungfrau_settings = tuple(map(int, jungfrau_settings))
+        block.taken_after = taken_after
         if tags is not None:
             block.tags = pack_tags(tags, len(info))
         if not callable(pixels):
@@ -349,7 +347,7 @@ class Lane:
 
     def _follow(self) -> None:
         """Act on the edge nodes' news, and tell them so once nothing is left to load."""
-        self._outbox.reducing = self._reducer.will_reduce
+        self._outbox.reducing = self._reducer.reducer is not None
         self._offered.set()
         waiting = self._reducer.reducer and self._reducer.loading
         nearest = min(self._connections, key=lambda channel: channel.node, default=None)
@@ -465,7 +463,12 @@ class Lane:
                 else:
                     pixels, sample = content, b""
             packed = sealed(pack(block.ticket, block.run, block.info, pixels))
-            message = replace(packed.message, may_return=True, jungfrau_settings=block.jungfrau_settings)
+            message = replace(
+                packed.message,
+                may_return=True,
+                jungfrau_settings=block.jungfrau_settings,
+                earliest_generation=self._reducer.earliest_generation([block]),
+            )
             packed = packed._replace(message=message)
         except Exception as error:  # The sender's function may raise anything, or return anything.
             reason = (
@@ -507,6 +510,7 @@ class Lane:
             channel.node, answers.sync_s, now, saturated=answers.saturated, crossing=answers.crossing
         )
         self._losses.trouble = answers.trouble or ("" if answers.saved else self._losses.trouble)
+        self._reducer.generations.hear(answers.news, now)
         if self._threads and answers.news.serial != channel.news_serial:
             channel.news_serial = answers.news.serial
             self._reducer.hear(channel.node, answers.news)

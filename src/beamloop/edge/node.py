@@ -366,7 +366,7 @@ async def run(
     storage.router.call(LoadReduction, live.answer)
     storage.router.call(AskInForce, live.in_force.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)
-    setups = SetupServer(host, live.with_digest)
+    setups = SetupServer(host, live.describing)
     storage.router.call(AskSetup, setups.answer_setup)
     storage.router.call(AskSetupFile, setups.answer_file)
     digest = partial(reduce_packet, live, threading.Semaphore(node.threads))

@@ -6,9 +6,8 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy.typing as npt
 
-from beamloop.config.detector import Thresholds
 from beamloop.config.members import MemberList
-from beamloop.model.setups import Setup
+from beamloop.model.setups import Setup, Veto
 from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
 from beamloop.science.energies import KnobEnergies
 
@@ -55,6 +54,8 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     may_return: bool = False
     # What a JUNGFRAU's modules record. The block is rejected unless its calibration fits them all.
     jungfrau_settings: tuple[int, ...] = ()
+    # Whatever their numbers say, the frames may have been captured under any settings from this generation on.
+    earliest_generation: Count | None = None
 
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
@@ -87,13 +88,14 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     finished: bool = False  # A node has made it, and has given the rows their version. `digest` is 0.
 
 
-class Replaced(msgspec.Struct, frozen=True):
-    """Settings that were in force a while ago. A lane that has just started may still get their frames."""
+class Doubt(msgspec.Struct, frozen=True, array_like=True):
+    """Settings that are in force no more, and may be those of a late frame."""
 
-    digest: int
-    knob_ev: float
-    thresholds: Thresholds
-    same_files: bool  # Their geometry, mask and calibration are those in force.
+    generation: Count  # The last that had them.
+    unix_s: float  # When they were replaced, by the agent's clock.
+    same_files: int  # The digest of the latest reducer with their geometry, mask and calibration.
+    veto: Veto
+    knob_ev: float  # 0: the geometry's.
 
 
 class SetupNews(msgspec.Struct, frozen=True, array_like=True):
@@ -108,7 +110,7 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     digest: int = 0  # In force.
     next: int = 0  # Loaded, and may come into force at any moment.
     energies: KnobEnergies = ()  # Those of the `Reduction` in force.
-    replaced: tuple[Replaced, ...] = ()
+    doubts: tuple[Doubt, ...] = ()
 
 
 class LaneState(Message, frozen=True):

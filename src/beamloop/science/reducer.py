@@ -5,11 +5,11 @@ looks at each frame alone; `reduce` also learns from earlier frames (see `reduct
 """
 
 import threading
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from copy import copy
 from dataclasses import replace
 from itertools import accumulate, pairwise
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -20,6 +20,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
+from beamloop.model.setups import Veto
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.compile.jit import kernel
 from beamloop.science.energies import KnobEnergies, knob_energies_at
@@ -42,14 +43,6 @@ from beamloop.science.reduction.solvent import SolventRing
 
 _ROW_HEAD = np.dtype({"names": ["info"], "formats": [FRAME_INFO], "itemsize": ROW.itemsize})
 _HOT_PIXELS_NAMED = 24
-
-
-class _Veto(NamedTuple):
-    """Thresholds that need not suit each other, since each may come from another setting."""
-
-    min_peaks: int
-    false_peaks: float
-    lone_pixels: bool
 
 
 class Reducer:
@@ -91,7 +84,7 @@ class Reducer:
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
         self._knob_energies: KnobEnergies = ()
-        self._veto = _Veto(**asdict(self.thresholds))
+        self._veto = Veto(**asdict(self.thresholds))
         self._others: Sequence[Reducer | None] = ()
 
     def doubting(self, others: "Sequence[Reducer | None]") -> "Reducer":
@@ -106,13 +99,10 @@ class Reducer:
         reducer._knob_energies = energies if self.calibration else ()
         return reducer
 
-    def loosened(self, choices: Collection[Thresholds]) -> "Reducer":
-        """A reducer for `doubting` alone. It takes for a hit whatever any of these thresholds would."""
-        reducer, false_peaks = copy(self), max(it.false_peaks for it in choices)
-        reducer._finder = self._finder.allowing(false_peaks)
-        reducer._veto = _Veto(
-            min(it.min_peaks for it in choices), false_peaks, any(it.lone_pixels for it in choices)
-        )
+    def loosened(self, veto: Veto) -> "Reducer":
+        """A reducer with other thresholds, for `doubting` alone."""
+        reducer = copy(self)
+        reducer._finder, reducer._veto = self._finder.allowing(veto.false_peaks), veto
         return reducer
 
     def succeed(self, earlier: object) -> None:

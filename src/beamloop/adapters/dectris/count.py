@@ -45,6 +45,7 @@ class Count:
         self._waits_since = math.inf
         self._period_s = math.inf  # The shortest time from one image to the next. No exposure is longer.
         self._late: list[tuple[float, float]] = []  # Recent late steps: when, and how late.
+        self._retriggered_at = 0  # From this id on, timestamps surely count from the newest origin.
         self._wild = -_WILD_STEP  # The newest id that lay far beyond the count.
 
     def note(self, sighting: Sighting, idle_at: float, now: float, *, in_turn: bool) -> None:
@@ -58,6 +59,7 @@ class Count:
         origin = self._newest.origin
         if highest >= self.seen:
             if origin is None or last_s <= self._newest.time_s:
+                self._retriggered_at = highest if origin else 0
                 origin = self._stream.begin(last_s, sighting.series_date_s, now, in_turn=in_turn)
             else:
                 period_s = (last_s - self._newest.time_s) / (highest + 1 - self.seen)
@@ -110,6 +112,15 @@ class Count:
             return None
         doubt_s = origin.doubt_s if origin.doubt_s < math.inf else 0.0
         return self.seen - 1, now - origin.latest - origin.time_s + doubt_s
+
+    def age_s(self, sighting: Sighting, now: float) -> float:
+        """The longest that any of these images, which have just been noted, can have been on its way."""
+        origin = self._newest.origin
+        if not sighting.images or origin is None or origin.doubt_s == math.inf:
+            return UNKNOWN_DELAY_S
+        age_s = now - origin.taken_after(sighting.times_s[0])
+        # The timestamps of an image that another has overtaken may count from an earlier trigger.
+        return age_s if sighting.numbers[0] >= self._retriggered_at else max(age_s, UNKNOWN_DELAY_S)
 
     def is_punctual(self, time_s: float, now: float) -> bool:
         """Whether the image with this timestamp, which has just been noted, came too soon to have lain in a queue."""

@@ -54,6 +54,7 @@ class SeriesKnown(Message, frozen=True):
     ready: dict[str, tuple[int, float]]
     waiting: list[str]  # Those whose frames must be held a little longer.
     punctual: bool = False  # The last image of the report came too soon to have lain in a queue.
+    ages_s: list[float] = []  # For each sighting, the longest that its images can have been on their way.
 
 
 class Arming(msgspec.Struct):

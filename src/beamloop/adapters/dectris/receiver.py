@@ -17,6 +17,7 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 from msgspec.structs import replace
 
+from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S
 from beamloop.adapters.dectris.messages import End, Image, Parsed, Pixels, Start, parse_message
 from beamloop.adapters.dectris.overload import Overload
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
@@ -26,7 +27,6 @@ from beamloop.edge.lane import SHED, Lane
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
 from beamloop.edge.reduce_block import misfit_of
 from beamloop.edge.sending.losses import KEPT_ONCE
-from beamloop.edge.settings.doubts import Settings
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
@@ -63,7 +63,7 @@ class _Held:
     images: list[Image]
     series_id: str = ""  # Empty until a book has named it.
     book: int = 0
-    possible: set[Settings] | None = None  # The settings of their capture, if they may have come late.
+    taken_after: float = -math.inf  # The earliest that its images can have been captured.
 
 
 class _Offered(NamedTuple):
@@ -71,6 +71,7 @@ class _Offered(NamedTuple):
     first_number: int
     images: list[Image]  # Empty once the lane has reduced them.
     saturation: float
+    taken_after: float
 
 
 class Receiver:
@@ -103,7 +104,6 @@ class Receiver:
             on_lost=self._on_lost,
             on_reduced=self._on_reduced,
         )
-        self._lane.doubts.told_of_lateness = True
         self._held: list[_Held] = []
         self._ended = ""
         self._counted: dict[str, int] = {}
@@ -178,6 +178,7 @@ class Receiver:
         sightings = [it.sighting for it in unnamed]
         named = list({it.series_id: None for it in self._held if it.series_id})
         oldest = self._oldest_unsaved()
+        asked_at = self._host.now()
         known = await self._tell(
             ReportSightings(
                 self._number,
@@ -190,13 +191,12 @@ class Receiver:
                 ended=self._ended,
             )
         )
-        possible = None
         if any(it.images for it in sightings):
-            possible = self._lane.doubts.on_arrival(punctual=known.punctual)
             self.backlog.on_judged(self._host.now(), punctual=known.punctual)
-        for it, series_id in zip(unnamed, known.ids, strict=True):
+        ages_s = known.ages_s or [UNKNOWN_DELAY_S] * len(unnamed)
+        for it, series_id, age_s in zip(unnamed, known.ids, ages_s, strict=True):
             it.series_id, it.book = series_id, known.book
-            it.possible = possible if it.possible is None else it.possible
+            it.taken_after = max(it.taken_after, asked_at - age_s)
             if it.sighting.images:
                 self._counted = {series_id: it.sighting.numbers[1] + 1}
             if it.sighting.end:
@@ -204,17 +204,18 @@ class Receiver:
         held, self._held = self._held, []
         for it in held:
             if it.book != known.book:
-                self._held.append(_Held(replace(it.sighting, retold=True), it.images, possible=it.possible))
+                self._held.append(
+                    _Held(replace(it.sighting, retold=True), it.images, taken_after=it.taken_after)
+                )
             elif it.series_id in known.ready:
                 if self._lane.reducer is None and any(image.jungfrau_settings for image in it.images):
                     self._held.append(it)  # The cluster file's calibration may have been steered away.
                     continue
                 run, saturation = known.ready[it.series_id]
-                if it.possible is not None and it.images:
-                    first, last = it.sighting.numbers
-                    self._lane.doubts.mark((run, first), (run, last), it.possible)
                 for block in _blocks(self._fitting(run, it.images)):
-                    self._offer(run, _Offered(it.series_id, block[0].number, block, saturation))
+                    self._offer(
+                        run, _Offered(it.series_id, block[0].number, block, saturation, it.taken_after)
+                    )
             elif it.series_id in known.waiting:
                 self._held.append(it)
             elif it.images:
@@ -304,7 +305,9 @@ class Receiver:
         self._offered[id(info)] = block
         settings = {it for image in images for it in image.jungfrau_settings}
         try:
-            self._lane.offer(run, info, frames, jungfrau_settings=tuple(settings))
+            self._lane.offer(
+                run, info, frames, jungfrau_settings=tuple(settings), taken_after=block.taken_after
+            )
         except InputError as error:
             self._on_lost(run, info, str(error))
 

@@ -219,7 +219,8 @@ class SeriesBook:
         waiting = [it.arming.id for it in asked if it.arming.id not in ready and (it.run or it in to_come)]
         imaged = (pair for pair in zip(sighted, report.sightings, strict=True) if pair[1].images)
         punctual = [False, *(entry.count.is_punctual(it.times_s[1], now) for entry, it in imaged)]
-        return SeriesKnown(self.id, [it.arming.id for it in sighted], ready, waiting, punctual[-1])
+        ages_s = [entry.count.age_s(it, now) for entry, it in zip(sighted, report.sightings, strict=True)]
+        return SeriesKnown(self.id, [it.arming.id for it in sighted], ready, waiting, punctual[-1], ages_s)
 
     def note_dead(self, place: int, now: float, but: range = range(0)) -> None:
         """The process that has this gateway's port, if any, has no other receivers. So they hold nothing any more."""

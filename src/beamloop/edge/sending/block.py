@@ -31,6 +31,7 @@ class Block:
     irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.
     offered_info: Table | None = None  # The sender's own array, of which `info` is a copy.
     jungfrau_settings: tuple[int, ...] = ()  # As in `FrameBlock`.
+    taken_after: float | None = None  # The earliest time of capture, if its frames may be counted late.
 
     @property
     def reported_info(self) -> Table:

@@ -16,7 +16,7 @@ from beamloop.config.cluster import Node
 from beamloop.edge.protocol import SetupNews
 from beamloop.edge.reduce_block import HUNG_AFTER_S, following, succeeding
 from beamloop.edge.sending.block import Block
-from beamloop.edge.settings.doubts import Doubts, Searches, Settings
+from beamloop.edge.settings.doubts import Generations, doubting
 from beamloop.edge.settings.setup_transfer import Described, fetch_setup
 from beamloop.edge.settings.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
@@ -27,7 +27,8 @@ log = logging.getLogger(__name__)
 
 RETRY_S = 0.5
 HANG_ALARM_S = 600.0
-FILES_KEPT = 3  # A reducer can take hundreds of megabytes.
+MOST_FILES_IN_DOUBT = 4  # A reducer can take hundreds of megabytes. With more, late frames keep their pixels.
+IN_DOUBT_KEPT_S = 10.0  # After the last frame that needed such a reducer.
 
 Build = Callable[[Described], Any]
 
@@ -41,7 +42,9 @@ class LaneReducer:
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self.generation = 0  # Of the settings that it follows. It never falls.
         self._succession = Succession()
-        self.doubts, self._searches = Doubts(host.now), Searches()
+        self.generations = Generations()
+        self._in_doubt: dict[int, float] = {}  # The digests that late frames need, and when one last did.
+        self._doubted = asyncio.Event()
         self._energies: KnobEnergies = ()
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
@@ -54,11 +57,6 @@ class LaneReducer:
     def reducer(self) -> Any:
         """None while frames must be sent raw."""
         return self._reducers.get(self._using)
-
-    @property
-    def will_reduce(self) -> bool:
-        """While settings are in doubt, frames wait for a reducer that is on its way. No node knows of the doubt."""
-        return self.reducer is not None or (self.loading and self.doubts.several)
 
     def at(self, run: int, frame: int) -> Any:
         """The reducer of this frame's capture, or None."""
@@ -74,14 +72,28 @@ class LaneReducer:
         return groups
 
     def in_doubt_from(self, block: Block) -> bool:
-        """Whether this block or a later one came late across a change. No node would know that."""
-        return self.doubts.any_from((block.run, int(block.info["frame"].min())))
+        """Whether this block may be older than a change. A node may lack the reducers to search it."""
+        return bool(self.generations.doubts_from(self.earliest_generation([block])))
+
+    def earliest_generation(self, blocks: Sequence[Block]) -> int | None:
+        """That of the oldest settings under which these may have been captured. None: their numbers say which."""
+        if not (times := [it.taken_after for it in blocks if it.taken_after is not None]):
+            return None
+        return self.generations.earliest(min(times), min(times) - self._host.now() + self._host.unix_time())
 
     def _suited(self, reducer: Any, blocks: list[Block]) -> Any:
-        run, frames = blocks[0].run, [frame for it in blocks for frame in it.info["frame"].tolist()]
-        possible = self.doubts.between((run, min(frames)), (run, max(frames)))
-        reducer = following(reducer, self._energies)
-        return self._searches.doubting(reducer, possible, self._reducers.values(), len(frames))
+        doubts = self.generations.doubts_from(self.earliest_generation(blocks))
+        needed = {it.same_files for it in doubts}
+        self._keep_in_doubt(needed if len(needed) <= MOST_FILES_IN_DOUBT else set())
+        return doubting(following(reducer, self._energies), doubts, self._reducers)
+
+    def _keep_in_doubt(self, digests: set[int]) -> None:
+        now, before = self._host.now(), self._in_doubt
+        recent = {digest: at for digest, at in before.items() if now < at + IN_DOUBT_KEPT_S}
+        self._in_doubt = recent | dict.fromkeys(sorted(digests), now)
+        if self._in_doubt.keys() != before.keys():
+            self._forget()
+            self._doubted.set()
 
     def _digest_for(self, block: Block) -> int | None:
         frames = block.info["frame"].tolist()
@@ -115,23 +127,32 @@ class LaneReducer:
             del self._news[place]
         else:
             self._news[place] = news
-            for replaced in news.replaced:
-                self.doubts.inherit(Settings(replaced.digest, replaced.knob_ev))
-                self._searches.inherit(replaced, news.digest)
         if heard := [news for _, news in sorted(self._news.items())]:
             if (latest := max(heard, key=lambda news: news.generation)).generation >= self.generation:
                 self.generation, self._using = latest.generation, latest.digest
                 self._energies = latest.energies
-                if latest.digest:
-                    self.doubts.follow(
-                        Settings(latest.digest, latest.energies[-1][1] if latest.energies else 0.0)
-                    )
                 self._succession.begin(latest.order, latest.replaces, latest.since, latest.digest)
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()
             self._wanted.set()
 
     async def run(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._load_in_doubt_forever())
+            await self._follow_forever()
+
+    async def _load_in_doubt_forever(self) -> NoReturn:
+        """No change and no frame waits for these: until they are built, late frames keep their pixels."""
+        while True:
+            await self._doubted.wait()
+            self._doubted.clear()
+            while lacking := self._in_doubt.keys() - {*self._reducers, *self._failures}:
+                for digest in sorted(lacking - {self._using, self._next}):
+                    await self._load(digest)
+                self._forget()
+                await asyncio.sleep(RETRY_S)
+
+    async def _follow_forever(self) -> NoReturn:
         while True:
             await self._wanted.wait()
             self._wanted.clear()
@@ -150,15 +171,17 @@ class LaneReducer:
     def _forget(self) -> None:
         """A reducer that some node still uses is kept, since the lane may have to follow that node."""
         kept = {*self._succession, self._next, *(news.digest for news in self._news.values())}
-        if self.doubts.several:  # Late frames may need each mask, geometry and calibration that it had.
-            by_files = {getattr(it, "files_digest", 0): digest for digest, it in self._reducers.items()}
-            kept.update(list(by_files.values())[-FILES_KEPT:])
+        kept.update(self._in_doubt)
         self._reducers = {digest: it for digest, it in self._reducers.items() if digest in kept}
         self._failures = {digest: it for digest, it in self._failures.items() if digest in kept}
         self._unfetched &= kept
 
     async def _load(self, digest: int) -> None:
-        holders = [place for place, news in sorted(self._news.items()) if digest in (news.digest, news.next)]
+        holders = [
+            place
+            for place, news in sorted(self._news.items())
+            if digest in (news.digest, news.next, *(it.same_files for it in news.doubts))
+        ]
         for place in holders:
             try:
                 described = await fetch_setup(self._host, self._nodes[place], digest, self._contents)
@@ -168,13 +191,11 @@ class LaneReducer:
             self._contents = described.contents
             try:
                 built = await self._host.offload(self._built, described, digest)
-                self._searches.remember(built)
                 self._reducers[digest] = succeeding(built, next(reversed(self._reducers.values()), None))
             except Exception as error:  # The edge nodes can do the work, whatever stops this machine.
                 self._failures[digest] = str(error) or type(error).__name__
-                log.warning(
-                    "This lane sends raw frames, because it has no reducer: %s", self._failures[digest]
-                )
+                lack = "sends raw frames" if digest in (self._using, self._next) else "keeps late blanks"
+                log.warning("This lane %s, because it has no reducer: %s", lack, self._failures[digest])
             return
         self._unfetched.add(digest)
 

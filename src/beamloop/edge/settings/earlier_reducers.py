@@ -85,6 +85,13 @@ class EarlierReducers:
         at_hand = (await self._host.offload(describe, similar)).contents
         return await self._build(setup, await self._read_map(), at_hand)
 
+    async def describe(self, setup: Setup) -> Described:
+        """What an epoch has stored of this setup."""
+        try:
+            return await self._fetch(setup, await self._read_map(), {})
+        except (KeyError, TimeoutError):
+            raise Unreachable("The epoch map with these settings cannot be read.") from None
+
     def want(self, positions: Iterable[Position]) -> None:
         self._wanted.update(positions)
         self._asked.set()
@@ -126,13 +133,16 @@ class EarlierReducers:
                 self._built = self._built | {epoch.reduction: _Built(reducer, self._host.now())}
 
     async def _build(self, setup: Setup, known: EpochMap, at_hand: Mapping[str, bytes]) -> Any:
+        return await self._host.offload(build, await self._fetch(setup, known, at_hand))
+
+    async def _fetch(self, setup: Setup, known: EpochMap, at_hand: Mapping[str, bytes]) -> Described:
         nodes = self._cluster.nodes("edge") + self._cluster.nodes("archive")
         with closing(LogClient(self._host, nodes)) as client:
             contents = {
                 name: at_hand.get(name) or await fetch_file(client, name, known.files[name])
                 for name in setup.files.values()
             }
-        return await self._host.offload(build, Described(setup, known.geometries[setup.geometry], contents))
+        return Described(setup, known.geometries[setup.geometry], contents)
 
     async def _read_map(self) -> EpochMap:
         """The epoch map of the control store or of the witness, whichever gives it first."""

@@ -7,8 +7,7 @@ agent, and the one in force is built from what its epoch has stored.
 import asyncio
 import logging
 import math
-from collections import deque
-from collections.abc import Iterator
+from collections.abc import Awaitable
 from contextlib import suppress
 from itertools import groupby
 from typing import Any, NoReturn
@@ -17,15 +16,15 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.config.cluster import Cluster
-from beamloop.config.detector import Thresholds
 from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
-from beamloop.edge.protocol import Replaced, SetupNews
+from beamloop.edge.protocol import Doubt, SetupNews
 from beamloop.edge.reduce_block import Reduces, following, require_fit, succeeding
 from beamloop.edge.settings.detector_files import DetectorFiles, Loaded
-from beamloop.edge.settings.doubts import LONGEST_DOUBT_S
+from beamloop.edge.settings.doubts import doubting, doubts_from, doubts_of
 from beamloop.edge.settings.earlier_reducers import EarlierReducers, NotRecalled
 from beamloop.edge.settings.in_force import InForce
 from beamloop.edge.settings.lane_setups import LaneSetups
+from beamloop.edge.settings.setup_transfer import Described, describe
 from beamloop.edge.settings.succession import Position, Succession
 from beamloop.errors import InputError
 from beamloop.model.records import Records, Table, reduction_version
@@ -37,7 +36,6 @@ ANSWER_WITHIN_S = 0.2
 BUILD_WITHIN_S = 4.0  # Raw frames are refused for at most so long, while the reducer in force is being built.
 LANES_CONNECT_WITHIN_S = 0.3  # After the node has started.
 LOOK_AGAIN_S = 2.0  # At files that do not give the reducer in force.
-REPLACED_KEPT = 64
 _DIFFERS = (
     "This node's geometry, mask, calibration or thresholds differ from the epoch's, and are not used. They come into "
     "force once most edge nodes have been restarted with the same files, or by the command: beamloop steer reload=1"
@@ -66,19 +64,28 @@ class LiveReducer:
         self._patient_until = -math.inf
         self._starting_until = math.inf
         self._switched = asyncio.Event()
-        self._latest = self.in_force.reduction
-        self._replaced = deque[tuple[float, Reduction]](maxlen=REPLACED_KEPT)  # With the end of the doubt.
 
-    def reduce(self, run: int, frames: npt.NDArray[Any], info: Table, *jungfrau_settings: int) -> Records:
+    def reduce(
+        self,
+        run: int,
+        frames: npt.NDArray[Any],
+        info: Table,
+        *jungfrau_settings: int,
+        earliest_generation: int | None = None,
+    ) -> Records:
         """The records of these frames. Raises `NotRecalled` while the reducer of any of them is being built.
 
         Raises `InputError` if the calibration of any does not fit all the `jungfrau_settings`.
         """
-        pieces, first = [], 0
+        pieces, first, in_force = [], 0, self.in_force.reduction
+        is_late = earliest_generation is not None and earliest_generation < in_force.generation
+        doubts = doubts_from(earliest_generation, doubts_of(in_force, in_force.digest) if is_late else ())
         positions = [(run, it) for it in info["frame"].tolist()]
         for reducer, same in groupby(self._reducers_at(positions)):
             part = slice(first, first := first + len(list(same)))
-            pieces.append(self._reduce_with(reducer, run, frames[part], info[part], jungfrau_settings))
+            pieces.append(
+                self._reduce_with(reducer, run, frames[part], info[part], jungfrau_settings, doubts)
+            )
         if len(pieces) == 1:
             return pieces[0]
         rows, details = (
@@ -99,6 +106,13 @@ class LiveReducer:
         loaded = filter(None, (self._own, self._coming and self._coming[1]))
         known = *self._reducers.values(), *(it.reducer for it in loaded)
         return next((it for it in known if _digest_of(it) == digest), None)
+
+    def describing(self, digest: int) -> Awaitable[Described] | None:
+        """What the reducer with this digest is made from, if the node has it or it was in force before."""
+        if reducer := self.with_digest(digest):
+            return self._host.offload(describe, reducer)
+        setup = next((it.setup for it in self.in_force.reduction.replaced if it.digest == digest), None)
+        return self.recall.describe(setup) if setup else None
 
     def alarms(self) -> list[str]:
         own = getattr(self._reducers.get(self.in_force.reduction.digest), "alarms", list)
@@ -155,7 +169,13 @@ class LiveReducer:
         return [reducers.get(digest) or recalled.get(position) for position, digest in pairs]
 
     def _reduce_with(
-        self, reducer: Reduces | None, run: int, frames: Any, info: Table, jungfrau_settings: tuple[int, ...]
+        self,
+        reducer: Reduces | None,
+        run: int,
+        frames: Any,
+        info: Table,
+        jungfrau_settings: tuple[int, ...],
+        doubts: list[Doubt],
     ) -> Records:
         """Without the right reducer, that of the node's files judges the frames, and all keep their pixels."""
         if self._own is None:
@@ -166,7 +186,7 @@ class LiveReducer:
             reducer = following(own, energies)
             reduce = getattr(reducer, "reduce_keeping_pixels", reducer.reduce)
         else:
-            reduce = following(reducer, energies).reduce
+            reduce = doubting(following(reducer, energies), doubts, self._reducers).reduce
         require_fit(reducer, jungfrau_settings)
         self.give_version(records := reduce(run, frames, info), _digest_of(reducer))
         return records
@@ -190,10 +210,6 @@ class LiveReducer:
 
     def _switch(self) -> None:
         wanted = self.in_force.reduction
-        if (wanted.digest, wanted.knob_ev) != (self._latest.digest, self._latest.knob_ev):
-            self._replaced.append((self._host.now() + LONGEST_DOUBT_S, self._latest))
-            asyncio.get_running_loop().call_later(LONGEST_DOUBT_S + 1, self._announce)
-        self._latest = wanted
         if self._coming and self._coming[0] <= wanted.order:
             (self._own_order, self._own), self._unreadable, self._coming = self._coming, "", None
         self._patient_until, self._lacks = self._host.now() + BUILD_WITHIN_S, ""
@@ -263,17 +279,9 @@ class LiveReducer:
                 digest,
                 coming,
                 wanted.energies,
-                tuple(self._recently_replaced(wanted)),
+                doubts_of(wanted, digest),
             )
         )
-
-    def _recently_replaced(self, wanted: Reduction) -> Iterator[Replaced]:
-        for until, it in self._replaced:
-            if (old := it.setup) and (new := wanted.setup) and self._host.now() < until:
-                thresholds = Thresholds(old.min_peaks, old.false_peaks, old.lone_pixels)
-                yield Replaced(
-                    it.digest, it.knob_ev, thresholds, (old.geometry, old.files) == (new.geometry, new.files)
-                )
 
     def _troubles(self) -> list[str]:
         wanted = self.in_force.reduction

@@ -1,9 +1,9 @@
 """How a lane gets a reducer like an edge node's. It needs no files: the node sends what it has really loaded."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import closing
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from beamloop.config.cluster import Node
 from beamloop.edge.protocol import AskSetup, AskSetupFile, SetupDescribed
@@ -54,11 +54,11 @@ def build(described: Described) -> "Reducer":
 
 
 class SetupServer:
-    """The edge node's end. `with_digest` finds one of its reducers."""
+    """The edge node's end. `describing` gives None for a digest that it does not know."""
 
-    def __init__(self, host: Host, with_digest: Callable[[int], Any]) -> None:
+    def __init__(self, host: Host, describing: Callable[[int], Awaitable[Described] | None]) -> None:
         self._host = host
-        self._with_digest = with_digest
+        self._describing = describing
         self._described: dict[int, asyncio.Future[Described]] = {}
 
     async def answer_setup(self, request: AskSetup, _: memoryview) -> SetupDescribed:
@@ -72,9 +72,9 @@ class SetupServer:
 
     async def _describe(self, digest: int) -> Described:
         if digest not in self._described:
-            if (reducer := self._with_digest(digest)) is None:
+            if (describing := self._describing(digest)) is None:
                 raise Refused("It has not loaded these settings.")
-            self._described[digest] = asyncio.ensure_future(self._host.offload(describe, reducer))
+            self._described[digest] = asyncio.ensure_future(describing)
             asyncio.get_running_loop().call_later(KEPT_FOR_S, self._described.pop, digest)
         return await asyncio.shield(self._described[digest])
 
