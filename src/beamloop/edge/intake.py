@@ -89,7 +89,9 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
 
 def _reduce_in_time(live: LiveReducer, block: FrameBlock, payload: memoryview) -> Records:
     settings = block.jungfrau_settings
-    late = {} if block.earliest_generation is None else {"earliest_generation": block.earliest_generation}
+    late: dict[str, Any] = (
+        {} if block.earliest_generation is None else {"earliest_generation": block.earliest_generation}
+    )
     try:
         return compute(lambda: live.reduce(block.run, *unpack(block, payload), *settings, **late)).result(
             HUNG_AFTER_S
