@@ -121,3 +121,28 @@ class Story:
 @pytest.mark.parametrize("seed", range(200))
 def test_no_frame_mixes_shots_and_no_shot_counts_twice(seed):
     Story(seed, 1).check()
+
+
+OUT_OF_STEP = pytest.mark.xfail(
+    strict=True, reason="N701: queued acquisitions with the same headers look alike."
+)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        94,
+        276,
+        350,
+        358,
+        437,
+        502,
+        600,
+        709,
+        829,
+        893,
+        *(pytest.param(it, marks=OUT_OF_STEP) for it in (93, 780, 864)),
+    ],
+)
+def test_nor_after_three_faults(seed):
+    Story(seed, 3).check()

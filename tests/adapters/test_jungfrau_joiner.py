@@ -184,21 +184,47 @@ def test_a_backlog_of_short_acquisitions_is_joined_though_one_port_is_read_ahead
     assert not any(image.warnings for image in it.images)
 
 
-@pytest.mark.xfail(strict=True, reason="N1037: it looks like a module that sends counted shots again.")
-def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone():
+@pytest.mark.parametrize("first", [51, 1])
+def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone(first):
     it = Bench()
     it.shots(range(49))
     it.shots([49], ports=[0])
     it.end()
     it.wait(2)
-    it.shots(range(50), first=51, ports=[1])
+    it.shots(range(50), first, ports=[1])
     assert it.captured() == [50, 50]
 
 
-@pytest.mark.xfail(strict=True, reason="N1035: so short a tail does not show that it is no backlog.")
-def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_their_own_run():
+NO_PACE = pytest.mark.xfail(strict=True, reason="N704: one frame that was held up arrives just the same.")
+
+
+@pytest.mark.parametrize("count", [10, 2, pytest.param(1, marks=NO_PACE)])
+def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_their_own_run(count):
     it = Bench()
     it.shots(range(100))
     it.wait(6)
-    it.shots(range(150, 160))
-    assert it.captured() == [100, 160]
+    it.shots(range(150, 150 + count))
+    assert it.captured() == [100, 150 + count]
+
+
+def test_the_last_few_frames_of_an_acquisition_stay_in_its_run_if_they_are_held_up_after_a_gap():
+    it = Bench(1)
+    it.shots(range(100))
+    it.wait(6)
+    for index in range(150, 153):
+        it.send(0, index)
+    assert it.captured() == [153]
+
+
+def test_the_module_that_missed_a_trigger_is_the_one_that_the_next_acquisition_masks():
+    it = Bench()
+    it.shots(range(49))
+    it.shots([49], ports=[0])
+    it.end()
+    it.wait(2)
+    for index in range(50):
+        it.send(1, index, first=50)
+        it.shots([index], first=51, ports=[0])
+    it.end()
+    assert it.captured() == [50, 50]
+    assert "port 1" in " ".join(it.images[75].warnings)

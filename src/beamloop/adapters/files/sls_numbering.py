@@ -22,9 +22,13 @@ class Numbering:
         self._n_ports, self._first_number = n_ports, -1
         self._clocks: dict[int, tuple[int, int]] = {}  # Of trusted ports: the lead, and when it was seen.
 
+    @property
+    def trusted(self) -> set[int]:
+        return self._clocks.keys() - self.doubted
+
     def time_of(self, stamps: Mapping[int, int]) -> int | None:
         """A frame's timestamp by its trusted ports, or None if it has none."""
-        known = stamps.keys() & self._clocks.keys() - self.doubted
+        known = stamps.keys() & self.trusted
         return median_low(stamps[port] - self._clocks[port][0] for port in known) if known else None
 
     def check(self, firsts: Mapping[int, int], stamps: Mapping[int, int]) -> int:
@@ -32,7 +36,8 @@ class Numbering:
         if not self._clocks and 2 * len(stamps) < self._n_ports:
             return median_low(stamps.values())  # Too few to judge the others by. Such a frame is left out.
         if not self._clocks:
-            self._first_number = mode(sorted(firsts.values()))
+            # In a tie the higher number wins, since a module that misses a trigger or restarts falls behind.
+            self._first_number = mode(sorted(firsts.values(), reverse=True))
         known = [port for port in stamps if port in self._clocks and port not in self.doubted]
         models = known or [port for port in stamps if firsts[port] == self._first_number] or stamps
         usual = median_low(stamps[port] for port in models)

@@ -1,7 +1,7 @@
 """Turns joined frames into the gateway's series, one for each acquisition, and masks what they lack. No I/O.
 
-The stream has no start. A frame begins an acquisition if the numbers have fallen, or if all its ports began theirs
-after the frame before it, or if after a gap its timestamps count from a later start.
+The stream has no start. A frame begins an acquisition if the numbers have fallen, or if a trusted port or all its ports
+began theirs after the frame before it, or if after a gap its timestamps count from a later start.
 Images are numbered from the first frame that any port caught.
 """
 
@@ -72,7 +72,10 @@ class Acquisitions:
             return
         (falls, number), last = frame.position, self._last
         by_place = {place: it.first_number for place, it in frame.parts.items()}
-        trusted = by_place.keys() - self._numbering.doubted or by_place.keys()
+        anew = {
+            it for it in by_place.keys() & self._numbering.trusted if last and last < (falls, by_place[it])
+        }
+        trusted = anew or by_place.keys() - self._numbering.doubted or by_place.keys()
         firsts = {by_place[place] for place in trusted}
         stamps = {place: it.timestamp for place, it in frame.parts.items()}
         goes_on = last is not None and last >= (falls, min(firsts))
@@ -154,7 +157,7 @@ class Acquisitions:
     def _began_anew(self, frame: Frame, stamps: dict[int, int]) -> bool:
         """Whether its timestamps count from after the last frame's capture. Those of a backlog only seem to."""
         if (
-            frame.pace.is_backlog is not False
+            not frame.pace.seems_live
             or not frame.pace.jumped
             or not (ticks := self._numbering.time_of(stamps))
         ):

@@ -71,7 +71,7 @@ class Joiner:
         self._waiting: dict[Position, Frame] = {}
         self._held: set[Position] = set()  # The waiting frames that have room for pixels.
         self._dropped = deque[tuple[Position, Position]]()  # The latest that had none, each after its first.
-        self._front = START  # Of the latest frame that came out.
+        self._front, self._front_arrived_at = START, -math.inf  # Of the latest frame that came out.
         self._recent = deque[tuple[Position, float]]()  # Those that came out, but could still be waiting.
         self._clock = 0.0  # It runs only while frames are asked for.
         self._ticked_at = self._quiet_since = -math.inf
@@ -161,10 +161,12 @@ class Joiner:
             taken.append(self._waiting.pop(position))
             self._held.discard(position)
             if not frame.stray:
-                self._front = position
+                self._front, self._front_arrived_at = position, frame.arrived_at
                 self._recent.append((position, frame.opened_at))
                 for it in behind:
                     it.lagging = True
+                for stretch in frame.stretches:
+                    stretch.counted_in = position[0]
             for stretch in frame.stretches:
                 stretch.judge(self._front, stray=frame.stray)
         return taken
@@ -179,7 +181,7 @@ class Joiner:
         return min(max(max(awaited, default=-math.inf) + PATIENCE_S, earliest), latest)
 
     def _is_stray(self, frame: Frame, n_behind: int) -> bool:
-        skipped = all(it.first > self._front and it.before.position < self._front for it in frame.stretches)
+        skipped = not any(it.has_new_shots(self._front, self._front_arrived_at) for it in frame.stretches)
         return 2 * n_behind + skipped > len(self._waits)
 
     def _advance(self, port: int, part: Part, now: float) -> Position | None:

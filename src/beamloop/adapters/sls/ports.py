@@ -6,8 +6,8 @@ Users may set the frame number back, so a position is a round and a number. Thre
 2. A port that missed a fall is in too early a round. Its parts are not used while they come in step with those of a
    later round. It joins that round after `_IN_STEP_FOR_S` of that or at the acquisition's end, or at once if both
    began after a long pause.
-3. Half of the ports begin an acquisition alone only if they have sent the frame before it. Otherwise they may be
-   sending counted shots under other numbers, so their frames are strays, and the fall that led to them is forgotten.
+3. Half of the ports begin an acquisition alone only if `Stretch.has_new_shots`. Otherwise they may be sending counted
+   shots under other numbers, so their frames are strays, and the fall that led to them is forgotten.
    That is known at once if the other half sends the same timestamps at the same time.
 """
 
@@ -61,9 +61,18 @@ class Pace:
 
     def may_hold_up(self, now: float) -> bool:
         """Whether a part that comes now may have lain in a queue behind these."""
+        return not self.is_live and abs(now - self.heard_at) < 2 * _IN_STEP_S
+
+    @property
+    def is_live(self) -> bool:
+        """Whether the parts have shown that they come at the pace at which they were taken."""
         span_s = self.time_s - self.first_s
-        live = span_s > _IN_STEP_S and self.first_origin - self.origin < span_s / 10
-        return not live and abs(now - self.heard_at) < 2 * _IN_STEP_S
+        return span_s > _IN_STEP_S and self.first_origin - self.origin < span_s / 10
+
+    @property
+    def seems_live(self) -> bool:
+        """The likelier answer, for when no more parts can be waited for. A single part shows nothing."""
+        return not self.is_backlog and self.first_origin - self.origin < (self.time_s - self.first_s) / 2
 
     @property
     def is_steady(self) -> bool:
@@ -82,6 +91,7 @@ class _Reach:
     """The last position that a port has sent of an acquisition, or that its strays may stand for."""
 
     position: Position = START
+    by_strays: bool = False
 
 
 @dataclass(eq=False)
@@ -96,6 +106,7 @@ class Stretch:
     before: _Reach = field(default_factory=_Reach)  # That of the port's previous stretch.
     reach: _Reach = field(default_factory=_Reach)
     pace: Pace = field(default_factory=Pace)
+    counted_in: int = -1  # The round of the port's latest frame that was no stray, in any stretch.
     ended: bool = False
     stray: bool = False
     misnumbered: bool = False  # Half of the ports send its shots at earlier positions.
@@ -121,7 +132,19 @@ class Stretch:
     def judge(self, front: Position, *, stray: bool) -> None:
         """Note what became of one of its frames. `front` is the latest position that was no stray's."""
         self.stray = stray and self.first > front
-        self.reach.position = front if self.stray else self.at
+        self.reach.position, self.reach.by_strays = front if self.stray else self.at, self.stray
+
+    def has_new_shots(self, front: Position, front_arrived_at: float) -> bool:
+        """Whether those beyond `front`, the latest frame that was counted, are later shots than that frame.
+
+        They are if the port has sent that frame, or shares its numbers, or sends live and began after it.
+        """
+        sent_front = self.before.position >= front and not (self.before.by_strays and self.pace.queued)
+        began_at = self.pace.first_origin + self.pace.first_s
+        shares_numbers = self.first <= front or self.counted_in == self.round == front[0]
+        return (
+            sent_front or shares_numbers or (self.pace.is_live and began_at > front_arrived_at + _IN_STEP_S)
+        )
 
     def is_numbered_beyond(self, other: "Stretch") -> bool:
         """For one that sends the same shots. A port that only missed the start has the same numbers for them."""
@@ -161,6 +184,7 @@ class Ports:
                 after_pause=now < self._resumed_at + _IN_STEP_S,
                 before=it.reach,
                 pace=pace,
+                counted_in=it.counted_in,
             )
         elif (
             part.packet_number
