@@ -19,6 +19,7 @@ from beamloop.adapters.export.ownership import claim_folder
 from beamloop.api.guard import Tokens
 from beamloop.api.node import _tokens
 from beamloop.cli.main import main
+from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.instrument import StoreConfig
 from beamloop.config.members import Member, MemberList, Stage
@@ -28,6 +29,7 @@ from beamloop.deploy.joining import found_if_alone
 from beamloop.deploy.waking import lies_here
 from beamloop.errors import InputError
 from beamloop.net.access import membership_of
+from beamloop.net.members_file import FILE, encode_members
 
 
 @pytest.fixture
@@ -282,6 +284,19 @@ def test_a_folder_that_cannot_be_reached_keeps_no_other_node_or_command_from_sta
     assert membership_of(cluster, "edge1").experiment == identity
     assert not lies_here(cluster, cluster.named("archive0"))
     assert run("experiment", "list")[0] == run("experiment", "new", "next")[0] == 0
+
+
+def test_an_earlier_experiment_finds_an_added_archive_node_where_it_has_moved(run, tmp_path):
+    collect(tmp_path)
+    first, added = (
+        read_cluster(path := tmp_path / "cluster.toml"),
+        Node("archive7", "archive", "127.0.0.1:9970"),
+    )
+    members = encode_members(MemberList((Member(added, Stage.ACTIVE),)))
+    (first.experiment_folder / "edge0" / FILE).write_bytes(members)
+    assert run("experiment", "new", "second")[0] == 0
+    path.write_text(path.read_text().replace(added.address, "127.0.0.9:9970"))
+    assert chosen_cluster(path, first.experiment).named("archive7").address == "127.0.0.9:9970"
 
 
 def test_an_earlier_experiment_finds_the_archive_where_it_has_moved(run, tmp_path):

@@ -189,14 +189,22 @@ def _as_it_ran(current: Cluster, name: str) -> Cluster:
             cluster = read_cluster(kept)
         except InputError as error:
             log.warning("Today's cluster file stands in for the one that was kept. %s", error)
-    # An archive node takes its folders along when it moves.
-    today = {node.name: node for node in current.nodes("archive")}
-    with suppress(InputError):  # Its port was another node's then.
-        nodes = (today.get(it.name, it) if it.role == "archive" else it for it in cluster.node)
-        cluster = replace(cluster, node=tuple(nodes))
-    return replace(
+    cluster = replace(
         cluster, experiment=name, data=current.data, folder=current.folder, credentials=current.credentials
     )
+    return _with_archive_of(current, cluster)
+
+
+def _with_archive_of(current: Cluster, cluster: Cluster) -> Cluster:
+    """An archive node takes its folders along when it moves, whether the file listed it or it was added."""
+    ever = cluster
+    with suppress(InputError):  # Whoever needs the list of members says what is wrong with it.
+        ever = members_here(cluster).with_all(cluster)
+    then = {node.name: node for node in ever.nodes("archive")}
+    moved = {node.name: node for node in current.nodes("archive") if then.get(node.name, node) != node}
+    with suppress(InputError):  # Its port was another node's then.
+        return replace(cluster, node=tuple(({node.name: node for node in cluster.node} | moved).values()))
+    return cluster
 
 
 def _parts(cluster: Cluster) -> list[Path]:
