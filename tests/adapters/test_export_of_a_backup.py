@@ -6,7 +6,9 @@ from contextlib import closing
 import pytest
 
 from beamloop.adapters.export.source import Source
-from beamloop.adapters.snapshot import _snapshot
+from beamloop.adapters.snapshot import _snapshot, forgotten_archives
+from beamloop.config.cluster import Node
+from beamloop.config.members import Member, MemberList, Stage
 from tests.control.test_lost_hutch import CENTRE, HUTCH, Site
 
 
@@ -25,5 +27,18 @@ def test_an_export_needs_the_archive_only_if_the_hutch_started_without_it(restar
         with closing(Source(await _snapshot(site.world.host("reader"), site.cluster))) as source:
             await source.ask_all_nodes()
             assert source.unheard == set(needed)
+
+    site.world.run(story())
+
+
+@pytest.mark.parametrize(("stage", "forgotten"), [(Stage.ACTIVE, ["archive7"]), (Stage.RETIRED, [])])
+def test_the_archive_tells_of_its_nodes_that_a_backup_does_not_know(stage, forgotten):
+    site, added = Site(), Member(Node("archive7", "archive", "archive7:1"), stage)
+
+    async def story():
+        await site.take_a_run()
+        snapshot = await _snapshot(site.world.host("reader"), site.cluster)
+        site.world.host("archive0").membership.members.learn(MemberList((added,)))
+        assert await forgotten_archives(snapshot._replace(may_be_backup=True)) == forgotten
 
     site.world.run(story())

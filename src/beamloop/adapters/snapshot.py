@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
+from functools import reduce
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,19 +11,23 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.file import read_cluster
+from beamloop.config.members import MemberList
 from beamloop.control import epoch_map
 from beamloop.control.log.contents import COMPARED_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
+from beamloop.control.members.client import ANSWER_WITHIN_S
+from beamloop.control.members.protocol import AskMembers, MembersTold
 from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.members import present_members
 from beamloop.deploy.waking import can_wake, keepers_of, moved, reading_address, stores_gone, survey, woken
-from beamloop.errors import Corrupt, InputError, Refused, Unreachable
+from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.results import Result
 from beamloop.net.access import host_in
+from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 
 _STORE_PATIENCE_S = 30.0
@@ -100,6 +105,25 @@ async def newest(snapshot: Snapshot) -> Snapshot:
         return snapshot
     with closing(open_store(snapshot.host, snapshot.cluster)) as store:
         return _decoded(snapshot.host, snapshot.cluster, await _scan(snapshot.host, store))
+
+
+async def forgotten_archives(snapshot: Snapshot) -> list[str]:
+    """The archive nodes in service that others know of, and the hutch does not, because it is a backup.
+
+    The centre's word is not enough to dial them.
+    """
+    host, cluster = snapshot.host, snapshot.cluster
+    asked = cluster.nodes("archive") if snapshot.may_be_backup else []
+
+    async def known_to(node: Node) -> MemberList:
+        with closing(Caller(host, node.address)) as caller, suppress(BeamloopError):
+            return (await caller.call(AskMembers(), MembersTold, timeout_s=ANSWER_WITHIN_S)).known
+        return MemberList()
+
+    theirs = reduce(
+        MemberList.joined, await asyncio.gather(*map(known_to, asked)), host.membership.members.known
+    )
+    return sorted({it.name for it in theirs.read(asked)} - {it.name for it in asked})
 
 
 def unreached(

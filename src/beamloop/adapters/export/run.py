@@ -37,7 +37,7 @@ from beamloop.adapters.export.source import Source
 from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, write_report, write_tags_csv
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.set_apart import other_pasts
-from beamloop.adapters.snapshot import Snapshot, newest, open_cluster
+from beamloop.adapters.snapshot import Snapshot, forgotten_archives, newest, open_cluster
 from beamloop.adapters.unplaced import Stretch
 from beamloop.errors import BeamloopError, InputError, Unreachable, require
 from beamloop.ledger.publishing.published_high_water import after_disputes
@@ -108,7 +108,8 @@ async def export(
     # Before the map is read, so that neither can be ahead of it because of a faster export.
     before = _held_in(folder)
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
-        holders = [node.name for node in snapshot.holders]
+        forgotten = await forgotten_archives(snapshot)
+        holders = [node.name for node in snapshot.holders] + forgotten
         if others := sorted({*without} - {*holders}):
             raise InputError(
                 f"--without names {others[0]}, but the edge and archive nodes in service are "
@@ -116,6 +117,11 @@ async def export(
             )
         asked = _Asked(numbers, run, pixels, progress, without, nxmx, sensor)
         exported = await _export_past(snapshot, folder, asked, before)
+        if unread := " and ".join(it for it in forgotten if it not in without):
+            raise BeamloopError(
+                f"The files in {folder} lack any hits that only {unread} hold, since the hutch's folders are from "
+                "before those were added. Start the hutch with the link up, and export again."
+            )
         return exported._replace(other_pasts=await _export_other_pasts(snapshot, folder, asked))
 
 
