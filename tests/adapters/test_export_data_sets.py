@@ -10,6 +10,7 @@ from itertools import count
 from types import SimpleNamespace
 
 import h5py
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from beamloop.adapters.export.data_set_files import withdraw_data_set, write_dat
 from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import whole_file
 from beamloop.adapters.export.helpers import Team
-from beamloop.adapters.export.nxmx import Sensor
+from beamloop.adapters.export.nxmx import Sensor, parse_sensor
 from beamloop.adapters.export.pixel_flags import DEAD, SATURATED
 from beamloop.adapters.export.render import Subject
 from beamloop.adapters.export.run import _sensor_of, _write_newest_data_sets
@@ -254,6 +255,17 @@ def test_without_its_notes_an_export_claims_no_script_that_it_would_not_have_wri
     shutil.rmtree(export / ".progress/data_sets")
     write_data_sets(export, EPOCHS, exported.cluster.instrument, None)
     assert own.read_text() == "mine"
+
+
+@pytest.mark.parametrize("by_0_5", [False, True])
+def test_a_folder_keeps_its_sensor_without_its_receipts(tmp_path, by_0_5):
+    (progress := tmp_path / ".progress").mkdir()
+    sensor = parse_sensor("CdTe:0.75")
+    if by_0_5:
+        (progress / "nxmx.json").write_bytes(msgspec.json.encode(sensor))
+    assert _sensor_of(tmp_path, not by_0_5, sensor) == sensor
+    shutil.rmtree(progress)
+    assert _sensor_of(tmp_path, False, None) == sensor
 
 
 def test_indexamajig_is_given_the_orientations_by_their_full_path(exported):

@@ -10,7 +10,7 @@ the parts of the others, or takes over those whose process has died.
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -162,12 +162,12 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
         stretches = [it for it in stretches if run in (None, it.run)]
         chosen = _chosen(epochs, numbers, run, bool(stretches and not numbers))
         unplaced = [unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers]
-        flags = pixels and (nxmx or (folder / receipts.FOLDER / _SENSOR).exists())
-        wanted = {it.number for it in chosen} | _outdated(epochs, earlier, flags)
-        had_pixels = {name for name, it in earlier if it.basis.pixels}
-        listed = [it for it in epochs if it.number in wanted]
-        parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
         try:
+            flags = pixels and (nxmx or _sensor_of(folder, False, None) is not None)
+            wanted = {it.number for it in chosen} | _outdated(epochs, earlier, flags)
+            had_pixels = {name for name, it in earlier if it.basis.pixels}
+            listed = [it for it in epochs if it.number in wanted]
+            parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             claim_folder(folder, snapshot.host.membership.experiment)
             await require_same_origin(folder, snapshot.host.membership.experiment, source)
             require_same_past(folder, epochs)
@@ -248,7 +248,9 @@ async def _write_newest_data_sets(snapshot: Snapshot, folder: Path) -> list[Path
 
 def _sensor_of(folder: Path, nxmx: bool, given: Sensor | None) -> Sensor | None:
     """The sensor of the folder's NXmx masters, which it remembers. None if it is to have none."""
-    path = folder / receipts.FOLDER / _SENSOR
+    path = folder / f".{_SENSOR}"  # Not among the receipts, which the user may delete.
+    with suppress(FileNotFoundError, NotADirectoryError):
+        (folder / receipts.FOLDER / _SENSOR).replace(path)  # Release 0.5.0 kept it there.
     if nxmx and (given or not path.exists()):
         put(path, msgspec.json.encode(given or Sensor()))
     return msgspec.json.decode(path.read_bytes(), type=Sensor) if path.exists() else None
