@@ -4,8 +4,10 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from beamloop.errors import Unreachable
+from beamloop.refine import broker_node
 from beamloop.refine.quality.archive_reader import PixelReader
 from beamloop.refine.quality.merge_child import MergeChild
 from benchmarks.centre import centre_load
@@ -61,6 +63,24 @@ def test_workers_that_cannot_read_the_archive_say_so_and_blame_no_hit(surge):
         await asyncio.sleep(8)
         _, report = surge.reports[-1]
         assert report.integrated > cut.indexed and (report.reason, report.broken) == ("", 0)
+
+    surge.tell(story)
+
+
+def test_no_figure_outlasts_a_change_of_the_brokers_polarisation(surge):
+    async def story():
+        assert surge.reports[-1][1].figures
+        surge.world.kill("viewer")
+        await asyncio.sleep(11)
+        for node in surge.cluster.nodes("broker"):
+            surge.world.kill(node.name)
+        surge.cluster = replace(surge.cluster, detector=replace(surge.cluster.detector, polarisation=0.0))
+        surge.start("broker", broker_node.run)
+        await asyncio.sleep(2)
+        surge.reports.clear()
+        surge.world.start("viewer", surge.ask)
+        await asyncio.sleep(0.3)
+        assert surge.reports[0][1].figures is None
 
     surge.tell(story)
 

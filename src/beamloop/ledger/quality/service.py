@@ -85,6 +85,7 @@ class QualityService:
         self._wanted: dict[str, _Wanted] = {}  # By key. The one that was asked about longest ago comes first.
         self._heard_at: dict[str, float] = {}  # By broker, since `_centre_back_at`.
         self._had_workers_at: dict[str, float] = {}  # By broker.
+        self._polarisations: dict[str, float] = {}  # By broker.
         self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
         self._began_at = host.now()  # Before it, no merge was wanted or this was a standby.
         self._origin = int(host.unix_time() * 1e9)  # So that no other ledger has given the same stamps.
@@ -206,6 +207,9 @@ class QualityService:
             for wanted in self._wanted.values():
                 wanted.broker = ""
         self._heard_at[ask.broker] = now
+        if self._polarisations.get(ask.broker) != ask.polarisation:
+            self._polarisations[ask.broker] = ask.polarisation
+            self._forget_answers_of(ask.broker)
         if ask.has_workers:
             self._had_workers_at[ask.broker] = now
         for key, epoch in ask.held.items():
@@ -231,6 +235,11 @@ class QualityService:
                     wanted.note_anchors(anchors, now)
                     plans.append(protocol.Plan(key, cell, epochs, stamps, asked, now, anchors))
         return protocol.MergePlans(plans, self._host.membership.members.known)
+
+    def _forget_answers_of(self, broker: str) -> None:
+        for asked in (it for wanted in self._wanted.values() for it in wanted.questions.values()):
+            if asked.answer and asked.answer.broker == broker:
+                asked.answer = None
 
     def _is_for(self, ask: protocol.AskMergePlans, wanted: _Wanted, holds_it: bool) -> bool:
         if not wanted.broker and (holds_it or self._brokers <= self._heard_at.keys()):

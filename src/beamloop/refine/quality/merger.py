@@ -100,7 +100,9 @@ class Merger:
 
     async def _take_plans(self, ledger: Caller, tasks: asyncio.TaskGroup) -> None:
         held = {key: order.plan.epochs[0][0].number for key, (order, _) in self._held.items()}
-        ask = protocol.AskMergePlans(self._host.name, held, has_workers=self.workers.workers > 0)
+        ask = protocol.AskMergePlans(
+            self._host.name, held, self.workers.workers > 0, self._cluster.detector.polarisation
+        )
         answer = await ledger.call(ask, protocol.MergePlans, timeout_s=CALL_TIMEOUT_S)
         self._host.membership.members.learn(answer.members)
         plans = answer.plans

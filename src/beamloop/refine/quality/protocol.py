@@ -90,6 +90,7 @@ class AskMergePlans(Message, frozen=True):
     # The key and an epoch of each data set that it merges. So a ledger that restarts leaves them where they are.
     held: Annotated[dict[str, _Number], msgspec.Meta(max_length=MAX_DATA_SETS)]
     has_workers: bool = True
+    polarisation: float = 1.0  # That of its cluster file.
 
 
 class MergePlans(Message, frozen=True):
