@@ -286,6 +286,16 @@ def test_a_folder_that_cannot_be_reached_keeps_no_other_node_or_command_from_sta
     assert run("experiment", "list")[0] == run("experiment", "new", "next")[0] == 0
 
 
+def test_an_edge_node_does_not_take_an_archive_secret_that_it_cannot_read_for_none(
+    run, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: None)
+    monkeypatch.setattr("beamloop.deploy.process.tune_for", lambda _: None)
+    (secret := tmp_path / "credentials/archive.secret").unlink()
+    secret.symlink_to("not mounted")
+    assert "archive.secret" in str(run("node", "edge", "--name", "edge0"))
+
+
 def test_an_earlier_experiment_finds_an_added_archive_node_where_it_has_moved(run, tmp_path):
     collect(tmp_path)
     first, added = (

@@ -47,7 +47,7 @@ def node(
     from beamloop.deploy.process import run_process, tune_for
     from beamloop.deploy.roles import program_of, reader_of
     from beamloop.errors import InputError
-    from beamloop.net.access import host_in, members_here
+    from beamloop.net.access import credentials_of, host_in, members_here
 
     cluster = read_cluster(cluster_file)
     if (address and role != "broker") or (broker and role != "worker"):
@@ -69,6 +69,8 @@ def node(
     if len(matching) != 1:
         raise InputError(f"Say which {role} to run: --name {' or '.join(listed.name for listed in of_role)}.")
     chosen = matching[0]
+    if role in ("edge", "archive") and not log_only and (credentials := credentials_of(cluster)):
+        credentials.check_archive_secret()
     if chosen in cluster.node and not log_only:
         found_if_alone(everyone, chosen)
     host = host_in(everyone, chosen.name, chosen.role in REMOTE_ROLES)

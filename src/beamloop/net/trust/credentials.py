@@ -68,6 +68,11 @@ class Credentials:
         is_given = os.access(self.folder / ARCHIVE_SECRET, os.R_OK)
         return self._read(ARCHIVE_SECRET).encode() if is_given else b""
 
+    def check_archive_secret(self) -> None:
+        """For a node that uses it. Raises `InputError` if the file is there, and cannot be read."""
+        if os.path.lexists(self.folder / ARCHIVE_SECRET):
+            self._read(ARCHIVE_SECRET)
+
     @cached_property
     def view_token(self) -> str:
         return self._read("view.token")
