@@ -1,0 +1,17 @@
+# N712: Whoever writes to etcd can move motors
+
+**State.** Open.
+
+**Found by.** A model that gathered the known bugs by reading.
+
+**How it showed.** etcd's users and roles are not supported. The result PV has no token, `by` is the sender's own claim, and user metrics
+run with the node's rights.
+
+**Cause.** The store's entries are trusted.
+
+**Fix.** None was built. It needs a new feature, signed entries, and a new format of the control store. The etcd that store nodes run admits
+only the hutch, so this concerns an existing, shared one.
+
+**Test.** None of its own.
+
+**Cost.** None.
