@@ -9,8 +9,7 @@ run with the node's rights.
 
 **Cause.** The store's entries are trusted.
 
-**Fix.** None was built. It needs a new feature, signed entries, and a new format of the control store. The etcd that store nodes run admits
-only the hutch, so this concerns an existing, shared one.
+**Fix.** None was built. It needs a new feature, signed entries, and a new format of the control store.
 
 **Test.** None of its own.
 
