@@ -208,6 +208,11 @@ def rows(traces: list[Path]) -> list[Row]:
         "halved, back over 30 s": replace(usual, upset=-0.69, upset_s=(30, 30)),
         "halved, back over 30 s, on 16% over 29 s": replace(drifting, upset=-0.69, upset_s=(30, 30)),
         "sinks by 30% in 5 s, and returns": replace(usual, upset=-0.36, upset_s=(5, 5), upset_shape="swells"),
+        "sinks to half in 15 s, and returns": replace(
+            usual, upset=-0.69, upset_s=(15, 15), upset_shape="swells"
+        ),
+        "down to a third for 5 to 30 s": replace(usual, upset=-1.1, upset_s=(5, 30), upset_shape="holds"),
+        "down to a third for 22 s": replace(usual, upset=-1.1, upset_s=(22, 22), upset_shape="holds"),
         "down 10%, back over 2 s": replace(usual, upset=-0.105, upset_s=(2, 2)),
         "down 5%, back over 2 s": replace(usual, upset=-0.05, upset_s=(2, 2)),
         "down 20% for 3 s": replace(usual, upset=-0.22, upset_s=(3, 3), upset_shape="holds"),

@@ -153,7 +153,10 @@ def test_a_slow_upset_is_seldom_taken_for_a_change(quick):
     assert np.mean([it.untrue if quick else it.false for it in trials]) <= 0.05
 
 
-@pytest.mark.parametrize("name", ["halved, back over 30 s", "sinks by 30% in 5 s, and returns"])
+@pytest.mark.parametrize(
+    "name",
+    ["halved, back over 30 s", "sinks by 30% in 5 s, and returns", "sinks to half in 15 s, and returns"],
+)
 def test_a_deep_or_swelling_upset_is_seldom_taken_for_a_change(name):
     row = ROWS[f"undeclared, to new only, {name}"]
     assert np.mean([run_trial(Alternation, row, 7, n).false for n in range(60)]) <= 0.05
@@ -172,7 +175,6 @@ def test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change():
     assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(20)]) <= 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="An upset that is flat at first asks for no long stay.")
 def test_a_deep_upset_that_holds_for_twelve_seconds_is_seldom_taken_for_a_change():
     row = ROWS["undeclared, to new only, halved, back over 30 s"]
     jet = dataclasses.replace(row.jet, upset=-1.1, upset_s=(12, 12), upset_shape="holds")

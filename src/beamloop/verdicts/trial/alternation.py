@@ -29,7 +29,7 @@ from beamloop.model.trials import Side, Stay, TrialRequest
 from beamloop.verdicts.counts import dropouts
 from beamloop.verdicts.headline import headline
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.trial.fading import Fading, Moment
+from beamloop.verdicts.trial.fading import LONG_STAY_S, Fading, Moment
 from beamloop.verdicts.trial.randomisation import LOG_RATIOS, RatioTest, Reading
 
 YIELD_RISK, WITH_DROPOUTS_RISK, RESOLUTION_RISK = 0.035, 0.01, 0.005  # Together, `risk.ALLOWED`.
@@ -39,6 +39,8 @@ SHORTEST_STAY_S, LONGEST_STAY_S = 0.3, 10.0
 # against 11.1 s: journal/quick-trials.md.
 ENOUGH_INDEXED = 100
 FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
+# While one setting wins every pair, only more pairs can help. Stays of this share leave time for the confirming turns.
+ONE_SIDED_SHARE = 0.25
 # A bet multiplies wealth by at most 1.95, and the lowest bar is 2 / 0.05 = 40. Five bets reach 28, and six 55.
 FEWEST_PAIRS = 6
 ENOUGH_SAMPLED = 100
@@ -46,7 +48,6 @@ LEAST_USABLE_SHARE = 0.1  # A test leaves a pair out if it takes in less of a st
 NOTABLE_SHARE = 0.1
 COMPLETE_WITHIN_S = 2.0
 READ_WITHIN_S = 8.0  # After this, a stay is taken as it is, and what is unknown about it widens the interval.
-LONGEST_CONFIRMING_S = 30.0  # At one setting.
 _WITHHELD = "The difference may be only an upset from the moves. It takes more time to show whether it lasts."
 _SIDES: dict[int, Side | None] = {-1: "old", 0: None, 1: "new"}
 
@@ -102,15 +103,15 @@ class Alternation:
     def _plan(self, elapsed_s: float, moves: int) -> list[Turn]:
         limit_s, gap_s = self._request.max_seconds, self._move_s + self._wait_s
         wanted_s = max(ENOUGH_INDEXED * self._seconds / self._indexed, gap_s / 2, elapsed_s / FEWEST_STAYS)
+        if self._wait_s and self._yields.is_one_sided and not self._is_withheld:
+            wanted_s *= ONE_SIDED_SHARE
         stay_s = max(SHORTEST_STAY_S, min(wanted_s, limit_s / FEWEST_STAYS, LONGEST_STAY_S))
         fitting = int((limit_s - elapsed_s - self._move_s) / (gap_s + stay_s))
         if moves + 3 > self._request.max_moves or fitting < 2 or least_time_s(gap_s) > limit_s:
             return []
         if self._is_withheld:
-            count, here = (
-                min(fitting, 2 * math.ceil(LONGEST_CONFIRMING_S / (gap_s + stay_s)) + 1),
-                self._newest.is_new,
-            )
+            each = math.ceil((LONG_STAY_S + self._move_s + stay_s / 2) / (gap_s + stay_s))
+            count, here = min(fitting, 2 * each + 1), self._newest.is_new
             return [Turn(here == (turn < count // 2), stay_s, confirms=True) for turn in range(count)]
         new_first = self._random.random() < 0.5
         return [Turn(new_first, stay_s), Turn(not new_first, stay_s)]

@@ -5,7 +5,8 @@ of each value is fitted with a lasting difference, plus the slowest upset that i
 jet's own scatter and drift. The wait after a move may hold a brief upset besides. Any other that is quicker than the
 slowest fades by more than that one could, and so only weakens the difference.
 
-Short stays leave limits about as wide as an upset may be deep. Long stays narrow them.
+Short stays leave limits about as wide as an upset may be deep. Long stays narrow them. An upset that is flat at
+first shows nothing until it ends, so the limits take in 0 until each setting has had a long stay.
 journal/bugs/N650-trials-trusted-a-knob-that-seemed-calm.md gives the reasons for the constants.
 """
 
@@ -17,6 +18,8 @@ import numpy as np
 from beamloop.verdicts.mixture import Floats
 
 SLOWEST_S = 30.0  # The time constant of an upset.
+DEEPEST_AT_S = 15.0  # Of one that swells before it fades.
+LONG_STAY_S = 30.0
 # The deviation of an upset's depth, in usual errors. With 5, a fifth of the upsets that halve the yield passed.
 USUAL_DEPTH = 15.0
 DEVIATIONS = 3.0  # Of the limits. They are looked at after every stay.
@@ -57,14 +60,27 @@ class Fading:
     def limits(self) -> Floats:
         """The least and the most that may last of the log of new over old."""
         if self._limits is None:
-            has_both = len(set(self._rows[:, 0])) == 2
-            self._limits = self._usual_error * self._fit() if has_both else np.array([-np.inf, np.inf])
+            self._limits = self._usual_error * self._past_every_upset()
         return self._limits
 
-    def _fit(self) -> Floats:
-        """Generalised least squares at the points of the grid, which are weighted by their likelihoods."""
+    def _past_every_upset(self) -> Floats:
+        is_new, _, ages_s, _, _ = self._rows.T
+        if len(set(is_new)) < 2:
+            return np.array([-np.inf, np.inf])
+        ends = self._fit(np.exp(-ages_s / SLOWEST_S))
+        if min(ages_s[is_new == it].max() for it in (False, True)) < LONG_STAY_S:
+            ends = np.r_[ends, 0.0]
+        elif ends.prod() > 0:
+            ends = np.r_[ends, self._fit(ages_s / DEEPEST_AT_S * np.exp(1 - ages_s / DEEPEST_AT_S))]
+        return np.array([ends.min(), ends.max()])
+
+    def _fit(self, left: Floats) -> Floats:
+        """The limits, if this share of a slow upset is `left` in each value.
+
+        Generalised least squares at the points of the grid, which are weighted by their likelihoods.
+        """
         is_new, times_s, ages_s, lengths_s, logs = self._rows.T
-        side, left, scale = is_new - 0.5, np.exp(-ages_s / SLOWEST_S), np.sqrt(lengths_s)[:, None]
+        side, scale = is_new - 0.5, np.sqrt(lengths_s)[:, None]
         first = ages_s < lengths_s
         # The lasting difference and the level. Then of the slow and the brief upsets, the mean and the difference.
         terms = side, np.ones_like(side), left, side * left, first, side * first

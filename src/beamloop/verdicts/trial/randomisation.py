@@ -23,6 +23,7 @@ LOG_RATIOS = np.sinh(np.linspace(-6.0, 6.0, 481)) / 50  # From 1/56 to 56, and f
 _EQUAL = len(LOG_RATIOS) // 2  # The place of the ratio 1.
 BOLDNESS = np.array([0.4, 1.0, 2.5])[:, None]  # A gambler's purses: the stake for each standard deviation.
 MOST_STAKED = 0.95  # So that one step of the jet cannot ruin a gambler.
+ONE_SIDED_DEVIATIONS = 6.0
 # The ratio itself may swing about its mean, by this many usual errors and over one of these times.
 SWING_ERRORS, SWING_TIMES_S = 3.0, (3.0, 30.0)
 SWING_ODDS = 15.0  # How much likelier the pairs must be if the mean lies elsewhere, to rule a ratio out.
@@ -77,6 +78,12 @@ class RatioTest:
         """The sum of the new setting's values over that of the old one's."""
         old, new = self._pairs.sum(axis=0).tolist()
         return new / old if old else None
+
+    @property
+    def is_one_sided(self) -> bool:
+        """Whether one setting leads by so much more than the pairs scatter that it wins each of them."""
+        leads = np.diff(np.log(self._pairs))
+        return bool(len(leads) > 1 and abs(leads.mean()) > ONE_SIDED_DEVIATIONS * leads.std(ddof=1))
 
     def direction(self, risk: float) -> int:
         """1 if the new setting has surely had the higher values in these pairs, -1 if the old one has, or else 0.
