@@ -192,7 +192,7 @@ def _code_frames(
         on_the_ring = row["background"] + row["solvent"]
         depth, own = (
             depth_for(row["background"], on_the_ring),
-            for_frame(conversion, row["photon_ev"], -np.inf),
+            for_frame(conversion, row["photon_ev"], -np.inf, 0.0),
         )
         n_drifts = drifts.shape[1] if row["flags"] & RowFlag.MODULE_DRIFT.value else 0
         drift = Drift(row["offset"], drifts[numbers[place], :n_drifts], panel_map)

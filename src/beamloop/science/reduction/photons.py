@@ -49,6 +49,7 @@ class Conversion(NamedTuple):
     photon_ev: np.float32  # At which `scale` holds. NaN: at any.
     factor: np.float32  # From `scale` to the photons of one frame's own energy.
     least_photons: np.float32  # A pixel under this is taken for a faulty one.
+    drift: np.float32  # Of one frame's pedestal, in photons. It is taken off last.
 
 
 def as_raw(frames: Array) -> Raw:
@@ -164,7 +165,7 @@ class Converter:
             self.pedestal,
             self.scale,
             flags,
-            *np.array([lowest, highest, self._photon_ev, 1, -np.inf], np.float32),
+            *np.array([lowest, highest, self._photon_ev, 1, -np.inf, 0], np.float32),
         )
 
 
@@ -213,17 +214,25 @@ def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
                 place = stage * conversion.scale.shape[1] + pixel
                 photons = where(in_stage, _in_stage(raw - first, conversion, place), photons)
     photons *= conversion.factor
-    return where(photons < conversion.least_photons, np.nan, photons)
+    return where(photons < conversion.least_photons, np.nan, photons - conversion.drift)
 
 
 @step(forceinline=True)
-def for_frame(conversion: Conversion, own_ev: float, least_photons: float) -> Conversion:
+def for_frame(conversion: Conversion, own_ev: float, least_photons: float, drift: float) -> Conversion:
     """For a frame of this photon energy, which may be unknown."""
-    pedestal, scale, bad_values, lowest, highest, photon_ev, _, _ = conversion
+    pedestal, scale, bad_values, lowest, highest, photon_ev, _, _, _ = conversion
     differs = own_ev > 0 and abs(photon_ev / own_ev - 1) > SAME_GAIN
     factor = np.float32(photon_ev / own_ev if differs else 1.0)
     return Conversion(
-        pedestal, scale, bad_values, lowest, highest, photon_ev, factor, np.float32(least_photons)
+        pedestal,
+        scale,
+        bad_values,
+        lowest,
+        highest,
+        photon_ev,
+        factor,
+        np.float32(least_photons),
+        np.float32(drift),
     )
 
 

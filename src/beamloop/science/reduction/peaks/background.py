@@ -71,6 +71,15 @@ def estimate_background(frame: Raw, conversion: Conversion, plan: Plan, backgrou
 
 
 @step()
+def take_off_drift(background: Background, drift: float) -> None:
+    """Left in, a pedestal's drift would pass for photons with a noise of their own, and hide weak spots."""
+    for slot in range(0, len(background.samples), WIDTH):
+        store(background.samples, slot, load(background.samples, slot) - np.float32(drift))
+    _clip(background.samples, background.sums)
+    _smooth(background)
+
+
+@step()
 def _gather(frame: Raw, conversion: Conversion, plan: Plan, samples: Array) -> None:
     if len(frame.planes):
         if len(frame.words):

@@ -21,6 +21,7 @@ from beamloop.science.reduction.peaks.background import (
     pooled,
     sample_conversion,
     solvent_height,
+    take_off_drift,
 )
 from beamloop.science.reduction.peaks.broad import Blocks, add_broad_spots, new_blocks
 from beamloop.science.reduction.peaks.drift import (
@@ -169,8 +170,7 @@ def _find(
         if count + 2 * len(scan.place) > len(found):
             return number, count
         frame, signal, begin = frame_of(frames, number), rows[number], count
-        estimate_background(frame, for_frame(sample, signal["photon_ev"], -np.inf), plan, background)
-        sound = for_frame(conversion, signal["photon_ev"], least_photons(background))
+        estimate_background(frame, for_frame(sample, signal["photon_ev"], -np.inf, 0.0), plan, background)
         signal["flags"], signal["offset"] = 0, 0.0
         if len(conversion.pedestal):
             signal["offset"] = pedestal_offset(background)
@@ -179,6 +179,9 @@ def _find(
             ):
                 signal["flags"] = RowFlag.MODULE_DRIFT.value
         signal["background"] = mean_photons(plan, background) - signal["offset"]
+        sound = for_frame(conversion, signal["photon_ev"], least_photons(background), signal["offset"])
+        if signal["offset"]:
+            take_off_drift(background, signal["offset"])
         variances[number] = pooled(background.running, 0, len(background.mean))[2]
         signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)

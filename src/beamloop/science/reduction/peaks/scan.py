@@ -86,7 +86,7 @@ def find_candidates(
     """How many candidates are now in `scan`. Where there are too many to hold, the threshold rises."""
     units = np.float32(units_a_photon(frame, conversion, rough))
     while True:
-        _set_thresholds(background, sigmas, scan.thresholds)
+        _set_thresholds(background, sigmas, conversion.drift, scan.thresholds)
         count = 0
         for band in range(len(plan.cell_run)):
             if count + plan.band_rows * plan.bins.shape[1] > len(scan.place):
@@ -101,13 +101,16 @@ def find_candidates(
 
 
 @step()
-def _set_thresholds(background: Background, sigmas: float, thresholds: Array) -> None:
+def _set_thresholds(background: Background, sigmas: float, drift: np.float32, thresholds: Array) -> None:
+    """The sieve's sums still hold the pedestal's drift."""
     mean, variance, n_bins = background.mean, background.variance, len(background.mean)
     for b in range(n_bins):
         inner, outer = max(b - 1, 0), min(b + 1, n_bins - 1)
         noise = np.sqrt(3 * (variance[inner] + variance[b] + variance[outer]))
         # The last term allows for the long tail of photon noise.
-        thresholds[1 + b] = 3 * (mean[inner] + mean[b] + mean[outer]) + sigmas * noise + sigmas**2 / 6
+        thresholds[1 + b] = (
+            3 * (mean[inner] + mean[b] + mean[outer] + 3 * drift) + sigmas * noise + sigmas**2 / 6
+        )
     for level in range(1, len(thresholds) // n_bins):
         below, out = thresholds[1 + (level - 1) * n_bins :], thresholds[1 + level * n_bins :]
         far = below[min(1 << (level - 1), n_bins) : n_bins]
@@ -167,7 +170,7 @@ def _add_up(frame: Raw, conversion: Conversion, first: int, columns: int, sums: 
     down = filled(0)
     for pixel in range(first - columns, first + 2 * columns, columns):
         photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
-        down += where(photons == photons, photons, 0)
+        down += where(photons == photons, photons + conversion.drift, 0)
     pairs = down + shifted(down, down)
     store(sums, 0, down + shifted(pairs, pairs))
 
