@@ -23,7 +23,7 @@ from beamloop.science.geometry import parse_geometry
 from beamloop.science.reducer import Reducer
 from beamloop.science.reduction import lower_energy
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
-from tests.adapters.stream2 import end, image, start
+from tests.adapters.stream2 import date_of, end, image, start
 from tests.adapters.test_dectris import RATE_HZ
 from tests.adapters.test_dectris_lateness import Narrow
 from tests.control.test_reduction import GEOMETRY
@@ -102,14 +102,37 @@ class Late(Narrow):
 @pytest.mark.parametrize("restart", ["", "gateway", "all", "unanswered"])
 def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blanks_do_not(tmp_path, restart):
     hits, blanks = Late(tmp_path).queue_over([{"min_peaks": 30.0}], restart)
-    assert hits["pixel_bytes"].all()
+    assert hits["pixel_bytes"].all() and hits["n_peaks"].all() and len(set(hits["reduction"])) == 1
     assert np.count_nonzero(blanks["pixel_bytes"]) < 20
 
 
-def test_so_they_do_if_the_gateway_must_send_them_raw(tmp_path, monkeypatch):
+def test_a_restarted_gateway_gives_the_new_threshold_to_a_backlog_from_after_the_change(tmp_path):
+    it = Late(tmp_path, stream_delay_s=None)
+
+    async def story():
+        it.send(start(1, number_of_images=100))
+        began = it.world.now()
+        date = date_of(it.clock(began))
+        for number in range(100):
+            it.send(image(number, spotted()[0], it.world.now() - began, 1, series_date=date))
+            await asyncio.sleep(1 / RATE_HZ)
+            if number == 49:
+                await asyncio.sleep(1)
+                await it.steer({"min_peaks": 30.0})
+                it.world.kill("gateway")
+        it.world.start("gateway")
+        await asyncio.sleep(4)
+
+    it.run(story)
+    rows = it.rows()
+    assert set(rows["frame"]) == set(range(100))
+    assert set(rows[rows["n_peaks"] > 0]["frame"]) == set(range(50))
+
+
+def test_late_hits_are_kept_if_the_gateway_must_send_them_raw(tmp_path, monkeypatch):
     monkeypatch.setattr(LaneReducer, "_built", Mock(side_effect=MemoryError))
     hits, blanks = Late(tmp_path).queue_over([{"min_peaks": 30.0}], "")
-    assert hits["pixel_bytes"].all()
+    assert hits["pixel_bytes"].all() and hits["n_peaks"].all()
     assert np.count_nonzero(blanks["pixel_bytes"]) < 20
 
 
@@ -139,7 +162,7 @@ def test_a_restarted_gateway_gets_the_reducers_of_earlier_masks_and_so_keeps_no_
     it.run(story)
     rows = it.rows()
     hits, blanks = rows[rows["frame"] % 2 == 1], rows[(rows["frame"] % 2 == 0) & (rows["frame"] >= 200)]
-    assert len(hits) >= 250 and hits["pixel_bytes"].all() and not hits["n_peaks"].any()
+    assert len(hits) >= 250 and hits["pixel_bytes"].all() and hits[hits["frame"] >= 200]["n_peaks"].all()
     assert np.count_nonzero(blanks["pixel_bytes"]) < 20
 
 

@@ -318,14 +318,44 @@ def test_weak_hits_keep_their_pixels_after_a_jump_of_the_energy_by_hand(it, thre
     it.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="N609: such hits are blanks with pixels, rounded at the old energy.")
-def test_a_jump_of_the_energy_by_hand_loses_no_weak_hit(it):
+@pytest.mark.parametrize("threads", [0, 1], ids=["raw lane", "reducing lane"])
+def test_a_jump_of_the_energy_by_hand_loses_no_weak_hit(it, threads):
     async def story():
-        await it.connect()
+        await it.connect(threads)
         number = (await it.change(set={"photon_ev": 15000.0})).number
         stream, it.instrument.move_s = Stream(it), 1e-6
         it.instrument.turn("photon_ev", 5000.0)
         await it.settled(number)
+        await stream.check_nothing_lost()
+
+    it.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N610: without an agent, nobody tells of the turn."
+)
+def test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit(it):
+    async def story():
+        await it.connect()
+        await it.change(set={"photon_ev": 15000.0})
+        for node in it.cluster.nodes("agent"):
+            it.world.kill(node.name)
+        stream, it.instrument.move_s = Stream(it), 1e-6
+        it.instrument.turn("photon_ev", 5000.0)
+        await asyncio.sleep(0.5)
+        await stream.check_nothing_lost()
+
+    it.run(story)
+
+
+@pytest.mark.parametrize("limit", [{"window_s": 0.2}, {"max_bytes": 8 * spotted().nbytes}], ids=str)
+def test_the_wait_for_word_of_a_turn_costs_a_lane_with_little_time_or_memory_no_frame(it, limit):
+    async def story():
+        it.lane = Lane(host := it.world.host("lane"), it.cluster.nodes("edge"), threads=1, **limit)
+        host.spawn(it.lane.run())
+        await it.lane.ready()
+        stream = Stream(it)
+        await asyncio.sleep(1)
         await stream.check_nothing_lost()
 
     it.run(story)

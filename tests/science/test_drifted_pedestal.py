@@ -20,4 +20,4 @@ def test_weak_hits_are_found_under_any_drift_and_blanks_stay_blanks(background, 
     rows = reducer.reduce(1, frames, numbered(len(frames), 1)).rows
     level = reducer.find_peaks(np.array(frames) - np.float32(drift * PHOTON_EV / 1000))
     assert (rows["n_peaks"] > 0).tolist() == [False, True] * 8
-    assert rows["n_found"].sum() == pytest.approx(sum(map(len, level)), rel=0.03)
+    assert int(rows["n_found"].sum()) == pytest.approx(sum(map(len, level)), rel=0.03)

@@ -19,6 +19,7 @@ from contextlib import AsyncExitStack, closing
 from functools import partial
 from typing import Any, NoReturn, Self
 
+import numpy as np
 import numpy.typing as npt
 from msgspec.structs import replace
 
@@ -51,6 +52,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within
 from beamloop.net.host import Connection, Host
+from beamloop.science.geometry.layout import possible_energies
 
 log = logging.getLogger(__name__)
 
@@ -119,6 +121,7 @@ class Lane:
         self._sharing = CallSharing(self._threads, window_s)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._outbox.in_doubt_from = self._reducer.in_doubt_from
+        self._turn_told = 0, 0.0  # The latest generation, and its `turn_told_within_s`.
         self._ownership = Ownership()
         self._offered = asyncio.Event()
         self._connections: dict[Channel, Connection] = {}
@@ -177,7 +180,7 @@ class Lane:
         `tags` has, for each frame, the place of its tag among the cluster file's `names`.
         `jungfrau_settings` has the modules' `detSpec3`. The frames are lost unless their calibration fits them all.
         `taken_after` is for a source that counts frames only as they arrive: the earliest that these can have been
-        captured, by the host's `now`. They keep their pixels if they may be hits under any settings since then.
+        captured, by the host's `now`. They are stored as hits if any settings since then make them hits.
         """
         if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
             raise InputError(
@@ -198,13 +201,18 @@ class Lane:
         if self._closed:
             self._lose(block, _CLOSED)
             return
-        self._outbox.add(block)
+        # Frames that are counted at the knob's energy wait until a turn before their capture would have been told.
+        wait_s = self._turn_told[1]
+        self._outbox.add(
+            block, wait_s if wait_s and np.isnan(possible_energies(info["photon_ev"])).any() else 0.0
+        )
         self._age_out()
         self._offered.set()
         self._hand_out()
 
     def release(self) -> bool:
         """Free the memory of a record that a node has synced once. Returns False if there is none."""
+        self._admit(at_once=True)
         return self._held.release_a_kept()
 
     def shed(self) -> bool:
@@ -231,6 +239,7 @@ class Lane:
         it.
         """
         while self.unsettled_blocks > unsettled_blocks:
+            self._admit(at_once=True)
             self._settled.clear()
             await self._settled.wait()
 
@@ -467,7 +476,7 @@ class Lane:
                 packed.message,
                 may_return=True,
                 jungfrau_settings=block.jungfrau_settings,
-                earliest_generation=self._reducer.earliest_generation([block]),
+                earliest_generation=self._reducer.earliest_generation(block),
             )
             packed = packed._replace(message=message)
         except Exception as error:  # The sender's function may raise anything, or return anything.
@@ -510,7 +519,8 @@ class Lane:
             channel.node, answers.sync_s, now, saturated=answers.saturated, crossing=answers.crossing
         )
         self._losses.trouble = answers.trouble or ("" if answers.saved else self._losses.trouble)
-        self._reducer.generations.hear(answers.news, now)
+        self._reducer.generations.hear(answers.news, now - answers.generation_age_s)
+        self._turn_told = max(self._turn_told, (answers.news.generation, answers.news.turn_told_within_s))
         if self._threads and answers.news.serial != channel.news_serial:
             channel.news_serial = answers.news.serial
             self._reducer.hear(channel.node, answers.news)
@@ -546,7 +556,13 @@ class Lane:
                 self._rows.discard(ticket)
             self._lose(block, reason)
 
+    def _admit(self, *, at_once: bool = False) -> None:
+        if self._held.admit(self._host.now(), at_once=at_once):
+            self._offered.set()
+            self._hand_out()
+
     def _age_out(self) -> None:
+        self._admit()
         for block in self._outbox.age_out(self._host.now()):
             self._lose(block, self._losses.note(block, self._host.now()))
 

@@ -304,6 +304,7 @@ class Edge:
                 trouble=self.trouble,
                 takes_rows=self._storage.writer.takes_rows,
                 news=self._followers.news,
+                generation_age_s=now - self._followers.generation_since,
                 rate_hz=self._rate_hz,
                 sync_s=self._sync_s,
                 saturated=self._storage.log.times.saturated_lately(now),

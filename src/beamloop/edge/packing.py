@@ -131,6 +131,10 @@ def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes) -> P
     return Packed(block, [memoryview(joined)])
 
 
+def are_made_by(rows: Table, digest: int) -> bool:
+    return set((rows["reduction"] | INCOMPLETE).tolist()) == {reduction_version(digest) | INCOMPLETE}
+
+
 def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
     """The records of a block. They point into `payload` only if it is read-only."""
     _check_run(block.run)
@@ -143,8 +147,7 @@ def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
     pixel_bytes = 0 if block.rows_only else sum(rows["pixel_bytes"].tolist())
     if len(data) != (expected := pixels_start + pixel_bytes):
         raise InputError(f"The rows of {block.count} frames describe {expected} bytes, but {len(data)} came.")
-    versions = set((rows["reduction"] | INCOMPLETE).tolist())
-    if not block.finished and versions != {reduction_version(block.digest) | INCOMPLETE}:
+    if not block.finished and not are_made_by(rows, block.digest):
         raise InputError("These rows were not made by the reducer that their block names.")
     _check_numbers(rows)
     details = np.frombuffer(data[peaks_start:pixels_start], PEAK)

@@ -85,7 +85,9 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     lane: LaneNumber = 0
     tags: bytes = b""
     rows_only: bool = False  # The payload ends before the pixels. The answer is `counted`, never `saved`.
-    finished: bool = False  # A node has made it, and has given the rows their version. `digest` is 0.
+    finished: bool = (
+        False  # The rows have their versions: a node has made them, or several reducers. `digest` is 0.
+    )
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
@@ -93,6 +95,7 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
 
     generation: Count  # The last that had them.
     unix_s: float  # When they were replaced, by the agent's clock.
+    digest: int
     same_files: int  # The digest of the latest reducer with their geometry, mask and calibration.
     veto: Veto
     knob_ev: float  # 0: the geometry's.
@@ -111,6 +114,9 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     next: int = 0  # Loaded, and may come into force at any moment.
     energies: KnobEnergies = ()  # Those of the `Reduction` in force.
     doubts: tuple[Doubt, ...] = ()
+    turn_told_within_s: float = (
+        0.0  # So long after a turn of the knob `photon_ev` by hand, `energies` show it.
+    )
 
 
 class LaneState(Message, frozen=True):
@@ -150,6 +156,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     kept: tuple[
         int, ...
     ] = ()  # Records that are durable here. `saved` or `refused` follows, perhaps much later.
+    generation_age_s: float = 0.0  # For so long the node has known the generation of its `news`.
 
 
 class AskSetup(Message, frozen=True):

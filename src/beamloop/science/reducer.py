@@ -8,7 +8,7 @@ import threading
 from collections.abc import Sequence
 from copy import copy
 from dataclasses import replace
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, groupby, pairwise
 from typing import Any
 
 import numpy as np
@@ -88,10 +88,17 @@ class Reducer:
         self._others: Sequence[Reducer | None] = ()
 
     def doubting(self, others: "Sequence[Reducer | None]") -> "Reducer":
-        """A reducer that also keeps the pixels of what any of these takes for a hit. None may take anything for one."""
+        """A reducer that leaves a blank to the first of these that takes it for a hit.
+
+        None may take anything for one, so all blanks keep their pixels.
+        """
         reducer = copy(self)
         reducer._others = others
         return reducer
+
+    @property
+    def has_doubts(self) -> bool:
+        return bool(self._others)
 
     def following(self, energies: KnobEnergies) -> "Reducer":
         """A reducer whose calibration counts frames without an energy at these. It shares all else with this one."""
@@ -99,10 +106,11 @@ class Reducer:
         reducer._knob_energies = energies if self.calibration else ()
         return reducer
 
-    def loosened(self, veto: Veto) -> "Reducer":
-        """A reducer with other thresholds, for `doubting` alone."""
+    def loosened(self, veto: Veto, digest: int) -> "Reducer":
+        """A reducer with other thresholds, for `doubting` alone. Its rows have the version of this digest."""
         reducer = copy(self)
         reducer._finder, reducer._veto = self._finder.allowing(veto.false_peaks), veto
+        reducer.digest = digest
         return reducer
 
     def succeed(self, earlier: object) -> None:
@@ -171,33 +179,54 @@ class Reducer:
         images: Any = frames if in_planes else copy(frames) if separate else self._checked(frames)
         if len(images) != len(info):
             raise InputError(f"{len(images)} frames came with {len(info)} frame numbers.")
+        if not len(info):
+            return np.zeros(0, ROW), np.empty(0, PEAK), []
+        others = [it for it in self._others if it and it.geometry.shape == self.geometry.shape]
+        keep_pixels = keep_pixels or None in self._others
+        if not others:
+            return self._reduce_alone(run, images, info, keep_pixels)
+        pieces, first = [], 0
+        for reducer, same in groupby(self._reducer_of_each(run, images, info, others)):
+            part = slice(first, first := first + len(list(same)))
+            own = images if len(info) == 1 else images[part]
+            pieces.append(reducer._reduce_alone(run, own, info[part], keep_pixels))
+        rows, details, blobs = zip(*pieces, strict=True)
+        return np.concatenate(rows, dtype=ROW), np.concatenate(details), list(chain(*blobs))
+
+    def _reducer_of_each(
+        self, run: int, images: Any, info: Table, others: "list[Reducer]"
+    ) -> "list[Reducer]":
+        """The first that takes the frame for a hit, of this one and the others. For a blank it is this one."""
+        own_ev, chosen = self._stored_energies(run, info), np.zeros(len(info), np.int64)
+        for number, other in enumerate(others, 1):
+            other_ev = other._stored_energies(run, info)
+            alike = (other.files_digest, other._veto) == (self.files_digest, self._veto)
+            if not alike or not np.array_equal(other_ev, own_ev, equal_nan=True):
+                chosen[other._possible_hits(images, abs(other_ev), np.flatnonzero(chosen == 0))] = number
+        chosen[self._possible_hits(images, abs(own_ev), np.flatnonzero(chosen))] = 0
+        return [others[it - 1] if it else self for it in chosen]
+
+    def _reduce_alone(
+        self, run: int, images: Any, info: Table, keep_pixels: bool
+    ) -> tuple[Table, Table, list[bytes]]:
         rows = np.zeros(len(images), ROW)
-        if not len(rows):
-            return rows, np.empty(0, PEAK), []
         rows.view(_ROW_HEAD)["info"] = info
         rows["photon_ev"] = abs(stored_ev := self._stored_energies(run, rows))
         rows["reduction"] = reduction_version(self.digest)
         if len(self._packets):
-            rows["reduction"][incomplete(np.asarray(images) if in_planes else images, self._packets)] ^= (
-                INCOMPLETE
-            )
-        dtype = (images[0] if separate else images).dtype
+            rows["reduction"][
+                incomplete(np.asarray(images) if isinstance(images, Planes) else images, self._packets)
+            ] ^= INCOMPLETE
+        dtype = _dtype_of(images)
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         found, drifts, variances = self._finder.find(raw, dtype, rows)
         details, kept = self._judge(run, found, raw, conversion, rows)
-        if self._knob_energies:  # A turn by hand is heard of only after its first frames.
+        if keep_pixels:
+            kept = np.arange(len(rows))
+        elif self._knob_energies:  # In an outage, a turn by hand is not heard of in time.
             lowest_ev = lowest_energies(rows["photon_ev"], rows["background"], variances)
             doubted = np.flatnonzero((stored_ev < 0) & (lowest_ev > 0) & (rows["n_peaks"] == 0))
-            kept = np.union1d(kept, self._possible_hits(images, dtype, lowest_ev, doubted))
-        for other in (None,) if keep_pixels else self._others:
-            if other is None or other.geometry.shape != self.geometry.shape:
-                kept = np.arange(len(rows))
-                break
-            other_ev = other._stored_energies(run, info)
-            alike = (other.files_digest, other._veto) == (self.files_digest, self._veto)
-            if not alike or not np.array_equal(other_ev, stored_ev, equal_nan=True):
-                doubted = np.setdiff1d(np.arange(len(rows)), kept)
-                kept = np.union1d(kept, other._possible_hits(images, dtype, abs(other_ev), doubted))
+            kept = np.union1d(kept, self._possible_hits(images, lowest_ev, doubted))
         blobs = self._compressor().compress_each(raw, self._converter.conversion(dtype), rows, drifts, kept)
         rows["photon_ev"] = stored_ev
         _seal(rows, details)
@@ -215,14 +244,14 @@ class Reducer:
         knob_ev = knob_energies_at(self._knob_energies, run, info["frame"].tolist())
         return np.where(np.isnan(own_ev) & (knob_ev > 0), -knob_ev, own_ev)
 
-    def _possible_hits(self, images: Any, dtype: np.dtype[Any], photon_ev: Array, places: Array) -> Array:
+    def _possible_hits(self, images: Any, photon_ev: Array, places: Array) -> Array:
         """Those of `places` whose frames have enough peaks, hot ones included. Nothing is learnt from them."""
         if not len(places):
             return places
         rows, raw = np.zeros(len(places), ROW), self._converter.raw(images)
         rows["photon_ev"] = photon_ev[places]
         try:
-            found, *_ = self._finder.find(raw._replace(offsets=raw.offsets[places]), dtype, rows)
+            found, *_ = self._finder.find(raw._replace(offsets=raw.offsets[places]), _dtype_of(images), rows)
         except InputError:  # Its calibration is for another type of pixel, so these were not taken under it.
             return places[:0]
         found = found[(found["shape"] != Shape.LONE.value) | self._veto.lone_pixels]
@@ -233,7 +262,7 @@ class Reducer:
         self, run: int, found: Table, raw: Raw, conversion: Conversion, rows: Table
     ) -> tuple[Table, Array]:
         """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
-        thresholds = self.thresholds
+        thresholds = self._veto
         if thresholds.lone_pixels:
             found["shape"][found["shape"] == Shape.LONE.value] = Shape.PIXEL.value
         hot = self._hot_pixels.recognise(found, raw, conversion, thresholds.min_peaks)
@@ -311,6 +340,10 @@ def _veto(
         kept[n_kept] = number
         n_kept += bool(row["n_peaks"] > 0 or is_sampled(run, row["frame"], limit))
     return n_details, n_kept
+
+
+def _dtype_of(images: Any) -> np.dtype[Any]:
+    return np.dtype((images[0] if isinstance(images, list) else images).dtype)
 
 
 def _seal(rows: Table, details: Table) -> None:

@@ -116,9 +116,11 @@ class Count:
     def age_s(self, sighting: Sighting, now: float) -> float:
         """The longest that any of these images, which have just been noted, can have been on its way."""
         origin = self._newest.origin
-        if not sighting.images or origin is None or origin.doubt_s == math.inf:
+        if not sighting.images or origin is None:
             return UNKNOWN_DELAY_S
         age_s = now - origin.taken_after(sighting.times_s[0])
+        if age_s == math.inf:
+            age_s = min(now - origin.after - sighting.times_s[0], UNKNOWN_DELAY_S)
         # The timestamps of an image that another has overtaken may count from an earlier trigger.
         return age_s if sighting.numbers[0] >= self._retriggered_at else max(age_s, UNKNOWN_DELAY_S)
 

@@ -67,7 +67,7 @@ class Counter:
         self._host, self._cluster, self._place, self._groups = host, cluster, place, groups
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
         self._stream = Lateness(config.counter_lag_s, cluster.detector.stream_delay_s)
-        self._clock_alarm = ""
+        self._clock_alarm, self._clock_due_at = "", host.now()
         self._lead = Lead(place, self._stream, host.random, copy, host.now())
         if not self._others:
             self._lead.lead_alone(host.now())
@@ -101,6 +101,11 @@ class Counter:
             for caller in self._others.values():
                 caller.close()
 
+    def expect_clock(self) -> None:
+        """Receivers then join once the clock has been read, so that a backlog is dated from its first image."""
+        if self._place is not None and self._stream.declared_s is None:
+            self._clock_due_at = self._host.now() + PATIENCE_S
+
     async def keep_reading_clock(self, read_clock: ReadClock) -> None:
         """Runs until cancelled. A standby reads it too, so that it can date images as soon as it takes over."""
         if self._place is None or self._stream.declared_s is not None:
@@ -120,6 +125,14 @@ class Counter:
             await asyncio.sleep(sent + _READ_CLOCK_EVERY_S - self._host.now())
 
     async def report(self, report: ReportSightings) -> SeriesKnown:
+        clock = self._stream.clock
+        while (
+            report.joins
+            and (now := self._host.now()) < self._clock_due_at
+            and clock.trouble(now)
+            and not clock.failure
+        ):
+            await asyncio.sleep(_LOOK_EVERY_S)
         report = replace(report, place=self._place, lanes=self._lanes)
         if self._lead.book:
             return await self._note(report)

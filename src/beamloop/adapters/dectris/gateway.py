@@ -97,6 +97,8 @@ async def _run_and_drain(
     read_clock: ReadClock | None,
     on_stop: Callable[[float], None],
 ) -> None:
+    if read_clock:
+        counter.expect_clock()
     running = {asyncio.create_task(group.run()): group for group in groups}
     tasks = [asyncio.create_task(counter.keep_looking()), *running]
     if read_clock:

@@ -27,11 +27,13 @@ class KnobEnergy:
         self._head = head
         self._tolerance_ev = knob.tolerance if (knob := config.knobs.get("photon_ev")) else 0.0
         self.due_ev: float | None = None
+        self.is_ahead = False  # The knob is astray, and has not yet come down to the energy in force.
         # In a transition, a predecessor may have committed an energy and told nobody.
         self.told_at = math.inf if head.reduction.energies and not steady else -math.inf
 
     def follows(self, setting: Setting) -> bool:
         """Whether the edge nodes count at the energy of this settled setting. If not, that energy becomes due."""
+        self.is_ahead = False
         return self._require(energy_in(setting))
 
     def is_low_enough(self, readback: Setting) -> bool:
@@ -39,10 +41,12 @@ class KnobEnergy:
         head, read_ev = self._head, energy_in(readback)
         start_ev, target_ev = energy_in(head.setting), energy_in(head.move.targets if head.move else {})
         lowest_ev = min(filter(None, (head.reduction.knob_ev or start_ev, target_ev)), default=0.0)
+        self.is_ahead = False
         if read_ev and start_ev:
             low_ev, high_ev = sorted((start_ev, target_ev or start_ev))
             is_astray = not low_ev - self._tolerance_ev <= read_ev <= high_ev + self._tolerance_ev
             if is_astray and lowest_ev > LEAST_AHEAD * read_ev:
+                self.is_ahead = head.reduction.knob_ev < read_ev
                 lowest_ev = energy_in({"photon_ev": AHEAD * read_ev}) or min(lowest_ev, read_ev)
         return self._require(lowest_ev)
 

@@ -126,7 +126,8 @@ class Mover:
         if knob_ev != head.reduction.knob_ev:
             since, earlier = (timeline.run, timeline.frame), head.reduction.energies
             # A lower one also serves the frames of this transition that have not been reduced yet.
-            if timeline.epoch and not sequencer.steady and 0 < knob_ev < head.reduction.knob_ev:
+            was_too_high = 0 < knob_ev < head.reduction.knob_ev and not sequencer.energy.is_ahead
+            if timeline.epoch and not sequencer.steady and was_too_high:
                 since = max((timeline.epoch.run, timeline.epoch.first_frame), earlier[-1][0])
             sequencer.publish_reduction(head.reduction.with_energy(since, knob_ev), self._host.now())
         committed = head.reduction

@@ -32,6 +32,13 @@ class Block:
     offered_info: Table | None = None  # The sender's own array, of which `info` is a copy.
     jungfrau_settings: tuple[int, ...] = ()  # As in `FrameBlock`.
     taken_after: float | None = None  # The earliest time of capture, if its frames may be counted late.
+    deferred_s: float = (
+        0.0  # How long it waited for word of its settings. `offered_at` is then the end of that.
+    )
+
+    def age_s(self, now: float) -> float:
+        """Since the sender offered it."""
+        return now - self.offered_at + self.deferred_s
 
     @property
     def reported_info(self) -> Table:

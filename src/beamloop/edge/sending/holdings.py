@@ -1,6 +1,6 @@
 """The blocks that a lane holds, where they wait, and which it gives up when time or memory runs out. No I/O."""
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from heapq import heappop, heappush
 from typing import cast
@@ -11,13 +11,15 @@ from beamloop.edge.sending.block import OVERHEAD_BYTES, Block
 from beamloop.edge.sending.send_order import SendOrder
 
 ROOMY_SHARE = 0.8  # Of the lane's memory.
+DEFERRED_SHARE = 0.5  # Of its memory, and of the window.
 
 
 class Holdings:
     """A block is raw for at most `window_s`, and is then a record for up to `records_kept_s` in all.
 
-    It waits in at most one of `raw`, `records` and `again`. In none, it is being reduced, or a node has it, or it is
-    evicted: its record was freed before it was ever sent, and can be made again while the sender has the pixels.
+    It waits in at most one of `raw`, `records` and `again`. In none, it is deferred, or being reduced, or a node has
+    it, or it is evicted: its record was freed before it was ever sent, and can be made again while the sender has the
+    pixels.
     """
 
     def __init__(self, window_s: float, max_bytes: int) -> None:
@@ -31,6 +33,7 @@ class Holdings:
         self._kept: OrderedDict[int, Block] = OrderedDict()  # Records that a node has synced once.
         self._doubtful: OrderedDict[int, Block] = OrderedDict()  # Those whose node has failed since.
         self._max_bytes = max_bytes
+        self._deferred = deque[tuple[float, Block]]()  # Each with the end of its wait.
         # By ticket, what reads the pixels of records that were never sent, until the end of their window.
         self.readers: OrderedDict[int, Callable[[], Pixels]] = OrderedDict()
         self._evicted: list[int] = []  # A heap of tickets. Some may have been removed since.
@@ -44,6 +47,22 @@ class Holdings:
         self.raw_bytes += block.size_bytes
         block.queued_at = block.offered_at
         self.raw.add(block)
+
+    def defer(self, block: Block, for_s: float) -> None:
+        """Like `add`, but nothing is done with the block until `admit` finds that this time has passed."""
+        self.blocks[block.ticket] = self.unreduced[block.ticket] = block
+        self.raw_bytes += block.size_bytes
+        self._deferred.append((block.offered_at + min(for_s, DEFERRED_SHARE * self.window_s), block))
+
+    def admit(self, now: float, *, at_once: bool = False) -> bool:
+        """End the waits that are over, or all if memory runs short. Returns whether there were any."""
+        before = len(self._deferred)
+        at_once = at_once or self.raw_bytes + self.record_bytes > DEFERRED_SHARE * self._max_bytes
+        while self._deferred and (at_once or self._deferred[0][0] <= now):
+            if (block := self._deferred.popleft()[1]).ticket in self.unreduced:
+                block.deferred_s, block.offered_at, block.queued_at = now - block.offered_at, now, now
+                self.raw.add(block)
+        return len(self._deferred) < before
 
     def put_back(self, blocks: list[Block]) -> None:
         """Those that are still held wait for the reducer again."""
@@ -118,11 +137,11 @@ class Holdings:
     def next_to_drop(self, now: float) -> Block | None:
         """None once all fit their time and the memory."""
         for blocks, kept_s in (self.unreduced, self.window_s), (self.blocks, self.records_kept_s):
-            if blocks and now - (oldest := next(iter(blocks.values()))).offered_at > kept_s:
+            if blocks and (oldest := next(iter(blocks.values()))).age_s(now) > kept_s:
                 return oldest
-        while self.readers and now - self.blocks[next(iter(self.readers))].offered_at > self.window_s:
+        while self.readers and self.blocks[next(iter(self.readers))].age_s(now) > self.window_s:
             self.readers.popitem(last=False)
-        if (evicted := self._oldest_evicted()) and now - evicted.offered_at > self.window_s:
+        if (evicted := self._oldest_evicted()) and evicted.age_s(now) > self.window_s:
             return evicted
         while self.raw_bytes + self.record_bytes > self._max_bytes:
             if not (self.release_a_kept() or self._evict(now)):

@@ -65,27 +65,31 @@ class LaneReducer:
     def reducers_for(self, blocks: Sequence[Block]) -> list[tuple[Any, list[Block]]]:
         """The blocks in groups of one run, each with its reducer: None if that is lacking, or a block needs two."""
         groups = []
-        for (_, digest), alike in groupby(blocks, lambda it: (it.run, self._digest_for(it))):
+        kinds = groupby(
+            blocks,
+            lambda it: (self._digest_for(it), it.run, self.earliest_generation(it), it.jungfrau_settings),
+        )
+        for (digest, *_), alike in kinds:
             reducer = self._reducers.get(digest) if digest else None
             group = list(alike)
-            groups.append((reducer and self._suited(reducer, group), group))
+            groups.append((reducer and self._suited(reducer, group[0]), group))
         return groups
 
     def in_doubt_from(self, block: Block) -> bool:
         """Whether this block may be older than a change. A node may lack the reducers to search it."""
-        return bool(self.generations.doubts_from(self.earliest_generation([block])))
+        return bool(self.generations.doubts_from(self.earliest_generation(block)))
 
-    def earliest_generation(self, blocks: Sequence[Block]) -> int | None:
-        """That of the oldest settings under which these may have been captured. None: their numbers say which."""
-        if not (times := [it.taken_after for it in blocks if it.taken_after is not None]):
+    def earliest_generation(self, block: Block) -> int | None:
+        """That of the oldest settings under which it may have been captured. None: its numbers say which."""
+        if (at := block.taken_after) is None:
             return None
-        return self.generations.earliest(min(times), min(times) - self._host.now() + self._host.unix_time())
+        return self.generations.earliest(at, at - self._host.now() + self._host.unix_time())
 
-    def _suited(self, reducer: Any, blocks: list[Block]) -> Any:
-        doubts = self.generations.doubts_from(self.earliest_generation(blocks))
+    def _suited(self, reducer: Any, block: Block) -> Any:
+        doubts = self.generations.doubts_from(self.earliest_generation(block))
         needed = {it.same_files for it in doubts}
         self._keep_in_doubt(needed if len(needed) <= MOST_FILES_IN_DOUBT else set())
-        return doubting(following(reducer, self._energies), doubts, self._reducers)
+        return doubting(following(reducer, self._energies), doubts, self._reducers, block.jungfrau_settings)
 
     def _keep_in_doubt(self, digests: set[int]) -> None:
         now, before = self._host.now(), self._in_doubt

@@ -101,8 +101,11 @@ class Outbox:
         if crossing:
             route.crossing_at = now
 
-    def add(self, block: Block) -> None:
-        self.held.add(block)
+    def add(self, block: Block, defer_s: float = 0.0) -> None:
+        if defer_s:
+            self.held.defer(block, defer_s)
+        else:
+            self.held.add(block)
         self._offers.note(block.offered_at)
 
     def take_to_reduce(self, now: float) -> Block | None:

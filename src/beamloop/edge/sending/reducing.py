@@ -11,8 +11,9 @@ from itertools import islice
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
-from beamloop.edge.packing import Packed, pack, pack_records
+from beamloop.edge.packing import Packed, are_made_by, pack, pack_records
 from beamloop.edge.reduce_block import fingerprint, reduce_block, require_fit
 from beamloop.edge.sending.block import Block
 from beamloop.model.records import Records
@@ -129,4 +130,9 @@ def _finish(reducer: Any, read: _Read, pieces: list[Records] | None) -> Reduced:
     pieces = pieces or reduce_block(reducer, read.block.run, read.block.info, read.pixels)
     if fingerprint(read.pixels) != read.fingerprint:
         raise Overwritten
-    return Reduced(pack_records(read.block.ticket, reducer.digest, pieces), read.raw_bytes, read.fingerprint)
+    record = pack_records(read.block.ticket, reducer.digest, pieces)
+    if getattr(reducer, "has_doubts", False) and not all(
+        are_made_by(it.rows, reducer.digest) for it in pieces
+    ):
+        record = record._replace(message=replace(record.message, digest=0, finished=True))
+    return Reduced(record, read.raw_bytes, read.fingerprint)

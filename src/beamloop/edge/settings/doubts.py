@@ -1,18 +1,20 @@
 """Which settings may have been in force when a late frame was captured, and what it then keeps. No I/O.
 
 A change applies from the count at which it was made, and a stream that is late is counted late. So a frame beyond that
-count can be older than the change. The rule: **it loses its pixels only if it is shown to be a blank under all settings
-that can be its own.** The agent commits the settings that it has replaced with each `Reduction`, and a gateway says how
-old each block can be. So the rule needs no memory of a change, and holds in a lane and in an edge node alike.
+count can be older than the change. The rule: **it is stored as a hit if any settings that can be its own make it one,
+and it loses its pixels only if it is shown to be a blank under all of them.** The agent commits the settings that it
+has replaced with each `Reduction`, and a gateway says how old each block can be. So the rule needs no memory of a
+change, and holds in a lane and in an edge node alike.
 """
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 from beamloop.control.reduction import Reduction
 from beamloop.edge.protocol import Doubt, SetupNews
+from beamloop.edge.reduce_block import misfit_of
 from beamloop.model.setups import loosest
 
 CLOCKS_WITHIN_S = 3600.0  # The agent's date of a change rules out only frames that are so much later.
@@ -25,7 +27,7 @@ def doubts_of(reduction: Reduction, digest: int) -> tuple[Doubt, ...]:
     if reduction.setup:
         latest[reduction.setup.files_key] = digest
     return tuple(
-        Doubt(it.generation, it.unix_s, latest[it.setup.files_key], it.veto, knob_ev)
+        Doubt(it.generation, it.unix_s, it.digest, latest[it.setup.files_key], it.veto, knob_ev)
         for it in reduction.replaced
         for knob_ev in it.knob_evs
     )
@@ -36,38 +38,45 @@ def doubts_from(generation: int | None, doubts: Iterable[Doubt]) -> list[Doubt]:
     return [] if generation is None else [it for it in doubts if it.generation >= generation]
 
 
-def doubting(reducer: Any, doubts: Iterable[Doubt], at_hand: Mapping[int, Any]) -> Any:
-    """The reducer, made to keep the pixels of what may be a hit under any of these settings.
+def doubting(
+    reducer: Any, doubts: Iterable[Doubt], at_hand: Mapping[int, Any], jungfrau_settings: Collection[int] = ()
+) -> Any:
+    """The reducer, made to keep what may be a hit under any of these settings.
 
     Those with the same files take one search, by the loosest of them. Without their reducer, every frame may be a hit.
     """
-    groups, others = defaultdict[int, list[Doubt]](list), []
+    groups, others = defaultdict[int, list[Doubt]](list), list[Any]()
     for doubt in doubts:
         groups[doubt.same_files].append(doubt)
     for digest, group in groups.items():
-        if other := at_hand.get(digest):
+        if (other := at_hand.get(digest)) is None:
+            others.append(None)
+        elif not misfit_of(other, jungfrau_settings):
             _, lowest_ev = min((it.knob_ev or other.geometry.photon_ev or 0.0, it.knob_ev) for it in group)
-            other = other.loosened(loosest(it.veto for it in group)).following((((0, 0), lowest_ev),))
-        others.append(other)
+            named = min(group, key=lambda it: (it.digest == reducer.digest, it.veto.min_peaks))
+            other = other.loosened(loosest(it.veto for it in group), named.digest)
+            others.append(other.following((((0, 0), lowest_ev),)))
     return reducer.doubting(others) if others else reducer
 
 
 class Generations:
-    """When a lane heard of each generation of the settings. It was in force by then."""
+    """Since when each generation of the settings has surely been in force, by the lane's clock."""
 
     def __init__(self) -> None:
-        self._heard = deque([(-math.inf, 0)], _GENERATIONS_KEPT)
+        self._since = {0: -math.inf}
         self._doubts: tuple[Doubt, ...] = ()
+        self._doubts_of = 0  # The generation that they came with.
 
-    def hear(self, news: SetupNews, now: float) -> None:
-        if news.generation > self._heard[-1][1]:
-            self._heard.append((now, news.generation))
-        if news.doubts and news.generation == self._heard[-1][1]:
-            self._doubts = news.doubts
+    def hear(self, news: SetupNews, since: float) -> None:
+        self._since[news.generation] = min(since, self._since.get(news.generation, since))
+        if len(self._since) > _GENERATIONS_KEPT:
+            del self._since[min(self._since)]
+        if news.doubts and news.generation >= self._doubts_of:
+            self._doubts, self._doubts_of = news.doubts, news.generation
 
     def earliest(self, taken_after: float, unix_s: float) -> int:
         """The lowest that can have been in force from this moment on, which is given by both of the lane's clocks."""
-        heard = next((generation for at, generation in reversed(self._heard) if at <= taken_after), 0)
+        heard = next((generation for generation, at in reversed(self._since.items()) if at <= taken_after), 0)
         long_gone = (it for it in self.doubts_from(heard) if it.unix_s + CLOCKS_WITHIN_S < unix_s)
         return max((it.generation + 1 for it in long_gone), default=heard)
 

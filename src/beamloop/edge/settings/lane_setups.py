@@ -22,7 +22,7 @@ class LaneSetups:
     """`tell` sends `news` to every lane."""
 
     def __init__(self, host: Host) -> None:
-        self.news = SetupNews()
+        self.news, self.generation_since = SetupNews(), host.now()
         self.tell: Callable[[], None] = lambda: None
         self._host = host
         self._states: dict[Hashable, LaneState] = {}
@@ -43,6 +43,8 @@ class LaneSetups:
         if old == replace(news, serial=old.serial):
             return
         self.news = replace(news, serial=old.serial + 1)
+        if news.generation != old.generation:
+            self.generation_since = self._host.now()
         to_load = {news.digest, news.next} - {0, old.digest, old.next}
         self._patient_until = self._host.now() + (LOAD_WITHIN_S if to_load else SWITCH_WITHIN_S)
         self.tell()

@@ -36,6 +36,7 @@ ANSWER_WITHIN_S = 0.2
 BUILD_WITHIN_S = 4.0  # Raw frames are refused for at most so long, while the reducer in force is being built.
 LANES_CONNECT_WITHIN_S = 0.3  # After the node has started.
 LOOK_AGAIN_S = 2.0  # At files that do not give the reducer in force.
+TURN_TOLD_WITHIN_S = 0.25  # Once a knob shows a turn: for the agent to read it, commit it and tell the nodes.
 _DIFFERS = (
     "This node's geometry, mask, calibration or thresholds differ from the epoch's, and are not used. They come into "
     "force once most edge nodes have been restarted with the same files, or by the command: beamloop steer reload=1"
@@ -53,6 +54,7 @@ class LiveReducer:
         self.in_force = InForce(host, cluster, self._switch)
         self.generation = 0  # A later call of `reduce` knows at least the settings of this generation.
         self._host, self._files = host, files
+        self._turn_told_within_s = cluster.instrument.readback_lag_s + TURN_TOLD_WITHIN_S
         self._succession = Succession()
         self._reducers: dict[int, Reduces] = {}  # By the digest that was committed for each.
         self._own: Loaded | None = None  # What its files last gave.
@@ -186,7 +188,7 @@ class LiveReducer:
             reducer = following(own, energies)
             reduce = getattr(reducer, "reduce_keeping_pixels", reducer.reduce)
         else:
-            reduce = doubting(following(reducer, energies), doubts, self._reducers).reduce
+            reduce = doubting(following(reducer, energies), doubts, self._reducers, jungfrau_settings).reduce
         require_fit(reducer, jungfrau_settings)
         self.give_version(records := reduce(run, frames, info), _digest_of(reducer))
         return records
@@ -280,6 +282,7 @@ class LiveReducer:
                 coming,
                 wanted.energies,
                 doubts_of(wanted, digest),
+                self._turn_told_within_s if wanted.knob_ev else 0.0,
             )
         )
 
