@@ -1,6 +1,6 @@
 # N1007: a restarted gateway saved earlier hits as blanks
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 1
 
@@ -10,11 +10,12 @@
 
 **Cause.** The doubt was only in the lane's memory.
 
-**Partial fix.** Edge nodes tell lanes the settings that they have replaced within the hour. Those are in doubt until a lane's first punctual frame. Two attempts still lost most hits on real processes: the backlog went raw while the reducer was loading, and it was read before any node had answered.
+**Tried.** Edge nodes told lanes what they had replaced, and lanes held doubted blocks back from going raw. That still failed in 4 of 34 runs. A build with logging failed twice in about 35, by one hit each, and one log shows why.
+The backlog had been read before any node answered, so its set of possible settings held only the old ones. A set of one passed for no doubt, so a block went raw while the reducer was loading, and nodes knew nothing of doubts.
 
-**Test.** `tests/adapters/test_late_frames.py`.
+**Fix.** The rule was replaced (`edge/settings/doubts.py`). The agent commits the replaced settings with each `Reduction`, so no restart loses them. Beyond twelve, the oldest are merged into the loosest. The gateway gives each block its earliest time of capture, and a raw block carries that to the node as a generation.
+Lanes and nodes apply one function, so it no longer matters where a block is reduced. The spans, the sets, the hour and the wait for the reducer are deleted.
 
-**Cost.** A gateway that starts within an hour of a change holds its frames until its reducer is built.
+**Test.** `tests/adapters/test_late_frames.py`. RUNS1007
 
-**What is left.** The tester's script still failed in 4 of 34 runs on real processes, three at once, for a cause that was not found. Moving `told_of_lateness` to the receiver's constructor was followed by 18 passes, but should make no difference.
-The expected failure shows another gap. The nodes keep this in memory, so it is lost if all of them restart as well before the gateway is back.
+**Cost.** Up to 3 KB more in the agent's head, and about 50 bytes for each replaced setting in each answer to a lane. A DECTRIS gateway reads the detector's clock before its first image, which takes 0.2 s, and at most 2 s. While the agent is of 0.5.0, nothing is in doubt, as in that release.

@@ -1,17 +1,17 @@
 # N1035: the short tail of an acquisition joins the run before
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 2
 
 **Found by.** A model that tested the new joiner.
 
-**How it showed.** After an outage across a start, with the numbers set back, the last 0.5 s or less count in the earlier epoch.
+**How it showed.** After an outage across a start, with the numbers set back, the last 0.5 s or less counted in the earlier epoch.
 
-**Cause.** The fix of N1006 needs 0.5 s of frames to rule out a backlog.
+**Cause.** The fix of N1006 needed 0.5 s of frames to rule out a backlog.
 
-**Tried.** Nothing yet, for lack of time. Judging the pace by whatever has come at the time limit may do.
+**Fix.** At the time limit, the pace is judged by whatever has come. Two frames are enough. A single frame has no pace, and arrives exactly like one that was held up: that is N704.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`, expected to fail.
+**Test.** `tests/adapters/test_jungfrau_joiner.py`: the expected failure now passes, also with two frames, and a tail that was held up stays in its run. The tester's script passed on real processes.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # N1037: a lone module that had lost a frame hides an acquisition
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 2
 
@@ -8,10 +8,12 @@
 
 **How it showed.** One of two ports lost a last frame, and the other died. The next 200 frames were in no result.
 
-**Cause.** Half of the ports begin an acquisition alone only if they sent the frame before it.
+**Cause.** Half of the ports began an acquisition alone only if they had sent the frame before it.
 
-**Tried.** Nothing yet, for lack of time.
+**Fix.** They also do if they share that frame's numbers, or send live and began after it (`Stretch.has_new_shots`).
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`, expected to fail.
+**Tried.** Taking the same round for shared numbers doubled shots in 3 of 1,000 stories. The port must have had a counted frame in that round.
+
+**Test.** `tests/adapters/test_jungfrau_joiner.py`: the expected failure now passes, also with numbers that are set back. The tester's script passed on real processes.
 
 **Cost.** None.

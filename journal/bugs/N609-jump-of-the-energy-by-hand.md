@@ -1,6 +1,6 @@
 # N609: a jump of the energy by hand
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model. It is a known issue of 0.5.0.
 
@@ -20,7 +20,7 @@
 So the knob's lower limit floods the disks where it is a third of the energy. A search at half the energy may do, at twice the cost, but was not tried on real frames.
 It does not cover larger falls, and the kept pixels should then be counted at the lower energy, or single photons round away.
 
-**Partial fix.** The frame's own background bounds the fall, since photon noise has a variance equal to its mean (`science/reduction/lower_energy.py`).
+**A first, partial fix.** The frame's own background bounds the fall, since photon noise has a variance equal to its mean (`science/reduction/lower_energy.py`).
 A blank is searched again at the lowest energy that fits, and keeps its pixels if it is a hit there. Synthetic frames of 512 x 512 with 0.8 keV of noise, on six backgrounds from 0.003 to 20 photons, counted at 15 keV:
 
 | True energy | Weak hits | Without pixels before | Now | Blanks kept, of 120 |
@@ -35,7 +35,12 @@ Without an allowance for read noise, half of the hits on the faintest background
 **Cost.** Only with a calibration, a knob `photon_ev` and frames without an energy: blanks on a background under about 0.2 photons are searched twice, and some that just miss the threshold keep their pixels.
 Shared charge lowers the variance too, so a real detector may always pay that. It was not tried on real frames.
 
-**What is left.** The row is a blank, and its pixels are rounded at the old energy, so single photons vanish after a fall to under half. Counting the row at the lower energy would take frames of steady epochs out of verdicts.
-A fall of under 5% is not seen.
+That left the row a blank, which no export reaches, with its pixels rounded at the old energy.
 
-**Test.** `tests/science/test_lower_energy.py`, and in `tests/edge/test_knob_energy.py` the two of a jump by hand. `test_a_jump_of_the_energy_by_hand_loses_no_weak_hit` is expected to fail.
+**Fix.** A lower energy already applied from the first frame of its transition, but those frames had been reduced by then. So a lane now holds frames that are counted at the knob's energy for `readback_lag_s` and 0.25 s, by when the turn has been told.
+It waits less if that would take half its window or memory, or if its source flushes or is full. With the wait, a slow turn was counted at down to 69% of the truth, so the steps of the latest turn are now kept. Keeping them among the `energies` would have crowded those out.
+The second search stays for a turn that nobody tells of, as in an outage of the agents: that is N610.
+
+**Cost of the wait.** In the same set-up, saving takes so much longer, results are 0.25 s older, and lanes hold that many more raw frames.
+
+**Test.** `tests/science/test_lower_energy.py`, and in `tests/edge/test_knob_energy.py`, `test_a_jump_of_the_energy_by_hand_loses_no_weak_hit`, which was expected to fail. RUNS609

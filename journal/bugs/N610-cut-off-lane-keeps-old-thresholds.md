@@ -10,8 +10,11 @@
 
 **Tried.** Only a measurement of the proposal to keep pixels by the loosest thresholds. Of 100 ideal synthetic blanks, those with at least one peak were 4 at `false_peaks` 0.05, 13 at 0.25, 74 at 3 and all at 1,024, the highest that is allowed.
 So the loosest thresholds keep everything. Half of `min_peaks` would cover most changes, and was not built: a lane's memory is bounded, so the extra pixels would cost sure hits in every outage, with or without a change.
-A fall of the energy is now covered as far as N609 is.
+After a fall of the energy that nobody tells of, most weak hits keep their pixels, but as blanks (N609).
 
-**Test.** `test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank` in `tests/edge/test_missed_changes.py`, expected to fail.
+The rule of late frames (N1007) does not carry over. A late frame is reduced after the change is known, so its possible settings are few. A cut-off lane must decide before it can know, among all settings, and cannot hold raw frames for a cut of any length.
+Refusing the change while a lane is silent would save no pixel: the old thresholds would drop the same ones. Holding raw frames for half a window would cover only cuts of about 2 s, which is as long as a lane takes to notice one. So no whole fix is in sight.
+
+**Test.** `test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank` in `tests/edge/test_missed_changes.py`, and `test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit` in `tests/edge/test_knob_energy.py`, both expected to fail.
 
 **Cost.** None.

@@ -14,4 +14,8 @@
 
 **Cost.** None.
 
-**What is left.** A module that begins a shot later looks like a receiver that is one period slower. And a missed fall or a restart together with a backlog mixed or doubled shots in 6 of 1,000 stories with three faults.
+**What is left.** A module that begins a shot later looks like a receiver that is one period slower. Masking every such port would stop verdicts at any high rate, where a period is less than a network's jitter.
+
+Of 1,000 stories with three faults, 10 mixed or doubled shots. N1410 and N1411 ended seven. The other three, and 2 of 1,000 with two faults, mix shots (`test_nor_after_three_faults`, expected to fail).
+In each, the numbers are set back, a port is out of step by whole acquisitions, and a backlog hides the times of arrival. The first parts then have the very headers of a sound backlog, which must be joined (N1033).
+Only the end of the backlog could tell, and frames cannot be held until then.

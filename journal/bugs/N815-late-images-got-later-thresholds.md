@@ -16,4 +16,4 @@
 At first all late frames kept their pixels if over six settings were in doubt or a reducer was gone. A stream that cannot be dated got there after three changes, for good, which could fill the disks.
 Now a reducer with the same files stands in, a doubt ends an hour after its change, and only 10,000 frames keep their pixels for each set of files that the lane no longer has.
 
-**What is left.** The row is still a blank of the later settings, and its pixels are masked and counted by those. Only the gateway's lane acts on the doubt. So it is lost for a block that must go raw: one that spans the change, or whose reducer the lane cannot build. Other senders do not say that frames are late. For a restart, see N1007.
+**Later.** N1007, N1036 and N1408 replaced this rule and its limits.

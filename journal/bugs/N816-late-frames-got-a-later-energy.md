@@ -12,4 +12,4 @@
 
 **Test.** `tests/adapters/test_late_frames.py`.
 
-**Cost.** See N815. The kept pixels are whole photons at the later energy, so after a rise they are coarser.
+**Cost.** See N815.

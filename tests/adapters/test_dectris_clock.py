@@ -230,3 +230,13 @@ def test_simplons_time_is_read_with_its_resolution(value, reading):
 def test_an_answer_without_a_time_names_the_address_and_the_option(value):
     with pytest.raises(Unreachable, match=r"status/time gives no time.*--simplon"):
         read_once(value)
+
+
+@pytest.mark.parametrize(("tick_pace", "delay_s"), [(1 - 1e-4, 0.0), (1 + 1e-4, 0.3)])
+def test_a_gateway_that_joins_a_long_series_takes_no_drift_for_a_delay(tick_pace, delay_s):
+    first, second = Gateway(), Gateway(began=3000.0)
+    for number in range(3000):
+        first.tell(0, number, tick_pace * number, number + 0.002)
+    second.book = SeriesBook(second.stream, Random(0), first.book.copy(), 3000.0)
+    series = second.tell(0, 3000, tick_pace * 3000, 3000.002 + delay_s)
+    assert series.captured == 3001 and bool(series.late_below) == bool(delay_s)

@@ -9,7 +9,7 @@ from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
 from tests.adapters.stream2 import end, start
-from tests.adapters.test_dectris import frames
+from tests.adapters.test_dectris import Beamline, frames
 from tests.adapters.test_dectris_series import Dealt
 
 
@@ -160,3 +160,23 @@ def test_an_idle_receiver_expects_no_more_images_of_a_series_that_ended_a_while_
     book.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8), end=ended)], drained=False), 0.0)
     book.note(ReportSightings(0, [], drained=True), 11.0)
     assert (book.read(11.0)[0].unsaved_from > 9) == ended
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N703: Stream V2 cannot send an image again.")
+def test_images_outlive_the_death_of_the_gateway_that_alone_has_them():
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue.append(start(1, number_of_images=60))
+        await beamline.expose(20)
+        await asyncio.sleep(0.5)
+        beamline.world.partition(["gateway"], ["edge0", "edge1"])
+        await beamline.expose(20)
+        beamline.world.kill("gateway")
+        beamline.world.heal()
+        beamline.world.start("gateway")
+        await beamline.expose(20)
+        beamline.queue.append(end(1))
+        assert await beamline.counts_when_final() == [[60, 60]]
+
+    beamline.run(story)

@@ -424,3 +424,24 @@ def test_a_gateway_that_keeps_up_with_short_series_stops_at_once(caplog, stream_
 
     beamline.run(story)
     assert "behind" not in caplog.text
+
+
+UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N704: it arrives just like a series that was armed later."
+)
+
+
+@pytest.mark.parametrize("most_hz", [5 * RATE_HZ, pytest.param(RATE_HZ, marks=UNSEEN)])
+def test_an_undated_series_that_is_held_up_from_its_start_does_not_count_under_the_next_setting(most_hz):
+    beamline = Narrow(stream_delay_s=0.05)
+
+    async def story():
+        beamline.stalled, beamline.most_hz = True, most_hz
+        await beamline.series(200)
+        beamline.jet_um = 1.0
+        await asyncio.sleep(1)
+        beamline.stalled = False
+        assert await beamline.counts_when_final() == [[200, 200]]
+
+    beamline.run(story)
+    assert beamline.under_another_setting() == 0

@@ -102,3 +102,18 @@ def test_a_change_between_acquisitions_loses_nothing(tmp_path, mode):
             assert set(hutch.photons(run).round().tolist()) == {PHOTONS}
 
     hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N702: nothing masks a dead module but a person."
+)
+def test_frames_enter_verdicts_though_a_port_has_been_dead_from_the_start(tmp_path):
+    hutch, pixels = SteeredHutch(tmp_path), np.full((256, 1024), 3000, np.uint16)
+
+    async def story():
+        await hutch.acquire(10, how=lambda _, port: {"pixels": pixels} if port else None)
+        if await hutch.counts_when_final() != [[10, 10]]:
+            pytest.fail("The frames were not even stored.")
+        assert "reduction: 10 frames" not in hutch.warnings
+
+    hutch.run(story)

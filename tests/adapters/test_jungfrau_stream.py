@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.dectris import gateway
 from beamloop.adapters.sls import launch
+from beamloop.adapters.sls.stale_packets import StalePackets
 from beamloop.adapters.sls.stream import Streams
 from beamloop.edge.lane import Lane
 from beamloop.errors import InputError
@@ -357,6 +358,12 @@ async def test_rows_that_repeat_an_earlier_frames_noise_are_masked_as_a_lost_pac
     await hutch.acquire(5, how=lambda index, port: {} if port else {"pixels": parts[index]})
     assert await hutch.counts_when_final() == [[5, 5]]
     assert hutch.masked == {4: {(0, 7)}}
+
+
+def test_many_stale_packets_are_masked_and_rows_without_noise_are_not():
+    parts, stale = np.random.default_rng(0).integers(2000, 2030, (2, 256, 1024), np.uint16), StalePackets()
+    parts[1, :40], parts[:, 40:44] = parts[0, :40], 2000
+    assert [stale.mask(it) for it in parts] == [0, 10]
 
 
 @in_hutch

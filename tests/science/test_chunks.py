@@ -81,3 +81,14 @@ def test_blocks_are_decoded_as_the_lz4_library_does_and_damaged_ones_stay_within
             refused += 1
         assert (frames[::2] == 77).all()
     assert 100 < refused < 1300
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="N706: it is the sound chunk of another image."
+)
+def test_a_chunk_with_a_flipped_bit_among_its_literals_is_refused():
+    frame = np.random.default_rng(0).poisson(0.1, (64, 128)).astype("u2")
+    chunk = bytearray(compressed(frame, "bslz4"))
+    chunk[-1] ^= 1
+    with pytest.raises(InputError):
+        expand("bslz4", bytes(chunk), frame.shape, "u2")

@@ -98,3 +98,15 @@ def test_a_live_cluster_refuses_lines_that_only_a_data_file_could_satisfy(tmp_pa
         start()
     if remedy:
         assert start(**remedy).alarms() == []
+
+
+@pytest.mark.parametrize("scale", [0.8, 1.2])
+def test_a_live_cluster_applies_a_scale_near_one(tmp_path, scale):
+    plain = "\n".join(it for it in detector().text().splitlines() if "adu_per" not in it)
+    (path := tmp_path / "a.geom").write_text(f"adu_per_photon = {scale}\n{plain}")
+    reducer = reducer_for(
+        Cluster(DetectorConfig(str(path), 100), InstrumentConfig("counter:1"), IndexingConfig(""), ())
+    )
+    frame = np.zeros((1, 256, 256), np.uint16)
+    frame[0, 50:52, 50:52] = 100 * scale
+    assert reducer.find_peaks(frame)[0]["intensity"] == pytest.approx([400], rel=0.01)

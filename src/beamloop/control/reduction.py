@@ -96,6 +96,7 @@ class Reduction(msgspec.Struct, frozen=True):
     replaces: int = -1  # The `order` of the settings that apply before that frame. -1: not known.
     revisions: int = 0  # Raised when settings are committed without a command.
     energies: KnobEnergies = ()  # Of the knob `photon_ev`, for a calibration. They are no part of `digest`.
+    steps: KnobEnergies = ()  # By which one of those was reached, in the latest slow turn by hand.
     replaced: tuple[Replaced, ...] = ()  # All earlier settings, oldest first.
 
     @property
@@ -103,10 +104,28 @@ class Reduction(msgspec.Struct, frozen=True):
         """The latest of `energies`, or 0."""
         return self.energies[-1][1] if self.energies else 0.0
 
-    def with_energy(self, since: tuple[int, int], knob_ev: float) -> "Reduction":
-        """The same settings under a higher generation, with this energy from that run and frame on."""
+    @property
+    def counted_at(self) -> KnobEnergies:
+        """The `energies`, with the `steps` in place of the one that they led to."""
+        return (
+            tuple(sorted((dict(self.energies) | dict(self.steps)).items())) if self.steps else self.energies
+        )
+
+    def with_energy(
+        self, since: tuple[int, int], knob_ev: float, needed_from: tuple[int, int] | None = None
+    ) -> "Reduction":
+        """The same settings under a higher generation, with this energy from that run and frame on.
+
+        Before `needed_from`, the energies so far were low enough. They stay as `steps` until the next such turn.
+        """
         energies = (*(it for it in self.energies if it[0] < since), (since, knob_ev))
-        return msgspec.structs.replace(self.above(self.generation), energies=energies[-MAX_ENERGIES:])
+        steps = self.steps if self.steps and self.steps[-1][0] < since else ()
+        if needed_from and needed_from > since:
+            so_far = {since: self.knob_ev} | {at: ev for at, ev in self.counted_at if at >= since}
+            steps = tuple(sorted((so_far | {needed_from: knob_ev}).items()))
+        return msgspec.structs.replace(
+            self.above(self.generation), energies=energies[-MAX_ENERGIES:], steps=steps
+        )
 
     def succeeding(self, old: "Reduction", unix_s: float) -> "Reduction":
         """The same settings, with `old` and its forerunners as those that they replace."""

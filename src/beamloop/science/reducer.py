@@ -21,7 +21,7 @@ from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.model.setups import Veto
-from beamloop.science.calibration import Calibration, read_calibration
+from beamloop.science.calibration import Calibration, read_calibration, scale_of
 from beamloop.science.compile.jit import kernel
 from beamloop.science.energies import KnobEnergies, knob_energies_at
 from beamloop.science.formats.planes import Planes
@@ -343,7 +343,8 @@ def _veto(
 
 
 def _dtype_of(images: Any) -> np.dtype[Any]:
-    return np.dtype((images[0] if isinstance(images, list) else images).dtype)
+    dtype: np.dtype[Any] = (images[0] if isinstance(images, list) else images).dtype
+    return dtype
 
 
 def _seal(rows: Table, details: Table) -> None:
@@ -408,7 +409,7 @@ def reducer_for(cluster: Cluster) -> Reducer:
     _refuse_lines_about_data_files(geometry, detector)
     reducer = Reducer(
         geometry,
-        read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
+        read_calibration(cluster.path(detector.calibration)) if detector.calibration else scale_of(geometry),
         read_mask(cluster.path(detector.mask), geometry.shape) if detector.mask else None,
         detector.thresholds,
         rate_hz=detector.rate_hz,

@@ -32,7 +32,9 @@ class _Stamp(NamedTuple):
 class Count:
     """`captured` never falls, and never passes `seen`."""
 
-    def __init__(self, first_frame: int, stream: Lateness) -> None:
+    def __init__(self, first_frame: int, stream: Lateness, drift_s: float = 0.0) -> None:
+        """`drift_s` is what an earlier gateway had found for this series."""
+        self._earlier_drift_s = drift_s
         self.seen = self.captured = (
             first_frame  # One more than the highest id that came, and that is counted.
         )
@@ -60,7 +62,8 @@ class Count:
         if highest >= self.seen:
             if origin is None or last_s <= self._newest.time_s:
                 self._retriggered_at = highest if origin else 0
-                origin = self._stream.begin(last_s, sighting.series_date_s, now, in_turn=in_turn)
+                date_s = sighting.series_date_s and sighting.series_date_s + self._earlier_drift_s
+                origin = self._stream.begin(last_s, date_s, now, in_turn=in_turn)
             else:
                 period_s = (last_s - self._newest.time_s) / (highest + 1 - self.seen)
                 self._period_s = min(self._period_s, period_s)
@@ -97,6 +100,12 @@ class Count:
         self.captured, self._waits_since = self.seen, math.inf
         self._next, self._next_came = self._newest, False
         return True
+
+    @property
+    def drift_s(self) -> float:
+        """Of its timestamps against the detector's clock. A gateway that joins could not tell that from a delay."""
+        origin = self._newest.origin
+        return self._earlier_drift_s + (self._stream.drift_s(origin) if origin else 0.0)
 
     @property
     def misjudged(self) -> bool:

@@ -21,6 +21,7 @@ _REDATED_S = (
     5.0  # Readings of the clock improve a date for so long. Later ones would only add the clock's drift.
 )
 _DATE_ERROR_S = 0.1  # An image that arrives longer than this before its own date refutes that date.
+_DRAINED_AFTER_S = 2.0  # A backlog that gains less than the declared delay in this time is taken to be over.
 _NO_DATE = "They have no series_date with a time zone. Let whatever sends them add it."
 _JOINED = f"{_CONSEQUENCE} The gateway joined this series midway, so they may be a backlog. Arm it again."
 _WRONG_DATE = "Their series_date does not fit the detector's clock. Arm it again."
@@ -40,6 +41,8 @@ class Origin:
     dated_at: float = math.inf  # When it was first known.
     doubt_s: float = math.inf  # The longest that the promptest image can have been on its way.
     refuted: bool = False  # It was dated, and a later image showed that the date was wrong.
+    believed: float = -math.inf  # With a declared delay: what `latest` was when that was last believed.
+    draining_until: float = -math.inf  # Its images have lately come faster than they were taken.
 
     def taken_after(self, time_s: float) -> float:
         """The earliest that the image with this timestamp can have been taken."""
@@ -75,7 +78,23 @@ class Lateness:
         if self.declared_s is not None:
             since_last_s = max(origin.latest - origin.after, self.declared_s)
             origin.doubt_s = min(origin.doubt_s, since_last_s, self.declared_s + now - idle_at)
+            if origin.latest + _TICK_DRIFT * time_s < origin.believed - self.declared_s - _DATE_ERROR_S:
+                origin.believed, origin.draining_until = -math.inf, now + _DRAINED_AFTER_S
+            if origin.draining_until > -math.inf:
+                draining = now < origin.draining_until
+                origin.doubt_s = min(since_last_s, UNKNOWN_DELAY_S) if draining else self.declared_s
+            if origin.doubt_s < self.counter_lag_s or origin.draining_until > -math.inf:
+                origin.believed = max(origin.believed, origin.latest + _TICK_DRIFT * time_s)
         self.date(origin)
+
+    def drift_s(self, origin: Origin) -> float:
+        """How much later its timestamps have come to count from than its date says. 0 if it is not dated."""
+        if self.declared_s is not None or origin.date_s is None or origin.doubt_s == math.inf:
+            return 0.0
+        most_s = _TICK_DRIFT * origin.time_s
+        before = origin.latest + _DATE_ERROR_S + most_s
+        dated = self.clock.earliest(origin.date_s, likely_after=origin.after, before=before)
+        return min(max(origin.taken_after(0.0) - dated, -most_s), most_s) if dated > -math.inf else 0.0
 
     def date(self, origin: Origin) -> None:
         """Bring the origin up to date with what is known of the detector's clock."""

@@ -70,6 +70,7 @@ class Arming(msgspec.Struct):
     listed_as: str | None = None  # To the agent. Empty until it is listed. None: as `id`.
     run: int | None = None  # The agent may not have heard of it.
     under_way: bool = False  # Images of it have come, and no `end`.
+    drift_s: float = 0.0  # To be added to its date: see `Count.drift_s`.
 
 
 class Noted(msgspec.Struct, frozen=True):

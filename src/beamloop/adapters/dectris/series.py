@@ -32,6 +32,7 @@ from beamloop.control.instrument import MAX_SERIES, Series
 from beamloop.control.series_ids import series_id
 
 LEAST_LAG_S = 0.1
+_DRIFT_NOTED_S = 0.02  # Each change of an arming is written to disk.
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's `max_adu`.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _AWAIT_END_S = 10.0  # After a series' last image. Its `end` may be lost, and overdue images must be saved.
@@ -361,12 +362,14 @@ class SeriesBook:
             held_up = sighting.retold or entry.overdue
             idle_at = -math.inf if held_up else max(progress.idle_at, now - sighting.queued_s)
             entry.count.note(sighting, idle_at, now, in_turn=entry is self._imaged)
+            if abs((drift_s := entry.count.drift_s) - entry.arming.drift_s) > _DRIFT_NOTED_S:
+                entry.arming.drift_s = drift_s
             if entry is self._imaged:
                 self._imaged_at, self._punctual = now, entry.count.is_punctual(sighting.times_s[1], now)
         return entry
 
     def _remember(self, arming: Arming, now: float) -> _Entry:
-        entry = _Entry(arming, Count(arming.first_frame, self._stream), now, now)
+        entry = _Entry(arming, Count(arming.first_frame, self._stream, arming.drift_s), now, now)
         self._by_id[arming.id] = self._by_key[arming.key] = entry
         for known in self._by_id, self._by_key:
             if len(known) > _MAX_REMEMBERED:

@@ -9,7 +9,7 @@ from beamloop.science.reduction.photons import Array
 
 _PARTS_KEPT = 2500  # slsReceiver's default `rx_fifodepth` is no larger.
 _WORDS_COMPARED = 512
-_MOST_STALE = 2  # More that repeat show pixels without noise, such as those of a test pattern.
+_LEAST_VALUES = 8  # Among the words compared. Fewer show pixels without noise, as in a dead chip.
 
 
 class StalePackets:
@@ -30,7 +30,8 @@ class StalePackets:
         if self._n_parts % _PARTS_KEPT == 0:
             self._older, self._newer = self._newer, set()
         stale = [at for at, it in enumerate(hashes) if it in known and packets[at, 0] != MISSING]
-        if len(stale) > _MOST_STALE:
+        if 2 * len(stale) > len(packets):  # A test pattern.
             return 0
+        stale = [at for at in stale if len(set(packets[at, :_WORDS_COMPARED].tolist())) >= _LEAST_VALUES]
         packets[stale] = MISSING
         return len(stale)

@@ -125,11 +125,13 @@ class Mover:
             return
         if knob_ev != head.reduction.knob_ev:
             since, earlier = (timeline.run, timeline.frame), head.reduction.energies
+            needed_from = since if sequencer.energy.is_ahead else None
             # A lower one also serves the frames of this transition that have not been reduced yet.
-            was_too_high = 0 < knob_ev < head.reduction.knob_ev and not sequencer.energy.is_ahead
-            if timeline.epoch and not sequencer.steady and was_too_high:
+            if timeline.epoch and not sequencer.steady and 0 < knob_ev < head.reduction.knob_ev:
                 since = max((timeline.epoch.run, timeline.epoch.first_frame), earlier[-1][0])
-            sequencer.publish_reduction(head.reduction.with_energy(since, knob_ev), self._host.now())
+            sequencer.publish_reduction(
+                head.reduction.with_energy(since, knob_ev, needed_from), self._host.now()
+            )
         committed = head.reduction
         await self._committer.flush()
         await reducers.survey(committed)

@@ -182,7 +182,7 @@ class LiveReducer:
         """Without the right reducer, that of the node's files judges the frames, and all keep their pixels."""
         if self._own is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
-        own, energies = self._own.reducer, self.in_force.reduction.energies
+        own, energies = self._own.reducer, self.in_force.reduction.counted_at
         # The files may describe another detector, whose frames come before its geometry is in force.
         if reducer is None or _shape_of(reducer) != _shape_of(own) == frames[0].shape:
             reducer = following(own, energies)
@@ -280,7 +280,7 @@ class LiveReducer:
                 wanted.since,
                 digest,
                 coming,
-                wanted.energies,
+                wanted.counted_at,
                 doubts_of(wanted, digest),
                 self._turn_told_within_s if wanted.knob_ev else 0.0,
             )

@@ -1,0 +1,21 @@
+# N704: an undated backlog that begins with its series goes unseen
+
+**State.** Open.
+
+**Rank.** L
+
+**Found by.** A model. It is a known issue of 0.5.0.
+
+**How it showed.** With `stream_delay_s`, a series was held up from its first image while a knob moved. Its frames counted under the next setting.
+
+**Cause.** The promptest image is taken to be punctual. In a backlog that drains, each image is the promptest so far.
+
+**Fix.** The argument held only for a constant delay. A series that gains more than the declared delay and 0.1 s has refuted it. Its images are then as old as they can be, until it has gained no more for 2 s.
+
+**Why no fix is possible.** A series that is always late by the same time arrives exactly like one that was armed so much later.
+
+**What is left.** That, and the first images of a backlog that drains so slowly that they are counted before it has gained enough. Holding the count back at the start of every series would narrow this, and cannot end it.
+
+**Test.** `test_an_undated_series_that_is_held_up_from_its_start_does_not_count_under_the_next_setting` in `tests/adapters/test_dectris_lateness.py` has a case that passes, and one that is expected to fail. No real process was run for it.
+
+**Cost.** After such a backlog, results are stale for 2 s more.
