@@ -238,5 +238,6 @@ def test_a_gateway_that_joins_a_long_series_takes_no_drift_for_a_delay(tick_pace
     for number in range(3000):
         first.tell(0, number, tick_pace * number, number + 0.002)
     second.book = SeriesBook(second.stream, Random(0), first.book.copy(), 3000.0)
-    series = second.tell(0, 3000, tick_pace * 3000, 3000.002 + delay_s)
-    assert series.captured == 3001 and bool(series.late_below) == bool(delay_s)
+    for number in range(3000, 3010):
+        series = second.tell(0, number, tick_pace * number, number + 0.002 + delay_s)
+    assert series.captured == 3010 and bool(series.behind_s) == bool(delay_s)
