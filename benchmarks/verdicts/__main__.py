@@ -121,6 +121,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth case, from number I")
     parser.add_argument("--undeclared", action="store_true", help="declare no upset_s, in place of 1.2 s")
+    parser.add_argument("--declared", type=float, help="declare this upset_s, in place of each case's own")
     parser.add_argument("--centre-only", action="store_true", help="index nothing at the hutch")
     parser.add_argument(
         "--every-look", action="store_true", help="see all 20 results a second, which is slower"
@@ -150,8 +151,8 @@ def main() -> int:
         ]
         shard, shards = map(int, options.shard.split("/"))
         for suite, case in cases[shard::shards]:
-            if options.undeclared:
-                case = replace(case, declared_s=None)
+            if options.undeclared or options.declared is not None:
+                case = replace(case, declared_s=options.declared)
             if options.stays:
                 case = replace(case, start=replace(case.start, seconds=options.stays, longest_s=0.0))
             if options.moves and case.changes_a_run > 1:

@@ -225,3 +225,11 @@ def test_moves_that_were_stored_with_their_onsets_are_read():
 )
 def test_a_first_upset_that_outlasts_the_wait_gets_no_verdict():
     assert Shift().called_s("jet_um", halved_for(12), every_s=1) == np.inf
+
+
+@pytest.mark.parametrize(("next_knob", "is_learnt"), [("jet_um", True), ("valve", False)])
+def test_an_upset_that_ends_only_after_the_same_knobs_next_move_is_learnt(next_knob, is_learnt):
+    shift = Shift()
+    shift.move("jet_um", level(USUAL / 2, 15))
+    shift.move(next_knob, halved_for(13))
+    assert (shift.called_s(next_knob, halved_for(12), every_s=1) == np.inf) == is_learnt

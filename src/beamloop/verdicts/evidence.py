@@ -8,6 +8,7 @@ any ledger that holds the same records agrees.
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -24,7 +25,14 @@ from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
 from beamloop.verdicts.jet.moves import Memory, priors, remember
-from beamloop.verdicts.jet.reversals import JUMP_DEVIATIONS, SETTLED_S, Jump, find_jumps
+from beamloop.verdicts.jet.reversals import (
+    JUMP_DEVIATIONS,
+    SETTLED_S,
+    Jump,
+    Unreturned,
+    find_jumps,
+    followed_up,
+)
 from beamloop.verdicts.jet.steps import PRIOR_STEPS, PRIOR_WATCHED_S
 from beamloop.verdicts.jet.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
 from beamloop.verdicts.jet.wander import CRYSTALS, JET
@@ -71,6 +79,7 @@ class Lessons:
     # Of the newest steps, on the log scale. 0 if one is unsure, or may be the end of an upset.
     step_sizes: tuple[float, ...] = ()
     agreement: float = 0.0  # The chance that two hits close together show the same crystal.
+    unreturned: Unreturned | None = None
 
     def __post_init__(self) -> None:
         for name in "index_rate", "resolution":  # Checkpoints of earlier releases lack the roughest wander.
@@ -189,14 +198,19 @@ def weigh(
         [place - first for place in bounds[1:-1]],
         wait_for(upset_s),
     )
-    jumps = find_jumps(
+    jumps_from = partial(
+        find_jumps,
         stay,
         cuts,
-        earlier.log_values,
-        {"hit_rate": earlier.jet.belief, "index_rate": earlier.index_rate, "resolution": earlier.resolution},
-        start,
-        lambda part: part.learn(before, profile, [])[0],
+        beliefs={
+            "hit_rate": earlier.jet.belief,
+            "index_rate": earlier.index_rate,
+            "resolution": earlier.resolution,
+        },
+        start=start,
+        learn=lambda part: part.learn(before, profile, [])[0],
     )
+    jumps, unreturned = followed_up(earlier.log_values, earlier.unreturned, size * slice_s, jumps_from)
     sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
     if sizes and jumps and step_s < max(PROMPT_S, wait_s):
         sizes[0] = 0.0
@@ -218,6 +232,7 @@ def weigh(
         _log_values(last),
         (*earlier.step_sizes, *sizes)[-KEPT_SIZES:],
         agreement,
+        unreturned,
     )
     if places and (end - bounds[-2]) * slice_s < CONFIRM_S:
         # The last step may be a burst that was about to end, so the next call must also hold without it.

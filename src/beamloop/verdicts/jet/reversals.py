@@ -27,6 +27,7 @@ JUMP_DEVIATIONS, TURN_DEVIATIONS = 3.0, 5.0  # In errors of counting.
 GONE_BACK = 2 / 3  # Of a jump.
 RARE_CHANCE = 0.03  # Of a change that is not put down to the jet.
 UNDOING_STEP_S = 240.0  # Real jets step once in about 120 s, and half of their steps go against a jump.
+FOLLOWED_S = 60.0  # A jump that is older at a move is taken to have been a change.
 
 
 class Jump(NamedTuple):
@@ -37,6 +38,13 @@ class Jump(NamedTuple):
     sudden: bool = False  # It went back in a step.
     rose: bool = False  # The direction of a jump that has gone back.
     chance: float = 0.0  # That the jet alone undoes such a jump as soon.
+
+
+class Unreturned(NamedTuple):
+    """A jump of the hit rate that outlasted its stay. The knob's next moves may keep an upset going."""
+
+    log_before: float
+    age_s: float
 
 
 def find_jumps(
@@ -83,6 +91,24 @@ def find_jumps(
         back = max([back, *(step for step in steps if step <= max(1.5 * back, PROMPT_S / stay.slice_s))])
         jumps.append(Jump(metric, round(float(back * stay.slice_s), 2), sudden, bool(size > 0), chance))
     return tuple(jumps)
+
+
+def followed_up(
+    before: Mapping[str, float],
+    earlier: Unreturned | None,
+    seconds: float,
+    jumps_from: Callable[[Mapping[str, float]], tuple[Jump, ...]],
+) -> tuple[tuple[Jump, ...], Unreturned | None]:
+    """The jumps of a stay of so many `seconds`, with the `earlier` one if that has gone back. Then what is left."""
+    jumps = jumps_from(before)
+    if own := next((it for it in jumps if it.metric == "hit_rate"), None):
+        return jumps, None if own.held_s else Unreturned(before["hit_rate"], seconds)
+    if earlier is None or earlier.age_s > FOLLOWED_S:
+        return jumps, None
+    for it in jumps_from({"hit_rate": earlier.log_before}):
+        if it.sudden:
+            return (*jumps, it._replace(chance=min((earlier.age_s + it.held_s) / UNDOING_STEP_S, 1.0))), None
+    return jumps, earlier._replace(age_s=earlier.age_s + seconds)
 
 
 def _early_jump(hit_rate: Series, end: int, before: float, belief: Floats) -> float:

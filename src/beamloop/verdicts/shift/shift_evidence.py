@@ -1,8 +1,8 @@
 """The evidence of every epoch of a shift, and the verdicts between any two of them."""
 
+import dataclasses
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Hashable, Iterable
-from dataclasses import fields
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -144,7 +144,7 @@ class ShiftEvidence:
         """Keep an epoch's evidence in a fraction of the room, since it will seldom be needed again."""
         if isinstance(evidence := self._evidence.get(number), Evidence) and not self.is_steady(number):
             # No epoch starts from a transition's lessons, which are most of its evidence.
-            names = (it.name for it in fields(evidence) if it.name != "lessons")
+            names = (it.name for it in dataclasses.fields(evidence) if it.name != "lessons")
             self._evidence[number] = pack({name: getattr(evidence, name) for name in names})
         self._evidence[number] = self.packed(number)
         self._former.pop(number, None)
@@ -167,9 +167,12 @@ class ShiftEvidence:
         return with_unscreened_ice(found) if self.spans[number].indexed.screened.is_superseded else found
 
     def lessons_before(self, number: int) -> Lessons:
-        if (reference := self.reference_of(number)) in self._former:
-            return self._unpacked(self._former[reference]).lessons
-        return self.evidence(reference).lessons
+        if (reference := self.reference_of(number)) is None:
+            return _NO_EVIDENCE.lessons
+        lessons = self._unpacked(self._former.get(reference) or self.evidence(reference)).lessons
+        if lessons.unreturned and self._moved(number) != self._moved(reference):
+            return dataclasses.replace(lessons, unreturned=None)  # It says nothing of these knobs.
+        return lessons
 
     def upset_s(self, number: int) -> float:
         """For how long the move that led to this epoch may have upset the jet."""
