@@ -7,13 +7,13 @@ from beamloop.model.records import ROW, RowFlag
 from beamloop.science.reduction.solvent import SolventRing
 
 
-def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0, flag=RowFlag.NO_SOLVENT):
+def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0, flag=RowFlag.NO_SOLVENT, ring=None):
     """For each frame, whether it gets this flag. `overlap` is that of the jet with the beam."""
     random, rows = np.random.default_rng(1), np.zeros(len(overlap), ROW)
     rows["monitor"], rows["n_found"] = 1, 30 * (random.random(len(rows)) < hit_rate * overlap)
     rows["solvent"] = 2 * overlap * flux + random.uniform(0, 0.02, len(rows))
     rows["background"] = (air + 0.7 * overlap) * flux
-    SolventRing(256 * 256).flag_absent(rows, 12)
+    (ring or SolventRing(256 * 256)).flag_absent(rows, 12)
     return rows["flags"] & flag.value != 0
 
 
@@ -86,6 +86,28 @@ def test_a_dry_sample_that_has_given_crystals_may_run_out_of_them():
 def test_buffer_in_a_much_thinner_jet_is_unknown_and_not_off():
     ring = drifting(0, left=0.2)
     assert flagged(ring, 0.25 * (ring == 1), flag=RowFlag.JET_UNKNOWN)[2002:].all()
+
+
+def restarted(**unit):
+    flagged(np.ones(1000), ring=(before := SolventRing(256 * 256)))
+    (after := SolventRing(256 * 256, **unit)).inherit(before.height())
+    return after
+
+
+def test_a_restart_behind_a_window_with_a_ring_gives_no_rate_and_hands_on_no_height():
+    assert flagged(np.full(5000, 0.2), hit_rate=0.0, ring=(ring := restarted()))[2:].all()
+    assert ring.height() is None
+
+
+def test_an_inherited_height_gives_way_to_a_weaker_beam_a_thinner_jet_and_a_dry_sample():
+    assert not flagged(np.ones(5000), hit_rate=0.0, flux=0.1, ring=restarted()).any()
+    assert not flagged(np.full(5000, 0.2), ring=(thin := restarted()))[400:].any()
+    assert not flagged(np.full(5000, 1e-9), hit_rate=1e8, ring=(dry := restarted()))[400:].any()
+    assert thin.height().solvent == pytest.approx(0.4, rel=0.2) and dry.height().highest_solvent == 0
+
+
+def test_a_height_in_another_unit_is_not_inherited():
+    assert not flagged(np.full(5000, 0.2), hit_rate=0.0, ring=restarted(calibrated=True)).any()
 
 
 @pytest.mark.xfail(strict=True, reason="Its frames are those of a thin jet of buffer.")

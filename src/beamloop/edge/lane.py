@@ -35,7 +35,7 @@ from beamloop.edge.protocol import (
     LaneState,
     RecordBlock,
 )
-from beamloop.edge.reduce_block import HUNG_AFTER_S, fingerprint
+from beamloop.edge.reduce_block import HUNG_AFTER_S, fingerprint, ring_height_of
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.channel import Channel
 from beamloop.edge.sending.dialling import Dialling
@@ -363,7 +363,10 @@ class Lane:
         for channel, connection in self._connections.items():
             followed = channel.state.followed if waiting else channel.news_serial
             state = LaneState(
-                followed, self._alarms if channel is nearest else (), generation=self._reducer.generation
+                followed,
+                self._alarms if channel is nearest else (),
+                generation=self._reducer.generation,
+                ring=ring_height_of(self._reducer.reducer),
             )
             if not self._threads:
                 state = (
@@ -519,6 +522,7 @@ class Lane:
             channel.node, answers.sync_s, now, saturated=answers.saturated, crossing=answers.crossing
         )
         self._losses.trouble = answers.trouble or ("" if answers.saved else self._losses.trouble)
+        self._reducer.told_ring = answers.ring or self._reducer.told_ring
         self._reducer.generations.hear(answers.news, now - answers.generation_age_s)
         self._turn_told = max(self._turn_told, (answers.news.generation, answers.news.turn_told_within_s))
         if self._threads and answers.news.serial != channel.news_serial:

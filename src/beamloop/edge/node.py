@@ -105,6 +105,7 @@ class Edge:
         self._host, self._rate_hz = host, cluster.detector.rate_hz
         self._pattern_frames = len(cluster.tags.tagging.pattern) * (cluster.tags.by == "frame")
         self._followers, self._recall, self._in_force = live.followers, live.recall, live.in_force
+        self._ring = live.ring
         live.followers.tell = self._answer_all
         self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
         self._saving: dict[object, float] = {}  # When each save of whole records began, oldest first.
@@ -141,12 +142,13 @@ class Edge:
 
     async def serve(self, connection: Connection) -> None:
         self._senders.append(sender := _Sender(connection))
-        self._answer(sender)
+        self._answer(sender, ring=self._ring.latest)
         try:
             while True:
                 packet = await connection.receive()
                 if isinstance(packet.message, LaneState):
                     self._followers.hear(sender, packet.message)
+                    self._ring.hear(sender, packet.message.ring)
                     if packet.message.behind:
                         self._crowded_until = self._host.now() + 2 * BEHIND_TOLD_EVERY_S
                         self._storage.log.precedence.note_shortage()
@@ -171,6 +173,7 @@ class Edge:
         finally:
             self._senders.remove(sender)
             self._followers.hear(sender, None)
+            self._ring.hear(sender, None)
 
     async def save_forever(self) -> NoReturn:
         async with asyncio.TaskGroup() as saves:

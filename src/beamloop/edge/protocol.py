@@ -7,6 +7,7 @@ import msgspec
 import numpy.typing as npt
 
 from beamloop.config.members import MemberList
+from beamloop.model.ring_height import RingHeight
 from beamloop.model.setups import Setup, Veto
 from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
 from beamloop.science.energies import KnobEnergies
@@ -126,6 +127,7 @@ class LaneState(Message, frozen=True):
     alarms: tuple[str, ...] = ()
     behind: bool = False  # Its reducer is, and it shares this node's machine.
     generation: Count = 0  # Of the settings that it follows.
+    ring: RingHeight | None = None  # What its reducer has measured.
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):
@@ -156,6 +158,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     kept: tuple[
         int, ...
     ] = ()  # Records that are durable here. `saved` or `refused` follows, perhaps much later.
+    ring: RingHeight | None = None  # The latest that it knows of. Only on connecting.
     generation_age_s: float = 0.0  # For so long the node has known the generation of its `news`.
 
 

@@ -12,6 +12,7 @@ from beamloop.edge.packing import Pixels
 from beamloop.edge.protocol import CompressedFrame
 from beamloop.errors import InputError
 from beamloop.model.records import Records, Table
+from beamloop.model.ring_height import RingHeight
 from beamloop.net.wire import as_bytes, checksum_of
 from beamloop.science.energies import KnobEnergies
 from beamloop.science.jungfrau_settings import misfit
@@ -42,6 +43,18 @@ def succeeding(reducer: Any, earlier: Any) -> Reduces:
         reducer.succeed(earlier)
     successor: Reduces = reducer
     return successor
+
+
+def inheriting(reducer: Any, height: RingHeight | None) -> Reduces:
+    """The reducer, told the height of the solvent ring that another process measured."""
+    if height and hasattr(reducer, "solvent_ring"):
+        reducer.solvent_ring.inherit(height)
+    heir: Reduces = reducer
+    return heir
+
+
+def ring_height_of(reducer: Any) -> RingHeight | None:
+    return reducer.solvent_ring.height() if hasattr(reducer, "solvent_ring") else None
 
 
 def misfit_of(reducer: Any, jungfrau_settings: Iterable[int]) -> str:

@@ -82,7 +82,8 @@ class Reducer:
         self._packets = needed_packets(self._converter.usable & is_raw)
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
-        self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
+        self._hot_pixels = HotPixels(geometry.shape)
+        self.solvent_ring = SolventRing(bad.size, calibrated=calibration is not None)
         self._knob_energies: KnobEnergies = ()
         self._veto = Veto(**asdict(self.thresholds))
         self._others: Sequence[Reducer | None] = ()
@@ -120,7 +121,7 @@ class Reducer:
             and earlier.geometry.shape == self.geometry.shape
             and (earlier.calibration is None) == (self.calibration is None)
         ):
-            self._solvent_ring = earlier._solvent_ring
+            self.solvent_ring = earlier.solvent_ring
 
     def warm_up(self) -> None:
         """Compile the kernels, or load them, so that the first frame does not wait."""
@@ -272,7 +273,7 @@ class Reducer:
         n_details, n_kept = _veto(
             run, found, hot, thresholds.min_peaks, self._sample_limit, rows, details, kept
         )
-        self._solvent_ring.flag_absent(rows, thresholds.min_peaks)
+        self.solvent_ring.flag_absent(rows, thresholds.min_peaks)
         if n_details:
             self._artefacts.flag_recurring(rows, details[:n_details], thresholds.min_peaks)
         return details[:n_details], kept[:n_kept]

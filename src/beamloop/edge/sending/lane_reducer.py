@@ -14,12 +14,13 @@ from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.protocol import SetupNews
-from beamloop.edge.reduce_block import HUNG_AFTER_S, following, succeeding
+from beamloop.edge.reduce_block import HUNG_AFTER_S, following, inheriting, succeeding
 from beamloop.edge.sending.block import Block
 from beamloop.edge.settings.doubts import Generations, doubting
 from beamloop.edge.settings.setup_transfer import Described, fetch_setup
 from beamloop.edge.settings.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
+from beamloop.model.ring_height import RingHeight
 from beamloop.net.host import Host
 from beamloop.science.energies import KnobEnergies
 
@@ -41,6 +42,7 @@ class LaneReducer:
         self._news: dict[int, SetupNews] = {}
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self.generation = 0  # Of the settings that it follows. It never falls.
+        self.told_ring: RingHeight | None = None
         self._succession = Succession()
         self.generations = Generations()
         self._in_doubt: dict[int, float] = {}  # The digests that late frames need, and when one last did.
@@ -194,7 +196,7 @@ class LaneReducer:
                 continue
             self._contents = described.contents
             try:
-                built = await self._host.offload(self._built, described, digest)
+                built = inheriting(await self._host.offload(self._built, described, digest), self.told_ring)
                 self._reducers[digest] = succeeding(built, next(reversed(self._reducers.values()), None))
             except Exception as error:  # The edge nodes can do the work, whatever stops this machine.
                 self._failures[digest] = str(error) or type(error).__name__

@@ -18,12 +18,13 @@ import numpy.typing as npt
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
 from beamloop.edge.protocol import Doubt, SetupNews
-from beamloop.edge.reduce_block import Reduces, following, require_fit, succeeding
+from beamloop.edge.reduce_block import Reduces, following, inheriting, require_fit, ring_height_of, succeeding
 from beamloop.edge.settings.detector_files import DetectorFiles, Loaded
 from beamloop.edge.settings.doubts import doubting, doubts_from, doubts_of
 from beamloop.edge.settings.earlier_reducers import EarlierReducers, NotRecalled
 from beamloop.edge.settings.in_force import InForce
 from beamloop.edge.settings.lane_setups import LaneSetups
+from beamloop.edge.settings.ring_memory import RingMemory
 from beamloop.edge.settings.setup_transfer import Described, describe
 from beamloop.edge.settings.succession import Position, Succession
 from beamloop.errors import InputError
@@ -50,6 +51,7 @@ class LiveReducer:
     def __init__(self, host: Host, cluster: Cluster, files: DetectorFiles) -> None:
         self.started = asyncio.Event()
         self.followers = LaneSetups(host)
+        self.ring = RingMemory(host)
         self.recall = EarlierReducers(host, cluster)
         self.in_force = InForce(host, cluster, self._switch)
         self.generation = 0  # A later call of `reduce` knows at least the settings of this generation.
@@ -133,6 +135,11 @@ class LiveReducer:
         async with asyncio.TaskGroup() as tasks:
             for chore in self.recall.run, self.in_force.keep_forever, self.in_force.catch_up_forever:
                 tasks.create_task(chore())
+            tasks.create_task(
+                self.ring.keep_forever(
+                    lambda: ring_height_of(self._reducers.get(self.in_force.reduction.digest))
+                )
+            )
             await self._build_forever()
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
@@ -183,6 +190,7 @@ class LiveReducer:
         if self._own is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
         own, energies = self._own.reducer, self.in_force.reduction.counted_at
+        inheriting(reducer or own, self.ring.latest)
         # The files may describe another detector, whose frames come before its geometry is in force.
         if reducer is None or _shape_of(reducer) != _shape_of(own) == frames[0].shape:
             reducer = following(own, energies)

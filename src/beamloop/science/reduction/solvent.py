@@ -18,6 +18,7 @@ from typing import Any
 import numpy as np
 
 from beamloop.model.records import RowFlag, Table
+from beamloop.model.ring_height import RingHeight
 from beamloop.science.compile.jit import kernel, step
 
 _STATE = np.dtype(
@@ -39,9 +40,11 @@ _STATE = np.dtype(
         ("hits_in_full_jet", "<f8"),
         ("highest_solvent", "<f8"),  # The greatest usual height since a steady ring was last learned anew.
         ("highest_background", "<f8"),  # At that moment.
+        ("own", "?"),  # These frames have given or overturned a height, so none is inherited any more.
     ],
     align=True,
 )
+_HEIGHTS = ["solvent", "background", "highest_solvent", "highest_background"]
 _MOST_AVERAGED = 64
 _STEADY_AFTER, _OFF_AFTER = 8, 2
 _HITS_THAT_PROVE_SAMPLE = 10
@@ -59,9 +62,30 @@ _SHELLS = 16  # The ring's height is measured on about one of so many parts of t
 class SolventRing:
     """Remembers how high the ring has been. A sample without a ring is not reported as absent after ten hits."""
 
-    def __init__(self, n_pixels: int) -> None:
-        self._shell_pixels = n_pixels / _SHELLS
+    def __init__(self, n_pixels: int, *, calibrated: bool = False) -> None:
+        self._shell_pixels, self._unit = n_pixels / _SHELLS, (n_pixels, calibrated)
         self._state = np.zeros(1, _STATE)
+        self._told: RingHeight | None = None
+
+    def height(self) -> RingHeight | None:
+        """None until its own frames have shown it. The answer stays the same while the ring hardly changes."""
+        state = self._state.copy()[0]
+        if state["own"]:
+            known = state["steady"] and state["averaged"] == _MOST_AVERAGED
+            now = RingHeight(*self._unit, *(float(state[name]) for name in _HEIGHTS if known))
+            if not (self._told and self._told.is_near(now)):
+                self._told = now
+        return self._told
+
+    def inherit(self, height: RingHeight) -> None:
+        """Judge by the height that another process measured, unless there is one already."""
+        if (height.n_pixels, height.calibrated) == self._unit and height.highest_solvent > 0:
+            state = self._state[0]
+            if not (state["own"] or state["highest_solvent"]):
+                # In one step, since other threads may be reducing.
+                heights = [getattr(height, name) for name in _HEIGHTS]
+                fields = ["steady", "averaged", "recent_solvent", "recent_background", *_HEIGHTS]
+                self._state[fields] = (True, _MOST_AVERAGED, *heights[:2], *heights)
 
     def flag_absent(self, rows: Table, min_peaks: int) -> None:
         _follow_ring(rows, min_peaks, self._shell_pixels, self._state)
@@ -137,7 +161,7 @@ def _revise_usual_height(state: Any) -> None:
 
 @step(forceinline=True)
 def _learn_anew(state: Any) -> None:
-    state["steady"] = False
+    state["steady"], state["own"] = False, True
     state["averaged"] = state["present_in_a_row"] = state["hits_flagged"] = 0
 
 
@@ -178,6 +202,7 @@ def _observe(solvent: float, background: float, state: Any) -> None:
     if lasting:
         state["hits_flagged"] = 0
     is_learned = state["steady"] and state["averaged"] == _MOST_AVERAGED
+    state["own"] |= is_learned
     if is_learned and is_new:
         state["proved_by_hits"] = False
     if is_learned and (is_new or state["solvent"] > state["highest_solvent"]):
