@@ -18,6 +18,10 @@
 | For 32 periods each | 0.5% | 6.7% | 0.95 |
 
 So in a surge of 30 s they only move the bias to more rates. Over 120 s, random starts and turns of 32 starve no place at any rate, against 0.5% of rates today.
-Turns of 32 are worth building. A full cure is for the sender to declare its pattern.
+
+A third was calculated later, for 2,600 rates: one period in four, at random, is 0.1 s shorter, which trains at 10 Hz do not notice (0.98). In 30 s it leaves 1.2% of rates with a place that is never kept,
+and 9.4% with one under half its share. At 2.764 Hz itself the least share is still 0.19. The 83 stretches of such a surge are too few for any of these schedules to be even at all rates.
+
+A full cure is for the sender to declare its pattern.
 
 **Test.** The expected failure `tests/edge/test_tagged_frames.py::test_an_overload_starves_no_part_of_a_senders_pattern`.
