@@ -16,6 +16,7 @@ from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId, Kind
 from beamloop.model.results import PixelCopies
+from beamloop.storage.upkeep.repair import Repair
 from beamloop.storage.writer import Writer
 from tests.ledger.hutch import RATE_HZ, READER, Hutch, frame_records, is_hit, is_indexable
 from tests.ledger.test_failover import listed
@@ -219,7 +220,37 @@ def test_first_copies_do_not_count_as_two_when_the_control_store_restarts(monkey
         await writers[0].keep([frame_records(AHEAD)], apart=True)
         await asyncio.sleep(4)
         hutch.world.kill("store0")
-        hutch.world.start("store0")
+        await hutch.restart_sealed_store()
+        await asyncio.sleep(10)
+        assert hutch.seen.results[0].edge.pixels.one == len(AHEAD_HITS)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("fault", ["node restarts", "node and ledger restart", "node is silent"])
+def test_first_copies_do_not_count_as_two_when_their_node_cannot_name_them_to_a_new_leader(
+    monkeypatch, fault
+):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))  # As on a full network.
+
+    async def story():
+        await close_an_epoch_with_rows_ahead(hutch)
+        await writers[0].keep([frame_records(AHEAD)], apart=False)
+        await asyncio.sleep(4)
+        world, holder = hutch.world, writers[0]._host.name
+        (world.pause if "silent" in fault else world.kill)(holder)
+        world.kill("store0")
+        if "ledger" in fault:
+            world.kill("ledger0")
+            world.start("ledger0")
+        if "silent" not in fault:
+            world.start(holder)
+        await hutch.restart_sealed_store()
+        if "silent" in fault:
+            await asyncio.sleep(8)
+            world.resume(holder)
         await asyncio.sleep(10)
         assert hutch.seen.results[0].edge.pixels.one == len(AHEAD_HITS)
 

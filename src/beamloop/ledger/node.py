@@ -31,7 +31,6 @@ from beamloop.ledger.counting import lane_watch
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.expiry import keep_expiring
 from beamloop.ledger.counting.frame_classifier import FrameClassifier, reader_for
-from beamloop.ledger.counting.single_copies import SingleCopies
 from beamloop.ledger.indexing.dispatch import Dispatcher
 from beamloop.ledger.indexing.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
 from beamloop.ledger.indexing.indexing_watch import IndexingWatch, unavailable_alarm
@@ -237,7 +236,7 @@ class Ledger:
                 accounts.map.follow(host, self._store, accounts.apply_map),
                 watch_for_losses(accounts, self._edge_log, self._survey),
                 keep_expiring(accounts, self._edge_log, lambda: self._tenure.active),
-                SingleCopies(host, accounts, self._edge_log).run(),
+                self._tenure.single_copies.run(),
                 self._keeper.run(self._frames_to_beat),
                 self._moves.run(self._store, lambda: self._tenure.active),
                 self._keep_folding(),

@@ -8,17 +8,18 @@ A node that is silent is neither empty nor a copy. What it last held alone is pe
 
 import asyncio
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from contextlib import aclosing, suppress
 from typing import NoReturn
 
 import numpy as np
 
-from beamloop.config.cluster import Node
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.model.records import BatchId, Kind, RowFlag, Table
+from beamloop.model.entries import Mark
+from beamloop.model.records import BatchId, Kind, Records, RowFlag, Table
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
@@ -34,11 +35,28 @@ class SingleCopies:
         self._seen = BatchSet()  # Those that were on one node at the last look.
         self._place: Place | None = None  # No sender held pixels of frames before it then.
         self._read = BatchSet()  # The keys of `_hits`.
+        self._counted = BatchSet()  # Those of them whose frames all counted when they were read.
         self._hits: dict[BatchId, dict[int, Table]] = {}  # The frames of its stored hits, by epoch.
         self._epochs: set[int] = set()  # Those whose books were last told of any.
         self._held: dict[str, BatchSet] = {}  # What each node held alone when it last answered.
         self._out_of_reach = BatchSet()  # Those that only silent nodes hold.
         self._newly_heard = False  # A node has given its first answer, so its batches need a second look.
+
+    async def counted_without(self, single: BatchSet) -> BatchSet:
+        """Those of these batches whose frames all count by other records, such as rows that went ahead."""
+        accounts, wanted = self._accounts, of_kind(single, Kind.FRAMES)
+        while wanted - accounts.reports.accepted and of_kind(accounts.following.deferred, Kind.ROWS):
+            await asyncio.sleep(LOOK_EVERY_S)
+        accounts.fold()
+        found = wanted & self._counted
+        if wanted - found and any(book.totals["rows_alone"] for book in accounts.tally.books):
+            for name, held in (await self._edge_log.holdings()).items():
+                if held:
+                    with suppress(BeamloopError):
+                        async for batch, records in self._tables(name, held.batches, wanted - found):
+                            if await self._all_count(records):
+                                found.add(batch)
+        return found
 
     async def run(self) -> NoReturn:
         tally = self._accounts.tally
@@ -78,11 +96,11 @@ class SingleCopies:
         for batch in self._read - single:
             del self._hits[batch]
         self._tell_books()  # Reading may take long, and copies that are gone must not be claimed meanwhile.
-        self._read = self._read & single
+        self._read, self._counted = self._read & single, self._counted & single
         for name, held in holdings.items():
-            if wanted := (lasting & held.batches) - self._read:
-                with suppress(BeamloopError):
-                    await self._read_from(accounts.following.nodes[name], held.batches - wanted, wanted)
+            with suppress(BeamloopError):
+                async for batch, records in self._tables(name, held.batches, lasting - self._read):
+                    await self._note(batch, records)
         before, self._place = self._place, place
         # Two silent nodes may be cut off with a lane, and be saving its pixels.
         enough = enough_answered(
@@ -90,16 +108,37 @@ class SingleCopies:
         )
         return before if enough and not lasting - self._read else None
 
-    async def _read_from(self, node: Node, others: BatchSet, wanted: BatchSet) -> None:
-        async with aclosing(follow(self._host, node, others, [Kind.FRAMES])) as deliveries:
+    async def _note(self, batch: BatchId, records: Records) -> None:
+        frames = records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0]
+        if (hits := self._accounts.tally.by_epoch(records.run, frames)) is not None:
+            self._hits[batch] = hits
+            self._read.add(batch)
+            if await self._all_count(records):
+                self._counted.add(batch)
+
+    async def _all_count(self, records: Records) -> bool:
+        tally = self._accounts.tally
+        if not (placed := tally.by_epoch(records.run, records.rows["frame"])):
+            return False
+        for number, frames in placed.items():
+            book = tally.books[number]
+            windows, places = np.divmod(frames - book.epoch.first_frame, tally.grid.window_frames)
+            for window in np.unique(windows).tolist():
+                page = await book.loaded_page(window)
+                if not (page["marks"][places[windows == window]] & Mark.INCLUDED.value).all():
+                    return False
+        return True
+
+    async def _tables(
+        self, name: str, held: BatchSet, wanted: BatchSet
+    ) -> AsyncIterator[tuple[BatchId, Records]]:
+        """Those of the `wanted` batches that this node holds."""
+        if not (wanted := wanted & held) or not (node := self._accounts.following.nodes.get(name)):
+            return
+        async with aclosing(follow(self._host, node, held - wanted, [Kind.FRAMES])) as deliveries:
             async for delivery in deliveries:
                 for batch, records in delivery.batches:
-                    frames = records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0]
-                    if (
-                        batch in wanted
-                        and (hits := self._accounts.tally.by_epoch(records.run, frames)) is not None
-                    ):
-                        self._hits[batch] = hits
-                        self._read.add(batch)
+                    if batch in wanted:
+                        yield batch, records
                 if delivery.caught_up:
                     return

@@ -15,6 +15,7 @@ from beamloop.control import epoch_map
 from beamloop.control.lease import Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
+from beamloop.ledger.counting.single_copies import SingleCopies
 from beamloop.ledger.indexing.dispatch import Dispatcher
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import published
@@ -55,6 +56,7 @@ class LedgerLeader:
     ) -> None:
         self.active = False  # It holds the lease, and has caught up.
         self.watch = LeaderWatch(host, store, floor, rivals.fitness)  # For the time between its tenures.
+        self.single_copies = SingleCopies(host, accounts, edge_log)  # It runs between tenures too.
         self._rivals = rivals
         self._host = host
         self._store = store
@@ -194,7 +196,8 @@ class LedgerLeader:
             single -= BatchSet.union(it.deferred for it in (await self._edge_log.holdings()).values() if it)
         while (single := single - reports.accepted) and self._host.now() < until:
             await asyncio.sleep(RETRY_S)
-        following.vouch(single)
+        # Where that would add no frame, it would only claim a second copy of the pixels.
+        following.vouch(single - await self.single_copies.counted_without(single))
 
     async def _keep_publishing(self, lease: Lease, saver: ResultSaver) -> NoReturn:
         accounts = self._accounts
