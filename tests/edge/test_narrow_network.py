@@ -1,6 +1,7 @@
 """More pixels than the edge machines' network can carry, in virtual time. Each lane shares its node's machine."""
 
 import asyncio
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -18,6 +19,7 @@ from tests.storage.site import Site
 from tests.storage.test_two_copies import narrow_way
 
 HIT_BYTES, SURGE_S, END_S = 10_000, 18, 22
+PEAKS = 15
 OUTCOME = Records(
     Kind.WITNESS, Author.AGENT, np.zeros(8, ROW_TYPE[Kind.WITNESS]), np.empty(0, DETAIL_TYPE[Kind.WITNESS])
 )
@@ -75,18 +77,42 @@ class Surge(Overload):
             self.alarms = (await health_of(self, self.nodes[0])).alarms
 
 
+class NoisySurge(Surge):
+    """The rows of a `Surge` compress to next to nothing. These have measured values and peaks, which do not."""
+
+    def _reducer(self, reducer, disk=None):
+        reduce, chance = super()._reducer(reducer).reduce, np.random.default_rng(0)
+
+        def noisy(*block):
+            rows = (records := reduce(*block)).rows
+            for field in "monitor", "signal", "background", "solvent", "offset", "checksum":
+                rows[field] = chance.random(len(rows)) * 2**32
+            rows["n_peaks"] = PEAKS * (rows["pixel_bytes"] > 0)
+            peaks = chance.random(3 * int(rows["n_peaks"].sum()), np.float32).view(PEAK)
+            return replace(records, details=peaks)
+
+        reducer.reduce = noisy
+        return reducer
+
+
 @pytest.mark.parametrize("times", [6, 20])
 def test_a_surge_costs_frames_and_delays_neither_commands_nor_what_comes_after(times, monkeypatch):
     run = Surge(times, monkeypatch)
     assert max(run.small_saves_s) < 0.05
-    # Rows go first. Where they need over a seventh of the network, those that were saved count towards its use.
-    rows_share = times * ROW.itemsize / (0.6 * HIT_BYTES)
-    rows_saved = (run.rows_saved_s < SURGE_S).sum() / (SURGE_S * RATE_HZ)
-    assert run.saved_share(1, SURGE_S) * times + rows_share * rows_saved * (rows_share > 1 / 7) > 0.9
-    assert (run.counted_s - run.frames / RATE_HZ).max() < 3
+    assert run.saved_share(1, SURGE_S) * times > 0.9
+    assert (run.counted_s - run.frames / RATE_HZ).max() < 2
     assert run.copied_bytes < 1.1 * 3 * run.bytes_per_s * SURGE_S
     assert (run.delays_s(SURGE_S + 2) < 1).mean() >= 0.99
     assert [alarm.partition(":")[0] for alarm in run.alarms] == ["network"]
+
+
+ROWS_FILL_IT = pytest.mark.xfail(strict=True, reason="Rows and peaks alone take half of this network.")
+
+
+@pytest.mark.parametrize("times", [12, pytest.param(20, marks=ROWS_FILL_IT)])
+def test_every_frame_of_a_deep_surge_is_counted_within_two_seconds(times, monkeypatch):
+    run = NoisySurge(times, monkeypatch)
+    assert (run.counted_s - run.frames / RATE_HZ).max() < 2
 
 
 TOO_SHORT = pytest.mark.xfail(
@@ -94,9 +120,11 @@ TOO_SHORT = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("times", [6, pytest.param(20, marks=TOO_SHORT)])
-def test_results_stay_fresh_in_a_surge(times, monkeypatch):
-    assert (Surge(times, monkeypatch).ages_s() < 1).mean() >= 0.99
+@pytest.mark.parametrize(
+    ("surge", "times"), [(Surge, 6), (Surge, 20), pytest.param(NoisySurge, 20, marks=TOO_SHORT)]
+)
+def test_results_stay_fresh_in_a_surge(surge, times, monkeypatch):
+    assert (surge(times, monkeypatch).ages_s() < 1).mean() >= 0.99
 
 
 def test_the_archive_gives_way_on_a_network_that_has_been_full_from_the_start():
@@ -123,16 +151,3 @@ def test_pulls_that_were_asked_for_before_a_surge_take_one_batch_of_its_network(
         return await asyncio.gather(*(caller.exchange(request, timeout_s=60) for _ in range(4)))
 
     assert sorted(len([*parse_all(it.payload)]) for it in site.world.run(story())) == [0, 0, 0, 1]
-
-
-@pytest.mark.xfail(
-    strict=True, reason="The first rows of a surge share the network with the records under way."
-)
-def test_every_frame_of_a_deep_surge_is_counted_within_two_seconds(monkeypatch):
-    run = Surge(30, monkeypatch)
-    assert (run.counted_s - run.frames / RATE_HZ).max() < 2
-
-
-@pytest.mark.xfail(strict=True, reason="Rows go first, and here they take over a quarter of the network.")
-def test_pixels_get_nine_tenths_of_the_network_in_a_deep_surge(monkeypatch):
-    assert Surge(20, monkeypatch).saved_share(1, SURGE_S) * 20 > 0.9

@@ -77,6 +77,27 @@ def test_disks_that_are_full_of_pixels_take_each_row_once_and_acknowledge_only_w
 
 
 @BOTH_LANES
+@pytest.mark.parametrize("roomy", ["edge0", "edge1"])
+def test_pixels_get_a_first_copy_while_only_one_disk_has_room(threads, roomy):
+    site, later = OneLane(edges=2), range(4000, 4200)
+
+    async def story():
+        await site.begin(threads)
+        await site.leave_room(0.3)
+        site.world.disks[roomy].capacity_bytes *= 100
+        await asyncio.sleep(1.5)
+        await site.send(later)
+        await site.flush()
+        assert site.saved_at.keys().isdisjoint(later)
+        assert {site.copies(Kind.FRAMES)[frame] for frame in later[::4]} == {1}
+        await site.leave_room(100)
+        await asyncio.sleep(3)
+
+    site.world.run(story())
+    assert site.copies(Kind.FRAMES) == dict.fromkeys(range(4200), 2)
+
+
+@BOTH_LANES
 def test_a_filling_disk_refuses_pixels_and_then_rows_and_still_takes_outcomes(threads):
     site = OneLane(edges=2)
 

@@ -4,7 +4,6 @@ import asyncio
 from dataclasses import replace
 
 import msgspec
-import pytest
 
 from beamloop.adapters.audit import _recount, parts_of
 from beamloop.config.cluster import Node
@@ -79,7 +78,6 @@ def test_results_list_exactly_the_pixels_that_went_with_the_archive_until_it_is_
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Only an archive node that answers tells which pixels are lost.")
 def test_lost_pixels_stay_lost_for_a_wiped_ledger_while_the_archive_is_away(monkeypatch):
     world = (hutch := small_hutch(monkeypatch)).world
 
@@ -94,6 +92,9 @@ def test_lost_pixels_stay_lost_for_a_wiped_ledger_while_the_archive_is_away(monk
         for node in ARCHIVES:
             world.kill(node.name)
         await asyncio.sleep(6)
+        for node in hutch.cluster.nodes("edge"):
+            world.power_loss(node.name)
+            world.start(node.name)
         world.wipe("ledger0")
         world.start("ledger0")
         await asyncio.sleep(20)

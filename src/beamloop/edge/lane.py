@@ -513,6 +513,7 @@ class Lane:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
         channel.crowded, channel.takes_rows, channel.heard_at = answers.crowded, answers.takes_rows, now
+        channel.behind, channel.keeps = answers.behind, answers.keeps
         self._members.learn(answers.members)
         if answers.rate_hz and (pace := (answers.rate_hz, answers.pattern_frames)) != self._pace:
             self._pace, period_s = pace, period_for(*pace)

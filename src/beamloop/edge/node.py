@@ -6,16 +6,18 @@ saved, the node says so and lanes go elsewhere.
 
 Rows that go ahead of their pixels are saved in batches of their own, which count their frames and acknowledge nothing.
 While whole records are late here or find no room, a raw block's rows are saved so, and its lane gets its record.
+That holds too for one whose save has begun.
 """
 
 import asyncio
 import logging
 import threading
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import partial
-from itertools import groupby
+from itertools import groupby, takewhile
 from typing import Any, NamedTuple, NoReturn
 
 from msgspec.structs import replace
@@ -68,6 +70,7 @@ ALARM_S = 30.0
 OVERLOAD_LASTS_S = 2.0
 BEAT_S = HEARTBEAT_S / 5
 NARROW_ALARM_AFTER_S = 3.0
+DISKS_SHORT_LASTS_S = 2.0  # A moment without a late save must not let a lane's whole window of raw blocks in.
 SHORT_AFTER_BEATS = 5  # One late copy takes two.
 
 
@@ -100,6 +103,14 @@ class _Receipt(NamedTuple):
     generation: int | None
 
 
+@dataclass(eq=False, slots=True)
+class _Save:
+    """Of whole records."""
+
+    began: float
+    returnable: list[_Waiting]  # Its raw blocks, until their records are handed back.
+
+
 class Edge:
     def __init__(self, host: Host, storage: Storage, live: LiveReducer, cluster: Cluster) -> None:
         self._host, self._rate_hz = host, cluster.detector.rate_hz
@@ -108,7 +119,8 @@ class Edge:
         self._ring = live.ring
         live.followers.tell = self._answer_all
         self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
-        self._saving: dict[object, float] = {}  # When each save of whole records began, oldest first.
+        self._saving: dict[_Save, None] = {}  # Oldest first.
+        self._disks_short_until = 0.0
         self._senders: list[_Sender] = []
         self._waiting: list[_Waiting] = []
         self._arrived = asyncio.Event()
@@ -130,11 +142,15 @@ class Edge:
             return "The edge is overloaded, and saved frames that have one copy left come first."
         return self._storage.writer.trouble
 
-    @property
+    def _late_saves(self) -> Iterator[_Save]:
+        before = self._host.now() - ROWS_AHEAD_AFTER_S
+        return takewhile(lambda it: it.began < before, self._saving)
+
     def _pixels_wait(self) -> bool:
-        now, storage = self._host.now(), self._storage
-        late = now - next(iter(self._saving.values()), now) > ROWS_AHEAD_AFTER_S
-        return bool(self.trouble) or self.copies.deferring or (late and storage.writer.disks_behind)
+        now = self._host.now()
+        if any(self._late_saves()) and self._storage.writer.disks_behind:
+            self._disks_short_until = now + DISKS_SHORT_LASTS_S
+        return bool(self.trouble) or self.copies.deferring or now < self._disks_short_until
 
     @property
     def _crossing(self) -> bool:
@@ -181,15 +197,25 @@ class Edge:
                 await self._arrived.wait()
                 self._arrived.clear()
                 waiting, self._waiting = self._waiting, []
-                for way, batch in _gather(waiting, self.copies.save_bytes, returning=self._pixels_wait):
+                for way, batch in _gather(waiting, self.copies.save_bytes, returning=self._pixels_wait()):
                     saves.create_task(
                         self._save_rows(batch, way) if way < _Way.RAW else self._save(batch, way)
                     )
                 del waiting, batch
                 await asyncio.sleep(BATCH_PERIOD_S)
 
+    async def return_late_forever(self) -> NoReturn:
+        """Only this node has the rows of a raw block, so no lane could send them ahead."""
+        async with asyncio.TaskGroup() as saves:
+            while True:
+                await asyncio.sleep(BEAT_S)
+                for save in self._late_saves() if self._pixels_wait() else ():
+                    if save.returnable:
+                        saves.create_task(self._return_under_way(save.returnable))
+                        save.returnable = []
+
     async def beat_forever(self) -> NoReturn:
-        told, told_at = "", 0.0
+        told, told_at = ("", False), 0.0
         while True:
             await asyncio.sleep(BEAT_S)
             before_s, self._sync_s = self._sync_s, self._storage.writer.sync_s
@@ -200,8 +226,9 @@ class Edge:
                 self._crossing_beats += 1
                 if self._crossing_beats >= SHORT_AFTER_BEATS:  # The archive's fetches share that network.
                     self._storage.log.precedence.note_shortage()
-            if slower or self._crossing or self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
-                told, told_at = self.trouble, self._host.now()
+            state = self.trouble, any(self._late_saves())
+            if slower or self._crossing or state != told or self._host.now() >= told_at + HEARTBEAT_S:
+                told, told_at = state, self._host.now()
                 self._answer_all()
 
     def health(self, reducer_alarms: list[str]) -> Health:
@@ -244,29 +271,39 @@ class Edge:
             self._answer_each("saved", [it for it in receipts if it in done])
             self._answer_each("refused", [it for it in receipts if it not in done])
 
-        self._saving[key := object()] = began
+        self._saving[save := _Save(began, [it for it in batch if it[1].may_return])] = None
         await self.copies.save([it.records for _, it in batch], settle, kept if way == _Way.RECORD else None)
-        del self._saving[key]
+        del self._saving[save]
+        save.returnable = []
         self._storage.log.precedence.note_save(self._host.now() - began)
         self._unsaved_bytes -= sum(len(block.records.bulk) for _, block in batch)
 
-    async def _save_rows(self, batch: list[_Waiting], way: _Way) -> None:
-        receipts, began = _receipts(batch), self._host.now()
+    async def _store_rows(self, batch: list[_Waiting]) -> set[_Receipt]:
+        """Returns the receipts of the blocks whose rows now count."""
+        began = self._host.now()
         pieces: list[Records] = [block.records for _, block in batch]
         try:
             await self._storage.writer.save(
                 [Records(Kind.ROWS, it.run, it.rows, it.details) for it in pieces]
             )
-            done = self._valid(receipts, began)
         except BeamloopError as error:
             log.debug("%s refused rows: %s", self._host.name, error)
-            done = set()
+            return set()
+        return self._valid(_receipts(batch), began)
+
+    async def _return_under_way(self, batch: list[_Waiting]) -> None:
+        done = await self._store_rows(batch)
+        for (sender, block), receipt in zip(batch, _receipts(batch), strict=True):
+            if receipt in done:
+                _hand_back(sender, block, under_way=True)
+
+    async def _save_rows(self, batch: list[_Waiting], way: _Way) -> None:
+        receipts, done = _receipts(batch), await self._store_rows(batch)
         for (sender, block), receipt in zip(batch, receipts, strict=True):
             sender.answered_bytes += block.raw_bytes
             self._unsaved_bytes -= len(block.records.bulk)
             if way == _Way.RETURNED and receipt in done:
-                record, payload = pack_records(block.ticket, 0, [block.records])
-                sender.connection.send(replace(record, finished=True), *payload)
+                _hand_back(sender, block, under_way=False)
         self._answer_each("counted", [it for it in receipts if it in done and way == _Way.ROWS])
         self._answer_each("refused", [it for it in receipts if it not in done])
 
@@ -306,18 +343,25 @@ class Edge:
                 credit_bytes,
                 trouble=self.trouble,
                 takes_rows=self._storage.writer.takes_rows,
+                keeps=self._storage.writer.only_own_disk_has_room and self._unsaved_bytes < MAX_UNSAVED_BYTES,
                 news=self._followers.news,
                 generation_age_s=now - self._followers.generation_since,
                 rate_hz=self._rate_hz,
                 sync_s=self._sync_s,
                 saturated=self._storage.log.times.saturated_lately(now),
                 crossing=self._crossing,
+                behind=any(self._late_saves()),
                 crowded=now < self._crowded_until,
                 members=members,
                 pattern_frames=self._pattern_frames,
                 **tickets,
             )
         )
+
+
+def _hand_back(sender: _Sender, block: ReducedBlock, *, under_way: bool) -> None:
+    record, payload = pack_records(block.ticket, 0, [block.records])
+    sender.connection.send(replace(record, finished=True, under_way=under_way), *payload)
 
 
 def _receipts(batch: list[_Waiting]) -> list[_Receipt]:
@@ -387,6 +431,7 @@ async def run(
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())
+            tasks.create_task(edge.return_late_forever())
             tasks.create_task(edge.copies.run())
             await edge.save_forever()
 

@@ -89,6 +89,7 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     finished: bool = (
         False  # The rows have their versions: a node has made them, or several reducers. `digest` is 0.
     )
+    under_way: bool = False  # The node that hands it back has begun to save it, and will answer for it.
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
@@ -149,11 +150,13 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     crossing: bool = (
         False  # Its second copies are late but on their way, so it would not help to send blocks again.
     )
+    behind: bool = False  # A save of whole records is late here.
     crowded: bool = False  # A lane on its machine is behind with reducing, so old records should wait.
     members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
     pattern_frames: Count = 0  # After so many frames the pattern of tags repeats. 0: there is none.
     changed: tuple[int, ...] = ()  # Those of `refused` that failed their checksum.
     takes_rows: bool = False  # It saves rows, whatever its `trouble`.
+    keeps: bool = False  # It takes records, whatever its `trouble`, and they are `kept`.
     counted: tuple[int, ...] = ()  # Blocks with `rows_only` that are durable on two nodes.
     kept: tuple[
         int, ...

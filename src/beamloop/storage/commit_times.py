@@ -54,10 +54,14 @@ class CommitTimes:
 
     def first_step_bytes(self, now: float) -> float:
         """How much of a commit of pixels to write before a sync. Infinite unless the disk is saturated and slow."""
-        if not (self.saturated_lately(now) and self._writing_s):
+        if not (self.slow and self.saturated_lately(now)):
             return math.inf
-        size_bytes = max(self._step_s * self._written_bytes / self._writing_s, LEAST_STEP_BYTES)
-        return size_bytes if size_bytes < MOST_STEP_BYTES else math.inf
+        return max(self._step_s * self._written_bytes / self._writing_s, LEAST_STEP_BYTES)
+
+    @property
+    def slow(self) -> bool:
+        """Whether the pace of its latest writes calls for steps."""
+        return self._step_s * self._written_bytes < MOST_STEP_BYTES * self._writing_s
 
     def next_step_bytes(self, size_bytes: int, took_s: float, now: float) -> float:
         """After a step. One that was overdue is doubled, since it may be the sync that has become slow."""

@@ -88,7 +88,7 @@ class Log:
         self.recent = RecentBatches()
         self._waiting: dict[bool, list[_Append]] = {True: [], False: []}  # By whether they are urgent.
         self._unsettled_bytes = {True: 0, False: 0}  # The same, with those that are being written.
-        self._busy: dict[int, float] = {}  # Committers, and when each began.
+        self._busy: dict[int, tuple[float, int]] = {}  # Committers, with when each began and its bytes.
         self._probing = False  # No pixels are written meanwhile.
         # Both oldest first, with the time at which each began.
         self._appends: dict[asyncio.Future[str], float] = {}
@@ -126,7 +126,7 @@ class Log:
     @property
     def hung(self) -> str:
         """Empty unless the disk has stopped answering. The node then vouches for nothing."""
-        if self.host.now() < next(iter(self._disk_calls.values()), math.inf) + HUNG_AFTER_S:
+        if self.stalled_s < HUNG_AFTER_S:
             return ""
         return f"The disk has not answered for over {HUNG_AFTER_S:.0f} s. Check or replace it."
 
@@ -148,6 +148,12 @@ class Log:
         """How long the oldest append that is not settled has taken so far."""
         now = self.host.now()
         return now - next(iter(self._appends.values()), now)
+
+    @property
+    def stalled_s(self) -> float:
+        """How long the oldest call that the disk has not answered has taken so far."""
+        now = self.host.now()
+        return now - next(iter(self._disk_calls.values()), now)
 
     @property
     def closed(self) -> str:
@@ -207,7 +213,7 @@ class Log:
                     ):
                         volumes.close(segment)
                     if group := self._next_group(number):
-                        self._busy[number] = self.host.now()
+                        self._busy[number] = self.host.now(), sum(it.size_bytes for it in group)
                         commits.create_task(self._settle(number, group))
                     del group
 
@@ -338,9 +344,12 @@ class Log:
         if not urgent:
             now, sizes = self.host.now(), list(accumulate(it.size_bytes for it in waiting))
             step_bytes = self.times.first_step_bytes(now)
-            began = min((at for number, at in self._busy.items() if number), default=now)
-            slow = step_bytes < math.inf or self.times.overdue(now - began)
-            if self._probing or not sizes or (committer > 1 and (slow or sizes[-1] < SHARED_FROM_BYTES)):
+            began, busy_bytes = min((it for number, it in self._busy.items() if number), default=(now, 0))
+            slow = self.times.slow or self.times.overdue(now - began)
+            if self._probing or not sizes:
+                return []
+            # Behind a small commit, a quick disk is soon free, and a slow one must not be given more.
+            if committer > 1 and (slow or min(sizes[-1], busy_bytes) < SHARED_FROM_BYTES):
                 return []
             count = min((count + 1) // 2 if self.times.saturated else count, bisect(sizes, step_bytes) + 1)
         group, waiting[:count] = waiting[:count], []

@@ -6,6 +6,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from typing import NoReturn
 
+import zstandard
+
 from beamloop.config.cluster import Node, machine_of
 from beamloop.config.members import MemberList, Stage
 from beamloop.errors import BeamloopError, NotListening, Refused
@@ -97,6 +99,11 @@ class Peer:
     ) -> None:
         """Returns once this very node has synced these batches."""
         request = (CopyFromArchive if self.node.role == "archive" else CopyBatches)(to=self.node.name)
+        if (
+            caller is self.rows and self.holdings and self.holdings.expands
+        ):  # They take the network from pixels.
+            request = CopyBatches(self.node.name, compressed=True)
+            parts = [zstandard.ZstdCompressor(1, write_checksum=True).compress(b"".join(parts))]
         began = self._host.now()
         answer = await caller.call(request, Done, *parts, timeout_s=timeout_s)
         # Answers on different connections overtake each other, so a lower generation may be old news.

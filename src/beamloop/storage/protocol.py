@@ -8,14 +8,15 @@ import math
 from typing import Annotated
 
 import msgspec
+import zstandard
 
 from beamloop.config.members import MemberList
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Done
 from beamloop.net.trust.ranks import Trust
-from beamloop.net.wire import Message, SelfChecking, checksums_of
-from beamloop.storage.batch import parse_all
+from beamloop.net.wire import MAX_PAYLOAD_BYTES, Message, SelfChecking, checksums_of
+from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 
 HEARTBEAT_S = 0.1
@@ -26,8 +27,11 @@ MAX_BATCHES_A_FETCH = 256
 class _WithBatches(SelfChecking, frozen=True):
     least_rank = Trust.CENTRE
 
+    def batches(self, payload: memoryview) -> list[Batch]:
+        return list(parse_all(payload))
+
     def check(self, payload: memoryview) -> None:
-        batches = list(parse_all(payload))
+        batches = self.batches(payload)
         for batch, checksum in zip(batches, checksums_of([it.pixels for it in batches]), strict=True):
             if not batch.pixels_intact(checksum):
                 raise Corrupt(f"The pixels of batch {batch.header.id} fail their checksum.")
@@ -49,6 +53,17 @@ class CopyBatches(_WithBatches, frozen=True):
     to: str | None = (
         None  # Any node of another name refuses them. A copy that is to count as a second one has it.
     )
+    compressed: bool = False  # The payload is one zstd frame. Only for a node that `expands`.
+
+    def batches(self, payload: memoryview) -> list[Batch]:
+        if not self.compressed:
+            return super().batches(payload)
+        try:
+            if zstandard.frame_content_size(payload) > MAX_PAYLOAD_BYTES:
+                raise Corrupt("Compressed batches are larger than a packet may be.")
+            return super().batches(memoryview(zstandard.decompress(payload)))
+        except zstandard.ZstdError as error:
+            raise Corrupt(f"Compressed batches are damaged: {error}") from None
 
 
 class Copied(Done, frozen=True):
@@ -180,6 +195,7 @@ class Pulse(Message, frozen=True):
     least_rank = Trust.CENTRE
 
     waited_s: float  # By the batch that has waited longest for this node's disk.
+    stalled_s: float = math.inf  # By the oldest write or read. A disk that is only slow keeps ending them.
 
 
 class AskHoldings(Message, frozen=True):
@@ -217,12 +233,14 @@ class Holdings(Message, frozen=True):
     earlier: str | msgspec.UnsetType = msgspec.UNSET
     failed: bool = False  # Its disk has. It gives what it can still read, but counts as no copy.
     takes_rows: bool = False  # It can store more rows, whether or not it is `accepting`.
+    expands: bool = False  # It takes `CopyBatches` that are `compressed`.
     # Batches whose second copies it has put off, so that none of them is acknowledged.
     deferred: BatchSet = msgspec.field(default_factory=BatchSet)
     under_way: BatchSet = msgspec.field(default_factory=BatchSet)  # It is saving these twice just now.
     alone: BatchSet = msgspec.field(default_factory=BatchSet)  # These wait for repair to copy them.
     spare_bytes: float = math.inf  # What it can still take before it trims.
     pixels_lost: BatchSet | None = None  # As the archive has lately said. None if it has not.
+    pixels_lost_before: BatchSet | None = None  # In that case, as it last said, however long ago.
 
 
 class AskEarlier(Message, frozen=True):

@@ -14,12 +14,12 @@ from beamloop.errors import Corrupt, Refused
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
-from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
+from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, select_rows
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.copies import WORD_LASTS_S
 from beamloop.storage.endorsing import Endorser
 from beamloop.storage.feed import Feed
 from beamloop.storage.log import Log
+from beamloop.storage.lost_pixels import LostPixels
 from beamloop.storage.peers import Peers
 from beamloop.storage.protocol import (
     AskHoldings,
@@ -90,7 +90,7 @@ class Storage:
         self._frame_index = FrameIndex(self.log)
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
         self._slow_pull_at = self._unproven_at = -math.inf
-        self._pixels_lost, self._lost_at = BatchSet(), -math.inf  # The archive's word, and its date.
+        self._lost_pixels = LostPixels(host)
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
         self.pulling = False
@@ -123,12 +123,14 @@ class Storage:
 
     async def _serve(self, tend: bool) -> None:
         await self.log.open()
+        await self._lost_pixels.open()
         if len(self.log.segments.volumes) > LOADED_VOLUMES:
             gc.freeze()  # Or each full collection would walk the whole catalog, and stall the loop.
         self.opened.set()
         async with self._host.listen(self._node.address, self.router), asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.commit_forever())
             tasks.create_task(self.peers.run())
+            tasks.create_task(self._lost_pixels.keep_forever())
             tasks.create_task(self._frame_index.run())
             if self._endorser:
                 tasks.create_task(self._endorser.endorse())
@@ -195,12 +197,12 @@ class Storage:
 
     async def _copy(self, request: CopyBatches, payload: memoryview) -> Answer:
         self._require_own_name(request.to)
-        await self.log.append(list(parse_all(payload)))
+        await self.log.append(request.batches(payload))
         return Copied(self.settings_generation())
 
     async def _copy_from_archive(self, request: CopyFromArchive, payload: memoryview) -> Answer:
         self._require_own_name(request.to)
-        batches = list(parse_all(payload))
+        batches = request.batches(payload)
         await self.log.append(await self._endorser.admitted(batches) if self._endorser else batches)
         return Done()
 
@@ -242,7 +244,7 @@ class Storage:
         return BatchSizes(await self.log.sizes(request.batches))
 
     async def _pulse(self, _: AskPulse, __: memoryview) -> Answer:
-        return Pulse(self.log.waited_s)
+        return Pulse(self.log.waited_s, self.log.stalled_s)
 
     async def _pause(self, request: PauseRepair, _: memoryview) -> Answer:
         self.peers.excuse(request.names, request.for_s)
@@ -256,8 +258,8 @@ class Storage:
             wanted = self._host.membership.archive_proof(self._node.name, request.after_s)
             if not wanted or hmac.compare_digest(request.proof, wanted):
                 self._upkeep.hear_archive(request.archived, request.after_s)
-                if request.pixels_lost is not None and self._lost_at < request.after_s <= self._host.now():
-                    self._pixels_lost, self._lost_at = request.pixels_lost, request.after_s
+                if request.pixels_lost is not None:
+                    self._lost_pixels.hear(request.pixels_lost, request.after_s)
             else:
                 self._unproven_at = self._host.now()
         if self.log.hung:
@@ -279,11 +281,13 @@ class Storage:
             earlier=(self.earlier.digest if self.earlier else "") or UNSET,
             failed=self.log.failed,
             takes_rows=self.log.takes_rows,
+            expands=True,
             deferred=self.writer.deferred,
             under_way=self.writer.under_way,
             alone=self.repair.alone,
             spare_bytes=-self.log.space.excess_bytes,
-            pixels_lost=self._pixels_lost if self._host.now() < self._lost_at + WORD_LASTS_S else None,
+            pixels_lost=self._lost_pixels.lately,
+            pixels_lost_before=self._lost_pixels.last if self._lost_pixels.lately is None else None,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

@@ -96,6 +96,11 @@ class Writer:
         return self._log.takes_rows and any(peer.takes_rows for peer in self._peers.by_name.values())
 
     @property
+    def only_own_disk_has_room(self) -> bool:
+        """Whether this node could store pixels, while its partners take only rows."""
+        return not self._log.trouble and bool(self.trouble) and self.takes_rows
+
+    @property
     def narrow(self) -> bool:
         """Whether second copies have lately had to wait for the network."""
         return self._host.now() < self.crossing_at + NARROW_LASTS_S
@@ -248,11 +253,11 @@ class Writer:
         saturated = self._log.times.saturated_lately(now)
         least_s = SATURATED_PATIENCE_S if saturated else LEAST_PATIENCE_S
         # The partner's disk probably has as long a queue as this one, and a third copy would lengthen another's.
-        queue_s = saturated * (QUEUED_COMMITS * self._log.sync_s + self._log.waited_s)
+        queue_s = saturated * QUEUED_COMMITS * self._log.sync_s + self._log.waited_s
         overdue = late_s > min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S) + queue_s
         if pulse is None:
             delay = _Delay.STOPPED if silent_s > self._pulse_within_s else _Delay.NONE
-        elif min(pulse.waited_s, silent_s) > SILENCE_S + self._log.sync_s + queue_s:
+        elif min(pulse.waited_s, pulse.stalled_s, silent_s) > SILENCE_S + self._log.sync_s + queue_s:
             delay = _Delay.STOPPED
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE

@@ -21,7 +21,9 @@ class Channel:
     paused_until: float = 0.0
     troubled: bool = True  # It takes no pixels. Until the node says otherwise.
     takes_rows: bool = False  # It saves rows without their pixels, even if it is `troubled`.
+    keeps: bool = False  # It makes first copies of records, even if it is `troubled`.
     same_machine: bool = False  # Whether the node shares the lane's processors.
+    behind: bool = False  # The node says that it is late with whole records.
     crowded: bool = False  # The node says that a lane on its machine is behind with reducing.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
     overdue: dict[int, float] = field(default_factory=dict)  # Unanswered too, and already queued again.

@@ -1,7 +1,7 @@
 """The blocks that a lane holds, where they wait, and which it gives up when time or memory runs out. No I/O."""
 
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from heapq import heappop, heappush
 from typing import cast
 
@@ -147,8 +147,8 @@ class Holdings:
             if not (self.release_a_kept() or self._evict(now)):
                 if self._doubtful:  # It probably still has its copy, and the others have none.
                     return next(iter(self._doubtful.values()))
-                order, blocks = self._fuller()
-                return order.least_useful(now) if order and order.moving(now) else next(iter(blocks.values()))
+                order, oldest_first = self._fuller()
+                return order.least_useful(now) if order and order.moving(now) else next(oldest_first)
         return None
 
     def least_useful(self, now: float) -> Block | None:
@@ -176,11 +176,11 @@ class Holdings:
             heappop(self._evicted)
         return self.blocks[self._evicted[0]] if self._evicted else None
 
-    def _fuller(self) -> tuple[SendOrder, OrderedDict[int, Block]]:
+    def _fuller(self) -> tuple[SendOrder, Iterator[Block]]:
         """Neither raw blocks nor records may push the others out beyond half of the memory."""
-        return (
-            (self.raw, self.unreduced) if self.raw_bytes > self.record_bytes else (self.records, self.blocks)
-        )
+        if self.raw_bytes > self.record_bytes:
+            return self.raw, iter(self.unreduced.values())
+        return self.records, (it for it in self.blocks.values() if it.ticket not in self.unreduced)
 
     def _empty(self, block: Block) -> None:
         self._dequeue(block.ticket)

@@ -137,6 +137,7 @@ class Outbox:
         healthy, assigned = self.healthy_nodes(now), []
         # If nobody can do better, a late home keeps getting new blocks, and is busy once its disk wakes.
         takers = healthy or {it.node for it in self.channels if it.open(now)} & {HOME}
+        takers = takers or {it.node for it in self.channels if it.keeps and not it.overdue}
         takers = takers or {
             it.node for it in self.channels if it.troubled and it.takes_rows and not it.overdue
         }
@@ -184,12 +185,17 @@ class Outbox:
     def returned(self, channel: Channel, ticket: int, record: Packed, now: float) -> Block | None:
         """The node has saved the rows of a raw block, and has no room for its record. The block, if that is news."""
         (route := self.routes[channel.node]).saved_at = now
+        under_way = getattr(record.message, "under_way", False) and channel.owes_answer(ticket)
         self._answered(channel, ticket, now, allowed_s=RETURNED_WITHIN_S * (not route.narrow(now)))
         if ticket in self._awaited and ticket not in self.held.blocks:
             self.held.add(self._awaited.pop(ticket)[0])
         if block := self.held.unreduced.get(ticket):
             is_news = not block.record_bytes
             self.held.add_record(block, record, now)
+            if under_way:
+                self.held.records.discard(ticket)
+                route.records.sent((channel, ticket), block.size_bytes, now, shared=True)
+                channel.unanswered[ticket] = now
             return block if is_news else None
         if not any(it.owes_answer(ticket) or ticket in it.kept for it in self.channels):
             self._send_again(ticket, now)  # Its record may be on this channel too, and is awaited no more.
@@ -239,6 +245,8 @@ class Outbox:
             self._send_again(suspect, now)
         # It is longer when even the answers that come first are slow, since sending again would then only add load.
         patience_s = min(max(3 * self._latency_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
+        if all(it.behind for it in self.channels):  # No node would be quicker.
+            patience_s = MOST_PATIENCE_S
         for channel in self.channels:
             route = self.routes[channel.node]
             is_short = route.saturated or route.narrow(now)
@@ -254,9 +262,10 @@ class Outbox:
                 if block:
                     self._suspects.hold_if_suspect(block, now)
                 self._send_again(ticket, now)
+            owed_s = now - route.owing_since
             # From the node's own machine, any other way would lead through the same full network.
-            owed_long = now > route.owing_since + SATURATED_PATIENCE_S and not channel.same_machine
-            if channel.kept and (owed_long or route.silent_s(now) > MOST_PATIENCE_S):
+            owed_long = owed_s > SATURATED_PATIENCE_S and not channel.same_machine
+            if channel.kept and (owed_long or min(route.silent_s(now), owed_s) > MOST_PATIENCE_S):
                 self._take_back(channel, now)
 
     def age_out(self, now: float) -> list[Block]:
@@ -292,7 +301,7 @@ class Outbox:
         # On a full network, one raw block would hold up the records of many.
         if spill or (self.reducing and not channel.same_machine and not held.again):
             raw &= all(now > it.crossing_at + RAW_LATELY_S for it in self.routes.values())
-        records &= not channel.troubled
+        records &= channel.keeps or not channel.troubled
         for block in held.again.values() if again and (raw or records) else ():
             fits = raw if block.ticket in held.unreduced else records
             if fits and block.queued_at <= waited_since and not channel.owes_answer(block.ticket):

@@ -68,7 +68,10 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
             surveyed.update(unsurveyed)
             away = counted - on_edge - reports.lost if reports.lost else BatchSet()
         surveyed &= reports.lost
-        if said := [held.pixels_lost for held in holdings if held and held.pixels_lost is not None]:
+        said = [held.pixels_lost for held in holdings if held and held.pixels_lost is not None]
+        if not said and without_pixels is None:  # Otherwise this ledger may have heard a later word.
+            said = [held.pixels_lost_before for held in holdings if held and held.pixels_lost_before]
+        if said:
             with suppress(BeamloopError):
                 if (gone := BatchSet.union(said) & counted) != without_pixels:
                     await survey.mark_lost_pixels(gone, on_edge)
