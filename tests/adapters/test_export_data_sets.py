@@ -86,6 +86,7 @@ def exported(tmp_path_factory):
         clear = peaks[(abs(peaks["fs"] - 128) < 100) & (abs(peaks["ss"] - 128) < 100)]
         spots.append(tuple(round(float(clear[clear["intensity"].argmax()][axis])) for axis in ("ss", "fs")))
         image[spots[-1]] = image[3, 3] = image[300] = np.nan
+    images[:, spots[0][0], spots[0][1] + 2] = np.nan  # A dead pixel in the first hit's brightest peak.
     records = [reducer.reduce(1, image[None], info) for image in images]
     crystals = [Indexer(CELL).records(geometry.q(it.details["fs"], it.details["ss"])) for it in records]
     rows, peaks = (np.concatenate([getattr(it, name) for it in records]) for name in ("rows", "details"))

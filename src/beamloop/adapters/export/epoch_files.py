@@ -13,7 +13,7 @@ from beamloop.adapters.export.cxi import CxiWriter, frames_in
 from beamloop.adapters.export.folder import put, whole_file
 from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.holding import frames_held
-from beamloop.adapters.export.render import Rendered, Subject, render, renderer_of
+from beamloop.adapters.export.render import HITS_THAT_SHOW_DEAD_PIXELS, Rendered, Subject, render, renderer_of
 from beamloop.adapters.export.source import Hits
 from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
@@ -50,8 +50,14 @@ async def write_files(
         pending: deque[asyncio.Future[Rendered]] = deque()
         stack.callback(lambda: [future.cancel() for future in pending])
         async with aclosing(groups):
-            async for hits in groups:
-                pending.append(asyncio.wrap_future(team.pool.submit(render, encoded, hits, count)))
+            first: list[Hits] = []
+            wanted = HITS_THAT_SHOW_DEAD_PIXELS if subject.pixels and subject.flags else 0
+            while sum(len(it.rows) for it in first) < wanted and (hits := await anext(groups, None)):
+                first.append(hits)
+            has_hits = any(len(it.rows) for it in first)
+            dead = await asyncio.to_thread(renderer.never_counted_in, first) if has_hits else None
+            while hits := first.pop(0) if first else await anext(groups, None):
+                pending.append(asyncio.wrap_future(team.pool.submit(render, encoded, hits, count, dead)))
                 count += len(hits.rows)
                 frames.append(hits.rows["frame"].copy())
                 while len(pending) > 2 * team.size - 1 or (pending and pending[0].done()):

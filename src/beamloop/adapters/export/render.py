@@ -1,6 +1,7 @@
 """Turns hits into the bytes of an epoch's files. It touches none of them, so many processes can do it at once."""
 
 from functools import lru_cache
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -9,7 +10,7 @@ import numpy as np
 from beamloop.adapters.export.cxi import Events, geometry_text, in_both
 from beamloop.adapters.export.deflate import deflated, deflated_frames
 from beamloop.adapters.export.frame_fields import stream_headers
-from beamloop.adapters.export.pixel_flags import saturated_pixels
+from beamloop.adapters.export.pixel_flags import NeverCounted, never_counted, saturated_pixels
 from beamloop.adapters.export.source import Hits
 from beamloop.adapters.parts import NO_EPOCH
 from beamloop.config.cluster import Cluster
@@ -28,6 +29,7 @@ from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import Finding, Screener
 
 TRANSITIONS, UNPLACED, DISPUTED = "transitions", "unplaced", "disputed"
+HITS_THAT_SHOW_DEAD_PIXELS = 8
 
 
 class Subject(msgspec.Struct, frozen=True):
@@ -119,7 +121,18 @@ class Renderer:
         own_ev = own_energies(rows["photon_ev"], self._overruled)
         return np.where(np.isnan(own_ev), np.float64(self.geometry.photon_ev or np.nan), own_ev)
 
-    def render(self, hits: Hits, first_event: int) -> Rendered:
+    def never_counted_in(self, groups: list[Hits]) -> NeverCounted:
+        """In the first `HITS_THAT_SHOW_DEAD_PIXELS`."""
+        frames = (
+            (decompress(hits.pixels.data[pixels], self.geometry.shape), hits.peaks[peaks])
+            for hits in groups
+            for pixels, peaks in zip(
+                _spans(hits.rows["pixel_bytes"]), _spans(hits.rows["n_peaks"]), strict=True
+            )
+        )
+        return never_counted(islice(frames, HITS_THAT_SHOW_DEAD_PIXELS))
+
+    def render(self, hits: Hits, first_event: int, dead: NeverCounted | None = None) -> Rendered:
         rows, peaks, photon_ev = hits.rows, hits.peaks, self.energies(hits.rows)
         stream, findings = b"", np.zeros(len(rows), np.uint8)
         if self._complete:
@@ -142,7 +155,7 @@ class Renderer:
             for blob, own_peaks in zip(blobs, _spans(rows["n_peaks"]), strict=True):
                 frame, saturated = (
                     unpack(blob, shape),
-                    saturated_pixels(decompress(blob, shape), peaks[own_peaks]),
+                    saturated_pixels(decompress(blob, shape), peaks[own_peaks], dead),
                 )
                 always = in_both(always, (frame.masked, saturated))
                 frames.append(deflated(frame, saturated))
@@ -200,9 +213,9 @@ class Renderer:
         return chunks
 
 
-def render(subject: bytes, hits: Hits, first_event: int) -> Rendered:
+def render(subject: bytes, hits: Hits, first_event: int, dead: NeverCounted | None = None) -> Rendered:
     """`subject` is in MessagePack, so that each process prepares for an epoch once."""
-    return renderer_of(subject).render(hits, first_event)
+    return renderer_of(subject).render(hits, first_event, dead)
 
 
 @lru_cache(2)
