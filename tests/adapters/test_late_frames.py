@@ -215,3 +215,10 @@ def test_a_frame_doubts_what_was_replaced_after_its_capture_or_before_the_lane_c
         generations.hear(SetupNews(generation=reduction.generation, doubts=doubts_of(reduction, 1)), now)
     assert [doubted(it, it) for it in (-1e6, 9, 19, 21)] == [[12, 20], [12, 20], [20], []]
     assert doubted(9, CLOCKS_WITHIN_S + 1.5) == [20]
+
+
+def test_a_node_that_is_behind_puts_no_later_frame_in_doubt():
+    generations = Generations()
+    generations.hear(SetupNews(generation=5), since=20)
+    generations.hear(SetupNews(generation=3), since=10)
+    assert [generations.earliest(it, it) for it in (5, 15, 25)] == [0, 3, 5]

@@ -63,14 +63,15 @@ class Generations:
     """Since when each generation of the settings has surely been in force, by the lane's clock."""
 
     def __init__(self) -> None:
-        self._since = {0: -math.inf}
+        self._since = {0: -math.inf}  # In the order of the generations.
         self._doubts: tuple[Doubt, ...] = ()
         self._doubts_of = 0  # The generation that they came with.
 
     def hear(self, news: SetupNews, since: float) -> None:
-        self._since[news.generation] = min(since, self._since.get(news.generation, since))
-        if len(self._since) > _GENERATIONS_KEPT:
-            del self._since[min(self._since)]
+        if news.generation in self._since:
+            self._since[news.generation] = min(since, self._since[news.generation])
+        else:
+            self._since = dict(sorted([*self._since.items(), (news.generation, since)])[-_GENERATIONS_KEPT:])
         if news.doubts and news.generation >= self._doubts_of:
             self._doubts, self._doubts_of = news.doubts, news.generation
 
