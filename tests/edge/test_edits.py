@@ -285,3 +285,16 @@ def test_a_step_starts_from_the_threshold_in_force_and_not_from_the_agents_file(
         assert (await hutch.change(step={"min_peaks": -2.0})).setup.min_peaks == 18
 
     hutch.run(story)
+
+
+def test_the_warning_of_a_reload_is_not_copied_to_the_next_series(tmp_path):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        epoch = await hutch.change(set={"reload": 1.0})
+        assert "came into force" in " ".join(epoch.warnings)
+        hutch.instrument.restart()
+        await asyncio.sleep(1)
+        assert not (await hutch.settled(epoch.number)).warnings
+
+    hutch.run(story)

@@ -21,6 +21,7 @@ MAX_WARNING_CHARS = 400
 _OF_ONE_SERIES = (
     "detector: ",
     "series: ",
+    "reduction: ",
 )  # The counter repeats those of these warnings that hold for the next one too.
 
 # Each term's beats start above those of all earlier terms, even if the store has forgotten the latest.
