@@ -23,7 +23,7 @@ from beamloop.edge import node as edge
 from beamloop.errors import Unreachable
 from beamloop.ledger import node as ledger
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
-from beamloop.ledger.publishing.published import PREFIX, Published
+from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, Published
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Reason, Records, RowFlag
 from beamloop.net.calls import Caller, keep_trying, receive_within, session
@@ -246,8 +246,10 @@ class Hutch:
 
     async def _watch(self):
         async with aclosing(self.store.watch(PREFIX)) as updates:
-            async for update in updates:
-                after = Published()
+            async for heard in updates:
+                # A repair takes the head away.
+                entries = {key: it for key, it in heard.entries.items() if (key, it) != (HEAD_KEY, None)}
+                after, update = Published(), Update(entries, heard.whole)
                 for key, value in update.entries.items():
                     after.apply(key, value)
                 # What a rolled-back store still holds is no new commit, and the API does not show it.

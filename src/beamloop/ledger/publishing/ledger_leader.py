@@ -77,16 +77,16 @@ class LedgerLeader:
 
     async def _work(self, lease: Lease) -> None:
         try:
-            restored = await self._succeed(lease.term)
-            if restored:
+            head = await self._succeed(lease.term)
+            if restored := head is None:
                 recalled = await self._history.recall_final_results()
                 async for superseded in self._history.recount_superseded():
                     self._publisher.restore(superseded)
-            self._publisher.begin(lease.term, gradually=not restored)
+            self._publisher.begin(lease.term, head)
             self._accounts.on_change = self._publisher.note
             if restored:
                 await self._renew_results(recalled)
-            while self._floor.unwritten:
+            while restored and self._floor.unwritten:
                 await lease.commit(writes := self._publisher.prepare_repair())
                 self._publisher.committed(writes)
             self.active = True
@@ -101,10 +101,10 @@ class LedgerLeader:
         finally:
             self.active, self._accounts.on_change = False, None
 
-    async def _succeed(self, term: int) -> bool:
+    async def _succeed(self, term: int) -> published.Head | None:
         """Wait until all that was published before is included here. The predecessor is fenced by now.
 
-        Returns whether the store may have lost some of it.
+        Returns the store's head, or None if the store may have lost some of it.
         """
         accounts, floor = self._accounts, self._floor
         followed = await self._read_if_followed(term)
@@ -143,7 +143,8 @@ class LedgerLeader:
         self._history.in_doubt = False
         accounts.tally.expire(progress.expired)
         accounts.tally.expire_pixels(progress.pixels_expired)
-        return restored
+        head = None if restored else entries.get(published.HEAD_KEY)
+        return msgspec.msgpack.decode(head, type=published.Head) if head else None
 
     async def _read_if_followed(self, term: int) -> dict[str, bytes] | None:
         """The progress and the end of the map, if the floor has followed the store up to the predecessor's last commit.

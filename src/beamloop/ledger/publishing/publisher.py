@@ -96,16 +96,17 @@ class Publisher:
         self._warned: tuple[object, tuple[str, ...]] = None, ()
         self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
 
-    def begin(self, term: int, *, gradually: bool = False) -> None:
+    def begin(self, term: int, head: Head | None) -> None:
         """Start of a tenure: anything may differ from what the store holds.
 
-        With `gradually`, all but the newest epochs are left to `uphold` and `check_older`.
+        A store that has lost nothing has a `head`. Then all but the newest epochs are left to `uphold` and `check_older`.
         """
+        self._stored_epoch = head.current.epoch if head else -1
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
         self._carried.begin()
         self._upheld = set()
         count = len(self._tally.books)
-        self._first_checked = max(count - UPHELD_AT_ONCE, 0) if gradually else 0
+        self._first_checked = max(count - UPHELD_AT_ONCE, 0) if head else 0
         self._check(range(self._first_checked, count))
 
     def check_older(self) -> bool:
@@ -165,10 +166,12 @@ class Publisher:
     def prepare(self, uncopied_s: float) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         floor, books = self._floor, self._tally.books
-        current = self._advance()
+        was_current, current = floor.newest_epoch, self._advance()
         self._due.setdefault(current, set())
         budget = MAX_PAGES_A_COMMIT
-        for number in sorted((it for it in self._due if it <= current), reverse=True)[:MAX_EPOCHS_A_COMMIT]:
+        due = [it for it in self._due if it <= current]
+        due.sort(key=lambda it: (it in (current, was_current), it), reverse=True)  # Only one may be open.
+        for number in due[:MAX_EPOCHS_A_COMMIT]:
             self._raise_result(books[number], always=number == current)
             pages = self._due[number]
             for page in sorted(pages, reverse=True)[:budget]:
@@ -232,10 +235,11 @@ class Publisher:
     def prepare_repair(self) -> Writes:
         """A commit without a head, of what the store has lost. The API waits for a new head, so these go first.
 
+        No old head may stay beside them, or an API process that reads the store afresh would show them too early.
         It leaves the progress alone, so that a successor, too, knows that the store was restored.
         """
         keys = self._fitting(sorted(self._floor.unwritten), 0)
-        return {key: self._floor.values[key] for key in keys}
+        return {HEAD_KEY: None, **{key: self._floor.values[key] for key in keys}}
 
     def committed(self, writes: Writes) -> None:
         for key, value in writes.items():
