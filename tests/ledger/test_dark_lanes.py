@@ -160,3 +160,43 @@ def test_a_dead_lanes_late_block_does_not_put_the_alarm_off(site):
         assert all(await alarms_during(site, 3))
 
     site.run(story)
+
+
+def test_nor_does_its_newest_block(site):
+    async def story():
+        await asyncio.sleep(6)
+        site.dead, first = {1}, site.captured
+        await asyncio.sleep(4)
+        blocks = (hutch.frame_records(np.arange(BLOCK) + it) for it in range(first, site.captured, BLOCK))
+        await site.log.save(next(it for it in blocks if it.rows["lane"][0] == 1))
+        assert all((await alarms_during(site, 4))[3:])
+
+    site.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="A ledger knows of a lane only by the frames that it has read.")
+def test_a_lane_that_died_before_the_ledgers_started_is_named(site):
+    async def story():
+        await asyncio.sleep(4)
+        site.dead = {1}
+        await asyncio.sleep(6)
+        for name in "ledger0", "ledger1":
+            site.world.kill(name)
+            site.world.start(name)
+        await asyncio.sleep(2)
+        assert any(await alarms_during(site, 6))
+
+    site.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Among other losses, only a long silence shows that a small lane is dead."
+)
+def test_a_small_lane_is_named_within_five_seconds_though_others_lose_blocks(site):
+    async def story():
+        await asyncio.sleep(10)
+        site.dead = {1}
+        assert (await alarms_during(site, 5))[-1]
+
+    site.weights, site.dropped_share = [8, 1, 6, 6], 0.05
+    site.run(story)

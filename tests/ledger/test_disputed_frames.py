@@ -14,7 +14,7 @@ from beamloop.ledger.counting import page_cache
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.recount import Recount
 from beamloop.ledger.counting.rules import disputed_frames, traits_of
-from beamloop.ledger.queries.messages import FrameAnswer, FrameQuery
+from beamloop.ledger.queries.messages import FrameAnswer, FrameQuery, PlotsAnswer, PlotsQuery
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId
@@ -174,3 +174,27 @@ def test_frames_that_are_scattered_over_a_leap_are_counted_within_bounded_memory
         tally.pages.evict()
         tally.fold()
     assert tally.books[0].included == 400
+
+
+def test_a_stray_that_was_drawn_leaves_the_plots_once_it_is_disputed():
+    hutch, (real, frames) = Hutch(ledgers=1), np.split(np.flatnonzero(is_hit(np.arange(400))), [60])
+    hutch.unsent = lambda numbers: np.isin(numbers, frames) | (numbers >= 400)
+
+    async def story():
+        await hutch.log.save(strays(frames))
+        await run_epochs(hutch, 2, 1)
+        for disputed in 0, 10, len(frames):
+            if disputed:
+                await hutch.log.save(frame_records(frames[:disputed], hit=False))
+            await asyncio.sleep(1)
+            plots = (await hutch.ask(PlotsQuery(0), PlotsAnswer)).plots
+            assert plots.frames_drawn == len(real) + len(frames) - disputed
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Only `time_s` tells a stray from a frame that was reduced twice.")
+def test_a_stray_hit_with_the_time_of_a_real_blank_is_no_hit():
+    stray, real = (frame_records([3], hit=it) for it in (True, False))
+    stray.rows["background"] *= 3
+    assert tally_of([epoch(0, 0, 5)], None, stray, real).books[0].totals["hits"] == 0

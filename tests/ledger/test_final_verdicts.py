@@ -6,15 +6,22 @@ import numpy as np
 import pytest
 
 from beamloop.control.epoch_map import revision_writes
+from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.recovery.final_results import FinalResults
 from beamloop.model.indexing import Indexing, Revision
+from beamloop.model.records import BatchId
+from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch
 from tests.ledger.test_lost_store import lose_store_and_ledger
 
 
-@pytest.mark.parametrize("lost_s", [0, 3])
-def test_a_final_verdict_outlives_the_disks_of_store_and_ledger(monkeypatch, lost_s):
+@pytest.mark.parametrize(("lost_s", "batch_is_gone"), [(0, False), (3, False), (0, True), (3, True)])
+def test_a_final_verdict_outlives_the_disks_of_store_and_ledger(monkeypatch, lost_s, batch_is_gone):
     hutch = Hutch(ledgers=1)
+    if batch_is_gone:  # One that was counted, holds nothing of these epochs, and is on no node.
+        counted, gone = TwoCopyQuorum.counted, BatchSet()
+        gone.add(BatchId(1, 0))
+        monkeypatch.setattr(TwoCopyQuorum, "counted", lambda reports: counted(reports) | gone)
 
     def is_hit(frames):
         moved = np.asarray(frames) >= (hutch.epochs[0].end_frame or np.inf)

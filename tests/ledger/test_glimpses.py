@@ -181,3 +181,39 @@ def test_a_ledger_that_starts_while_the_store_is_away_gives_glimpses():
             assert seen.frames == pytest.approx(RATE_HZ, rel=0.1) and seen.age_s < 0.5
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize("stray", [False, True])
+def test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_away(stray):
+    hutch = Hutch()
+
+    async def story():
+        await asyncio.sleep(2)
+        hutch.world.power_loss("store0")
+        if stray:
+            await hutch.log.save(frame_records(np.arange(20) + 10**7))
+        await asyncio.sleep(3)
+        assert (await glimpse(hutch)).age_s < 0.3
+        hutch.beam_on = False
+        await asyncio.sleep(3)
+        await hutch.log.save(frame_records(np.arange(40) + hutch.captured))
+        await asyncio.sleep(0.1)
+        assert (await glimpse(hutch)).age_s == pytest.approx(3, abs=0.2)
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing ties the timestamps of such a series to the ledger's clock.")
+def test_nor_do_those_of_a_series_that_has_waited_from_its_start():
+    hutch = Hutch()
+
+    async def story():
+        await asyncio.sleep(2)
+        hutch.world.power_loss("store0")
+        hutch.beam_on = False
+        await asyncio.sleep(3)
+        await hutch.log.save(frame_records(np.arange(40), run=2))
+        await asyncio.sleep(0.1)
+        assert (await glimpse(hutch)).age_s > 2.5
+
+    hutch.run(story)

@@ -14,7 +14,7 @@ from beamloop.ledger.counting.expiry_record import own_records
 from beamloop.ledger.publishing.published import windows_key
 from beamloop.ledger.recovery import final_results
 from beamloop.model.indexing import Indexing, Revision
-from beamloop.model.records import VERSION_SHIFT, Records
+from beamloop.model.records import VERSION_SHIFT, BatchId, Records
 from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch, frame_records, is_hit, outcome_records
 from tests.ledger.test_history import run_epochs
@@ -51,6 +51,22 @@ def test_its_kept_figures_stay_out_of_the_results(number):
         await lose_store_and_ledger(hutch, REVISION)
         await hutch.finish()
         assert hutch.seen.windows(1) == before
+
+    hutch.run(story)
+
+
+def test_a_result_that_counts_hits_of_an_absent_batch_stays_out():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 2)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        ours, absent = hutch.seen.results[0], BatchSet()
+        absent.add(BatchId(1, 0))
+        theirs = replace(ours, version=10**9, edge=replace(ours.edge, hits=ours.edge.hits + 1))
+        await hutch.log.save(own_records(final_results._Record([theirs], absent)))
+        await lose_store_and_ledger(hutch)
+        await hutch.finish()
 
     hutch.run(story)
 

@@ -3,10 +3,12 @@
 Silence alone says nothing, since lanes may be uneven, idle or no longer used. A lane is *dark* only if it has been
 silent for much longer than it usually is, and if the absent frames have risen since by at least half its share.
 After 3.5 s the silence is long enough for a busy lane, and for one that alone accounts for all absent frames.
-Time counts only while the map grows, and only a lane's newest frame ends its silence.
+Time counts only while the map grows, and only a lane's newest frame ends its silence. A frame that ends a
+long silence does so as of its capture, since it may be the last of a dead lane.
 """
 
 import math
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -37,6 +39,7 @@ MOST_NAMED = 8
 class _Lane:
     heard_at: int  # A look.
     steady_from: int  # The look since which it has not been silent for long.
+    arrived_at: int  # The look at which its newest frame came. If that was late, `heard_at` is earlier.
     newest: tuple[int, int] = (-1, -1)  # A run, and a frame's number.
     frames: float = 0.0  # Decaying, as is the sum over all lanes.
     share: float = 0.0  # Of all frames, when it was last heard.
@@ -136,16 +139,20 @@ class LaneWatch:
         for lane in self._lanes.values():
             lane.frames *= 1 - 1 / MEMORY_LOOKS
         for number in heard:
-            lane = self._lanes.setdefault(number, _Lane(self._looks, self._looks))
+            lane = self._lanes.setdefault(number, _Lane(self._looks, self._looks, self._looks))
             lane.newest = min(
                 newest[number], self._frontiers[-1]
             )  # A stray number must not hide later frames.
             lane.frames += int(counts[number])
-            if (gap := self._looks - lane.heard_at) and number not in self._dark:
-                lane.learn(gap)
-            if gap > ON_THEIR_WAY_LOOKS:
+            heard_at = self._looks
+            if self._looks - lane.arrived_at > ON_THEIR_WAY_LOOKS:
                 lane.steady_from = self._looks
-            lane.heard_at = self._looks
+                late_looks = len(self._frontiers) - 1 - bisect_right(self._frontiers, lane.newest)
+                if late_looks > ON_THEIR_WAY_LOOKS:
+                    heard_at = max(heard_at - late_looks, lane.heard_at)
+            if (gap := heard_at - lane.arrived_at) > 0 and number not in self._dark:
+                lane.learn(gap)
+            lane.heard_at, lane.arrived_at = heard_at, self._looks
         total = sum(lane.frames for lane in self._lanes.values())
         # Only a loss that has lasted is expected to go on.
         agos = (ON_THEIR_WAY_LOOKS + looks for looks in (BEFORE_LOOKS, BEFORE_LOOKS // 2, 0))

@@ -3,7 +3,7 @@
 Each frame is drawn at most once, when its first record or first lattice arrives. A record that later wins over that one
 is not drawn again: these are pictures, and no count or verdict rests on them.
 
-The fold draws peaks with the epoch's first geometry. For a corrected one, see `redrawing`.
+The fold draws peaks with the epoch's first geometry. For a corrected one, or after a dispute, see `redrawing`.
 """
 
 import math

@@ -1,4 +1,5 @@
 """The peaks of an epoch whose geometry has been corrected, read again and drawn where the correction puts them.
+So too for an epoch with disputed frames, which are left out.
 
 It is done when somebody asks, from hits that are spread over the epoch, so that no correction costs a second fold.
 """
@@ -15,7 +16,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.page_cache import PLOTS
 from beamloop.ledger.indexing.stored_hits import parcels_of
-from beamloop.model.entries import Mark
+from beamloop.model.entries import Fact, Mark
 from beamloop.model.records import BatchId, Table
 from beamloop.storage.client import LogClient
 
@@ -26,12 +27,14 @@ PICTURES_KEPT = 16  # When full, the oldest goes.
 class Redrawing:
     def __init__(self, reader: FrameClassifier, log: LogClient) -> None:
         self._reader, self._log = reader, log
-        self._kept: OrderedDict[tuple[int, int, int], Table] = OrderedDict()
+        self._kept: OrderedDict[tuple[int, ...], Table] = OrderedDict()
 
     async def peaks_of(self, book: EpochEntries) -> Table:
         """One PLOTS, without cells."""
         epoch = book.epoch
-        if (key := (epoch.number, epoch.indexing.version, book.included)) in self._kept:
+        if (
+            key := (epoch.number, epoch.indexing.version, book.included, book.totals["disputed"])
+        ) in self._kept:
             return self._kept[key]
         drawn, wanted = np.zeros(1, PLOTS), await _spread_hits(book)
         async with aclosing(self._log.fetch_many(list(wanted))) as lots:
@@ -57,7 +60,8 @@ async def _spread_hits(book: EpochEntries) -> dict[BatchId, list[int]]:
     numbers = [book.windows[place] for place in places]
     for number in numbers[:: len(numbers) // MOST_WINDOWS + 1]:
         page = await book.loaded_page(number)
-        hits = np.flatnonzero(page["marks"] & (Mark.STORED_HIT | Mark.LOST).value == Mark.STORED_HIT.value)
+        stored = page["marks"] & (Mark.STORED_HIT | Mark.LOST).value == Mark.STORED_HIT.value
+        hits = np.flatnonzero(stored & (page["facts"] & Fact.DISPUTED.value == 0))
         frames = (book.first_frame_of_window(number) + hits).tolist()
         for frame, *batch in zip(
             frames, page["stream"][hits].tolist(), page["sequence"][hits].tolist(), strict=True

@@ -99,7 +99,7 @@ class Publisher:
     def begin(self, term: int, head: Head | None) -> None:
         """Start of a tenure: anything may differ from what the store holds.
 
-        A store that has lost nothing has a `head`. Then all but the newest epochs are left to `uphold` and `check_older`.
+        Given the `head` of a store that has lost nothing, it leaves the older epochs to `uphold` and `check_older`.
         """
         self._stored_epoch = head.current.epoch if head else -1
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term

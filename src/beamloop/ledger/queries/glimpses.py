@@ -21,6 +21,7 @@ from beamloop.ledger.ingest.backlog import Backlog
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.ledger_state import PLAUSIBLE_AHEAD_S, UNKNOWN_AGE_S, LedgerState
+from beamloop.ledger.queries.detector_clock import DetectorClock
 from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.model.entries import Mark
@@ -61,6 +62,7 @@ class Glimpses:
         self._kept_s = SPAN_S + cluster.instrument.readback_lag_s  # Younger frames have no epoch yet.
         self._arrived: deque[tuple[float, Lot, float]] = deque()  # With when it arrived, and was saved.
         self._backlog = accounts.backlog
+        self._detector_clock = DetectorClock()
         self._rows = 0  # In those.
         self._turn = asyncio.Lock()
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
@@ -88,6 +90,7 @@ class Glimpses:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
             return
         self._arrived.append((now := self._host.now(), lot, self._backlog.saved_after()))
+        self._detector_clock.note(lot.records, now, is_counted=self._map_is_current())
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
@@ -130,7 +133,8 @@ class Glimpses:
         yield_ = (
             (hit_rate or 0.0) * sum(lattices) / len(lattices) if lattices else None if hit_rate else hit_rate
         )
-        age_s = self._age_s(int(frames["run"][-1]), int(frames["frame"][-1]), times[frames["lot"][-1]])
+        run, frame, lot, row = frames[["run", "frame", "lot", "row"]][-1].item()
+        age_s = self._age_s(run, frame, float(lots[lot].rows["time_s"][row]), times[lot])
         return Glimpse(len(frames), hit_rate, yield_, len(lattices), age_s)
 
     def _without_strays(self, frames: Table, rate_hz: float) -> Table:
@@ -161,12 +165,17 @@ class Glimpses:
             crystals += [hit for hit, its in zip(hits, marks, strict=True) if its & Mark.HIT.value]
         return crystals
 
-    def _age_s(self, run: int, frame: int, saved_at: float) -> float:
+    def _age_s(self, run: int, frame: int, time_s: float, saved_at: float) -> float:
         """By the counter, if the map has come that far."""
         now, mark = self._host.now(), self._accounts.map.watermark
+        most_s = min(self._accounts.clock.age_s(run, frame + 1, now), UNKNOWN_AGE_S)
         if mark and (run, frame) < (mark.run, mark.captured):
-            return min(self._accounts.clock.age_s(run, frame + 1, now), UNKNOWN_AGE_S)
-        return min(now - saved_at, UNKNOWN_AGE_S)
+            return most_s
+        by_timestamp_s = min(self._detector_clock.age_s(run, time_s, now), most_s)
+        return min(max(now - saved_at, by_timestamp_s), UNKNOWN_AGE_S)
+
+    def _map_is_current(self) -> bool:
+        return self._host.now() <= (self._accounts.map.heard_at or -math.inf) + MAP_CURRENT_S
 
     async def _present_epoch(self) -> Epoch | None:
         """The newest, with the setting that an agent sees now. Hits cannot be indexed at an outdated distance."""
@@ -176,7 +185,7 @@ class Glimpses:
             with closing(Caller(self._host, address)) as caller:
                 return await caller.call(AskSetting(), PresentSetting, timeout_s=AGENT_WITHIN_S)
 
-        if known.current and self._host.now() > (known.heard_at or -math.inf) + MAP_CURRENT_S:
+        if known.current and not self._map_is_current():
             with suppress(Unreachable):
                 _, present = await first_success(self._agents, ask, 0.0, "No agent leads")
                 return replace(known.current, setting=present.setting)

@@ -116,7 +116,8 @@ class QueryServer:
         reader, epoch = self._tally.reader, book.epoch
         corrected = reader.geometry_text(epoch) != reader.geometry_text(epoch.at_version(0))
         corrected |= epoch.indexing.energy_from != epoch.at_version(0).indexing.energy_from
-        redrawn = await _in_time(self._redrawing.peaks_of(book), "Reading its peaks") if corrected else None
+        outdated = corrected or book.totals["disputed"] > 0
+        redrawn = await _in_time(self._redrawing.peaks_of(book), "Reading its peaks") if outdated else None
         drawn = await _page(book, PLOTS_PAGE)
         if book.epoch.indexing != epoch.indexing:
             raise Refused(f"Epoch {epoch.number} has just been corrected. Try again.")

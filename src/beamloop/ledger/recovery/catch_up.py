@@ -152,7 +152,9 @@ class CatchUp:
         is_left_behind = partial(
             reindexing.is_left_behind, epochs=accounts.map.epochs, reader=self._tally.reader
         )
-        return await final_results.recall(self._host, nodes, held, accounts.map, self._floor, is_left_behind)
+        return await final_results.recall(
+            self._host, nodes, held, accounts.map, self._floor, is_left_behind, self._tally.books
+        )
 
     async def recount_superseded(self) -> AsyncIterator[Superseded]:
         """The figures of epochs that are being indexed again, where `recall_final_results` may not have them all."""

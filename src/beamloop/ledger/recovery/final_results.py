@@ -7,7 +7,7 @@ count only the newest indexing version, and a ledger that reads a long history p
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import count, islice, takewhile
 from typing import NamedTuple, NoReturn
@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Node
 from beamloop.control.epoch_map import EpochMap
 from beamloop.errors import Unreachable
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.expiry_record import own_records, read_own
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.publishing.published import windows_key, windows_prefix
@@ -138,10 +139,12 @@ async def recall(
     known: EpochMap,
     floor: PublishedHighWater,
     is_left_behind: Callable[[Result], bool],
+    books: Sequence[EpochEntries] = (),
 ) -> set[int]:
     """Give the floor the saved results. Returns the epochs of which no other result can have been shown as final.
 
-    Only those are taken that rest on these batches and this map. Others are of another past, or of lost frames.
+    Only those are taken that fit this map, and that rest on these batches or have the counts of these books. Others are
+    of another past, or of lost frames.
     Windows are counted again, unless they are of a version that their epoch has left behind.
     """
     latest: dict[int, Result] = {}
@@ -150,13 +153,12 @@ async def recall(
     async for records in read_own(host, nodes):
         with suppress(msgspec.DecodeError):
             record = msgspec.msgpack.decode(records.rows.tobytes(), type=_Record)
-            if not record.counted <= held:
+            if not (is_held := record.counted <= held):
                 left_out.update(result.epoch for result in record.results)
-                continue
-            if record.saved_from is not None:
+            elif record.saved_from is not None:
                 saved_from = min(saved_from, record.saved_from)
             for result in record.results:
-                if not _is_of_a_closed_epoch(result, known):
+                if not (_is_of_a_closed_epoch(result, known) and (is_held or _has_the_counts(result, books))):
                     continue
                 if result.indexing.version != known.epochs[number := result.epoch].indexing.version:
                     if not is_left_behind(result):
@@ -178,6 +180,15 @@ def _is_of_a_closed_epoch(result: Result, known: EpochMap) -> bool:
         return False
     epoch = known.epochs[result.epoch]
     return epoch.open_ended or result.end_frame == epoch.end_frame
+
+
+def _has_the_counts(result: Result, books: Sequence[EpochEntries]) -> bool:
+    """Whether the batches that are away, whatever they held, have taken nothing from its epoch."""
+    if result.epoch >= len(books):
+        return False
+    totals, edge, remote = books[result.epoch].totals, result.edge, result.remote
+    counted = [totals[name] for name in ("included", "hits", "refined", "indexed")]
+    return counted == [edge.coverage.included, edge.hits, remote.hits_refined, remote.indexed]
 
 
 def _is_later(result: Result, other: Result | None) -> bool:
