@@ -12,7 +12,7 @@ store, which has no head. Here the old head was still there. An API process that
 them. One that had followed the store held them back.
 
 **Fix.** No result is ever stored beside an older head. A store that has lost nothing gets no repair: what a commit failed to write goes with the next
-ordinary one, as it does within a tenure. A repair of any other store deletes the head in the same commit.
+ordinary one, as it does within a tenure. A repair of any other store deletes the head first.
 
 A list also had two open epochs when more than six began at once, since a commit works out only six results, newest first. The epoch that was current is
 now always among them.

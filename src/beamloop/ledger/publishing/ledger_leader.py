@@ -86,9 +86,7 @@ class LedgerLeader:
             self._accounts.on_change = self._publisher.note
             if restored:
                 await self._renew_results(recalled)
-            while restored and self._floor.unwritten:
-                await lease.commit(writes := self._publisher.prepare_repair())
-                self._publisher.committed(writes)
+                await self._repair(lease)
             self.active = True
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
@@ -184,6 +182,14 @@ class LedgerLeader:
                 await asyncio.sleep(RETRY_S)
                 accounts.fold()
             self._publisher.renew(book, recalled=book.epoch.number in recalled)
+
+    async def _repair(self, lease: Lease) -> None:
+        """Beside an old head, an API process that reads the store afresh would show these results too early."""
+        if await self._store.get(published.HEAD_KEY):
+            await lease.commit({published.HEAD_KEY: None})
+        while self._floor.unwritten:
+            await lease.commit(writes := self._publisher.prepare_repair())
+            self._publisher.committed(writes)
 
     async def _vouch_for_single_copies(self, *, store_is_empty: bool) -> None:
         """Nobody may remember what was published. So any batch may have been, whose other copy is now out of reach."""

@@ -235,11 +235,10 @@ class Publisher:
     def prepare_repair(self) -> Writes:
         """A commit without a head, of what the store has lost. The API waits for a new head, so these go first.
 
-        No old head may stay beside them, or an API process that reads the store afresh would show them too early.
         It leaves the progress alone, so that a successor, too, knows that the store was restored.
         """
         keys = self._fitting(sorted(self._floor.unwritten), 0)
-        return {HEAD_KEY: None, **{key: self._floor.values[key] for key in keys}}
+        return {key: self._floor.values[key] for key in keys}
 
     def committed(self, writes: Writes) -> None:
         for key, value in writes.items():
