@@ -22,6 +22,9 @@
 | Twofold on 38% over 18 s is named | 100%, 11 s | 100%, 24 s | 55%, 101 s |
 
 The second column does not keep the 5%. The third does, and is a fix: `Alternation` would feed and ask its `Fading`s without a wait too.
-But then no knob could get a verdict on 20% in that time, not even one that cannot touch the jet, and that is what trials are for. It was not taken.
+
+A simpler cure was tried on the present rule: `KnobMemory.trial_wait_s` loses its exception for 0. Then none of 40 quick trials was misled by the upset of the test below, and a real 20% took a median of 220 s in place of 11 s.
+But it failed 15 of the first 40 tests of `tests/api/test_trial_runner.py`, and cannot meet `test_a_change_of_a_fifth_takes_seconds`, which allows 14 s. No cure can, since for that long a slow dip
+gives the frames of a change. So it waits for a decision to give up those times, in the tests, the audit and the tutorial.
 
 **Test.** The expected failure `tests/verdicts/test_quick_trials.py::test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change`.

@@ -10,8 +10,12 @@
 
 **Fix.** That trust is deleted. Only a declaration shortens the wait, and what is learnt can only lengthen it.
 
-**What is left.** An upset that outlasts the wait is called until it is learnt, since until it ends it gives the frames of a change. In shifts of 24 stays of 15 s, a halving for 12 to 18 s
-was called in 9.2% of 240 idle moves, before and after this fix. The expected failure is `test_a_first_upset_that_outlasts_the_wait_gets_no_verdict`.
+**A second cause.** In shifts of 24 stays of 15 s, a halving for 12 to 18 s was still called in 9.2% of 240 idle moves. An upset that outlasted its stay ended after the next move, which had made
+no jump. So nothing was learnt, and the next such upset was called again. A jump is now followed through the same knob's moves for a minute. That gave 3.8% of 480 on the same seed, and 2.9% of 1,008 on a new one.
+`test_an_upset_that_ends_only_after_the_same_knobs_next_move_is_learnt` fails without it. It was not run on real processes. On two jets, as many real changes were called with it as without.
+
+**What is left.** A knob's first upset that outlasts the wait is called, which exceeds 5% in a shift of under 20 idle moves. Until it ends it gives the frames of a change,
+so no rule that calls a twofold change within seconds can avoid that. The expected failure is `test_a_first_upset_that_outlasts_the_wait_gets_no_verdict`.
 
 **Test.** `tests/verdicts/test_knob_memory.py::test_a_first_upset_gets_no_verdict_however_many_moves_have_made_none`.
 
