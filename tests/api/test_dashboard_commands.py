@@ -311,3 +311,13 @@ def test_a_stop_that_comes_too_late_says_so_and_shows_no_target_of_its_own(hutch
     expect(opened.locator("#reply")).to_contain_text("Stop came too late", timeout=15_000)
     expect(opened.locator("#reply")).to_contain_text("The move has settled")
     assert set(re.findall(r"→ (\S+)", " ".join(opened.evaluate("[...seen]")))) == {"100"}
+
+
+def test_a_typed_step_reaches_its_target_at_any_scale(opened):
+    targets = opened.evaluate(
+        """async () => {
+          const { targetOf } = await import(new URL("entry.js", document.querySelector("script[type=module]").src));
+          return [targetOf("delay", "+=5e-11", 2e-10), targetOf("x", "-=100", 100.1), targetOf("x", "+=0", 0)];
+        }"""
+    )
+    assert targets == [2.5e-10, 0.1, 0]

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from decimal import Decimal
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -194,7 +195,7 @@ def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
             position = setting.get(name, None if name in knobs else getattr(cluster.detector, name, None))
             if not isinstance(position, float | int):
                 raise InputError(f"{name} has no position to step from. Use `set`.")
-            value = round(position + command.step[name], 9)
+            value = _stepped(position, command.step[name])
         targets[name] = _checked(name, knobs[name], value) if name in knobs else value
     found = kinds(cluster.instrument, targets)
     if len(found) > 1 and found != {"gateway", "record"}:
@@ -205,6 +206,11 @@ def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
         changes = {name: value for name, value in (setting | targets).items() if name in REDUCTION_KNOBS}
         reduction.changed_detector(cluster.detector, changes)
     return targets
+
+
+def _stepped(position: float, step: float) -> float:
+    """The sum, to 14 digits of the larger number. So 0.1 + 0.2 does not pass a limit of 0.3."""
+    return round(position + step, 13 - Decimal(max(abs(position), abs(step))).adjusted())
 
 
 def _checked(name: str, knob: KnobConfig, value: float | str) -> float | str:

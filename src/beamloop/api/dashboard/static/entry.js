@@ -14,5 +14,7 @@ export function targetOf(knob, typed, position) {
   const number = +(sign + digits);
   if (!step) return number;
   if (typeof position !== "number") throw refusal("Its position is not known, so give the target itself.");
-  return +(position + (step === "-" ? -number : number)).toFixed(9);
+  // The sum keeps 14 digits of the larger number. So 0.1 + 0.2 does not pass a limit of 0.3.
+  const decimals = 13 - Math.floor(Math.log10(Math.max(Math.abs(position), Math.abs(number))));
+  return +(position + (step === "-" ? -number : number)).toFixed(Math.max(0, Math.min(decimals, 100)));
 }
