@@ -6,11 +6,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from beamloop.cli.up import up
 from beamloop.config.cluster import Node
 from beamloop.net.disk import FolderDisk
 from beamloop.net.stamps import SPARE_SUFFIX, STAMP_SUFFIX
 from beamloop.net.tokens import renew_tokens
 from beamloop.net.trust.credentials import NOTED_FILE, make_credentials
+from tests.control.bench import Bench
+from tests.members.test_earlier_experiments import write_whole
 from tests.storage.site import Site
 
 
@@ -50,6 +53,17 @@ def test_a_copy_of_the_first_credentials_never_lets_the_last_team_back_in(tmp_pa
         shutil.copytree(made, keys, dirs_exist_ok=True)
         renew_tokens(replace(cluster, earlier_experiments=(cluster.experiment,), **change))
         assert not any(it.read_text() == (made / it.name).read_text() for it in keys.glob("*.token"))
+
+
+def test_a_new_api_machine_gets_no_earlier_tokens_from_a_machine_without_an_api(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_, **__: None)
+    token = make_credentials(tmp_path / "keys").folder / "steer.token"
+    tokens = [token.read_text()]
+    for data in "first", "next":
+        write_whole(replace(Bench().cluster, credentials="keys", data=data), tmp_path / "cluster.toml")
+        up(tmp_path / "cluster.toml", machine="edge0")
+        tokens.append(token.read_text())
+    assert tokens[0] == tokens[1] != tokens[2]
 
 
 def test_the_shipped_service_may_write_the_tokens_beside_its_cluster_file():

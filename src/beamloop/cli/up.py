@@ -34,6 +34,7 @@ def up(
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
     from beamloop.errors import InputError
     from beamloop.net.access import members_here
+    from beamloop.net.tokens import keep_tokens_current
 
     supervisor = Supervisor(cluster_file)
     cluster, members = supervisor.cluster, supervisor.members
@@ -43,6 +44,8 @@ def up(
         members.learn(asyncio.run(present_members(cluster)))
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
+    if all(node.role != "api" for node in nodes):
+        keep_tokens_current(cluster)
 
     def learn_of_retirements() -> str:
         """Nodes may have been retired while this machine was off. Returns which are still lacking."""

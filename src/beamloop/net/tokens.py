@@ -60,6 +60,16 @@ def renew_tokens(cluster: Cluster) -> bool:
     return is_due
 
 
+def keep_tokens_current(cluster: Cluster) -> None:
+    """For a machine without an API node, whose credentials may be copied to a new one."""
+    # An API node with an empty folder replaces those of release 0.5 in any case.
+    if (credentials := credentials_of(cluster)) and (credentials.folder / NOTED_FILE).exists():
+        try:
+            renew_tokens(cluster)
+        except InputError as error:
+            log.warning("%s", error)
+
+
 def _may_adopt(cluster: Cluster, folder: Path) -> bool:
     """Whether tokens that this machine has not seen in use are this experiment's."""
     first = (*cluster.earlier_experiments, cluster.experiment)[0]
