@@ -26,6 +26,7 @@ from beamloop.net.access import folder_of, membership_of
 from beamloop.net.stamps import DRAWN_SUFFIX, FOUNDED_SUFFIX, STAMP_SUFFIX, stamp_among
 from beamloop.sim.seeded.strangers import run_stamped
 from beamloop.sim.store import run_store
+from beamloop.storage.endorsing import Endorser
 from tests.control.bench import Bench
 from tests.control.test_one_history import CENTRE, HUTCH, alarms_of, stored_map
 from tests.members.test_earlier_experiments import write_whole
@@ -133,9 +134,11 @@ def test_the_epochs_after_a_backup_come_back_with_the_archive(away):
     site.world.run(story())
 
 
-@pytest.mark.parametrize("ending", ["link down", "link up", "plain restart"])
-def test_an_export_finds_the_epochs_that_a_backup_has_set_apart(ending):
+@pytest.mark.parametrize("ending", ["link down", "link down until the stop", "link up", "plain restart"])
+def test_an_export_finds_the_epochs_that_a_backup_has_set_apart(ending, monkeypatch):
     site = Site()
+    if ending == "link down until the stop":
+        monkeypatch.setattr(Endorser, "admitted", lambda *_: asyncio.sleep(1, []))
 
     async def story():
         await put_a_backup_back(site, CENTRE * (ending != "link up"), is_old=ending != "plain restart")
@@ -144,7 +147,7 @@ def test_an_export_finds_the_epochs_that_a_backup_has_set_apart(ending):
 
     today, pasts = site.world.run(story())
     apart = [past.map.epochs[number] for past in pasts for number in past.numbers]
-    assert [it.setting["jet_um"] for it in apart] == ([1.0, 2.0] if ending == "link down" else [])
+    assert [it.setting["jet_um"] for it in apart] == ([1.0, 2.0] if "link down" in ending else [])
     if apart:
         assert apart[0].first_frame == today.final_end(apart[0])
 

@@ -25,6 +25,8 @@ async def other_pasts(snapshot: Snapshot, patience_s: float) -> list[OtherPast]:
     """The newest first. Raises `Unreachable` if too few edge nodes answer."""
     with closing(ControlLog(snapshot.host, snapshot.cluster.nodes("edge"))) as witness:
         contents, _ = await witness.gather(patience_s)
+        if not snapshot.due:  # A hutch that runs gets those entries back by itself.
+            await witness.read_archive(snapshot.cluster.nodes("archive"))
     pasts: list[OtherPast] = []
     for opened, known in _earlier_maps(contents):
         later = [snapshot.map, *(it.map for it in pasts)]

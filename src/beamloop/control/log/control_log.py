@@ -7,7 +7,8 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Collection, Sequence
-from contextlib import aclosing, suppress
+from contextlib import aclosing, closing, suppress
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -19,9 +20,11 @@ from beamloop.control.log.watermarks import Kept, WatermarkQuorum
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.net.host import Host
+from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
 from beamloop.storage.copies import enough_answered
+from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.streams import of_streams, stream_kind
 
 __all__ = ["SEQUENCE_KEY", "ControlLog", "ControlLogContents", "Entry", "as_records"]
@@ -82,6 +85,21 @@ class ControlLog:
     def unread(self, batches: BatchSet) -> BatchSet:
         """Those of them that belong to the witness, and that `gather` has not brought."""
         return of_streams(batches, lambda stream: stream_kind(stream) == Kind.WITNESS) - self._read
+
+    async def read_archive(self, archives: Sequence[Node]) -> None:
+        """Add what only they hold. No edge node has checked that, so it is for exports, and never for an agent."""
+
+        def take(lot: Lot) -> None:
+            if lot.records.run == Author.AGENT:
+                for rows in np.split(lot.records.rows, np.cumsum(lot.n_rows)[:-1]):
+                    self._take(replace(lot.records, rows=rows))
+
+        with (
+            closing(LogClient(self._host, archives)) as centre,
+            closing(RangeReader(self._host, archives)) as reader,
+        ):
+            held = {name: self.unread(it.batches) for name, it in (await centre.holdings()).items() if it}
+            await reader.read(held, take)
 
     async def fence(self, term: int, seal: bytes) -> None:
         """Enough edge nodes refuse lower terms from now on, so no such agent can commit again.
