@@ -161,12 +161,21 @@ def test_a_nearly_full_disk_stops_the_merge_and_says_so(tmp_path, monkeypatch):
     with closing(RunningMerge(tmp_path)) as merge:
         taken = give(merge, stills, order=[0])
         with monkeypatch.context() as patch:
-            patch.setattr("shutil.disk_usage", lambda _: (100 << 30, 100 << 30, 1000))
+            own_bytes = merge._file.tell()
+            patch.setattr("shutil.disk_usage", lambda _: (100 << 30, 100 << 30, own_bytes))
             with pytest.raises(Refused):
                 give(merge, stills)
             figures = merge.figures([EPOCH], sample.cell.text(), QUESTION)
         assert "nearly full" in figures.reason and figures.quality.crystals == taken
         assert give(merge, stills) == 60 - taken
+
+
+@pytest.mark.parametrize(("own_gib", "free_gib", "stops"), [(6, 5, True), (100, 19, True), (100, 21, False)])
+def test_a_large_merge_leaves_room_for_others(tmp_path, monkeypatch, own_gib, free_gib, stops):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: (250 << 30, 0, free_gib << 30))
+    with closing(RunningMerge(tmp_path)) as merge:
+        merge._file.truncate(own_gib << 30)  # It is sparse.
+        assert ("nearly full" in merge._lack_of_room()) == stops
 
 
 def test_a_small_merge_goes_on_in_the_last_gigabytes_of_a_large_disk(tmp_path, monkeypatch):
