@@ -14,7 +14,6 @@ the way. Without a note, it claims `split.lst` only beside tags, and `dials.sh` 
 
 **Test.** Two tests in `tests/adapters/test_export_data_sets.py` fail without the fix. The finder's case was run again on real processes.
 
-**Cost.** Each export reads its lists once more. Without a note, as in a folder of 0.5.0, an edit of one of the export's own files cannot be
-told, and is replaced.
+**Cost.** Each export reads its lists once more. N1062 closed a gap in this fix.
 
 **Rank.** 1

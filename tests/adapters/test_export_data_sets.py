@@ -249,6 +249,16 @@ def test_an_edited_file_and_one_whose_name_is_now_needed_are_kept(exported, tmp_
     assert "geometry_3.geom" in (folder / "crystfel.sh").read_text()
 
 
+def test_without_its_notes_an_export_keeps_edits_and_sets_nothing_else_aside(exported, tmp_path):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    folder, edited = export / "data_sets/0000_a", {"crystfel.sh", "geometry_1.geom"}
+    for name in edited:
+        (folder / name).write_text(name)
+    shutil.rmtree(export / ".progress/data_sets")
+    write_data_sets(export, EPOCHS, exported.cluster.instrument, Sensor())
+    assert {it.read_text() for it in folder.glob("*_yours_*")} == edited
+
+
 def test_without_its_notes_an_export_claims_no_script_that_it_would_not_have_written(exported, tmp_path):
     export = shutil.copytree(exported.folder, tmp_path / "export")
     own = write_data_sets(export, EPOCHS, exported.cluster.instrument, None)[0] / "dials.sh"

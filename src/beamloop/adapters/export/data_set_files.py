@@ -9,7 +9,7 @@ import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
-from itertools import compress, count
+from itertools import compress, count, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -39,7 +39,7 @@ _UP = "../.."  # From a data set's folder to the export's.
 _LOCK = "data_sets.lock"
 _NO_TAG = "all"
 _FACTS = "data_set.json"
-_FIXED_NAMES = "hits.lst", "orientations.sol", "sample.cell", "crystfel.sh", _FACTS
+_FIXED_NAMES = "hits.lst", "orientations.sol", _FACTS
 _LINES = (
     b"Event: ",
     b"hit = ",
@@ -132,7 +132,10 @@ def _digest_at(path: Path) -> str:
 
 
 def _unnoted(folder: Path) -> Iterator[str]:
-    """The files of a data set that release 0.5.0 wrote, which kept no note of them."""
+    """The files of a data set that release 0.5.0 wrote, which kept no note of them.
+
+    Its scripts and cell may have been edited, and so may a geometry that is no epoch's.
+    """
     if not (folder / _FACTS).exists():
         return
     yield from _FIXED_NAMES
@@ -140,12 +143,12 @@ def _unnoted(folder: Path) -> Iterator[str]:
         yield "split.lst"
     for path in folder.glob("masters/tag_*/*.h5"):
         if re.fullmatch(r"epoch_\d+(_\d+)?_master", path.stem):
-            yield from (str(path.relative_to(folder)), "dials.sh")
-    for stem in _geometry_stems(folder):
-        pair = f"{stem}.lst", f"{stem}.geom"
-        if not all((folder / name).exists() for name in pair):
-            return
-        yield from pair
+            yield str(path.relative_to(folder))
+    geometries = set(map(_digest_at, folder.parents[1].glob("epoch_*.geom")))
+    for stem in takewhile(lambda it: (folder / f"{it}.geom").exists(), _geometry_stems(folder)):
+        yield f"{stem}.lst"
+        if _digest_at(folder / f"{stem}.geom") in geometries:
+            yield f"{stem}.geom"
 
 
 def _geometry_stems(folder: Path) -> Iterator[str]:
