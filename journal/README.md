@@ -179,3 +179,4 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Were any tests loosened since 0.3.0?](review-of-changed-tests.md)
 - [Can a newcomer find the file?](finding-files.md)
 - [The audit of release 0.5.0](audit-of-0.5.0.md)
+- [What the fixes since 0.5.0 cost](cost-of-the-fixes.md)

@@ -1,0 +1,15 @@
+# What the fixes since 0.5.0 cost
+
+Each row has three runs of 063a96d (0.5.0) and three of a later commit, taken alternately on a machine of 32 cores that ran nothing else.
+Every run is given, in order. Each [bug's record](bugs/README.md) has its own costs.
+
+| Measure | Later commit | 0.5.0 | Later |
+|---|---|---|---|
+| Median verdict of five changes, in s | 1769726d | 1.84, 1.93, 1.89 | 1.91, 1.88, 1.95 |
+| Pixel path, hits/s | c303b0e9 | 270, 288, 300 | 139, 285, 296 |
+| JUNGFRAU gateway, frames/s | c303b0e9 | timed out, 150, 156 | 141, 153, 141 |
+| Drill of three failures: verdicts on time | 62a8e506 | 90%, 90%, 100% | 90%, 70%, 100% |
+| The same: CPU seconds | 62a8e506 | 2,391, 2,346, 2,222 | 2,445, 2,408, 2,362 |
+| The same: p99 from capture to acknowledgement, in s | 62a8e506 | 0.19, 0.29, 0.13 | 0.16, 0.17, 0.15 |
+
+The first pair of runs at c303b0e9 had a contended host. The drill saved every frame in all six runs, but passes only with every verdict on time.
