@@ -14,6 +14,6 @@
 still dated by its arrival. So is one whose `time_s` is no clock.
 
 **Test.** `tests/ledger/test_glimpses.py`, `test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_away`, which failed first.
-`test_nor_do_those_of_a_series_that_has_waited_from_its_start` is an expected failure. The tester's case was not run again.
+`test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh` is an expected failure. The tester's case was not run again.
 
 **Cost.** If `time_s` steps back in an outage, or stands still while the detector pauses, glimpses look too old until the outage or the series ends.

@@ -12,7 +12,7 @@
 **Fix.** A dead lane's newest block that arrived late began the wait again. It now ends the silence as of its capture. For the false alarm: among other losses, a silence that may be chance needs a rise of three quarters of the share of the lane.
 Heartbeats from lanes would replace the statistics, and are not built.
 
-**Test.** `tests/ledger/test_dark_lanes.py`, `test_uneven_lanes_raise_nothing_though_some_blocks_are_lost`, and `test_nor_does_its_newest_block`, which failed first.
+**Test.** `tests/ledger/test_dark_lanes.py`, `test_uneven_lanes_raise_nothing_though_some_blocks_are_lost`, and `test_a_dead_lanes_newest_block_does_not_put_the_alarm_off`, which failed first.
 Both are in virtual time.
 
 **What is left.** A small lane among other losses, and a lane that this ledger never heard. The same file has an expected failure for each.

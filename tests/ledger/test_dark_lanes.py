@@ -162,7 +162,7 @@ def test_a_dead_lanes_late_block_does_not_put_the_alarm_off(site):
     site.run(story)
 
 
-def test_nor_does_its_newest_block(site):
+def test_a_dead_lanes_newest_block_does_not_put_the_alarm_off(site):
     async def story():
         await asyncio.sleep(6)
         site.dead, first = {1}, site.captured

@@ -204,7 +204,7 @@ def test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_a
 
 
 @pytest.mark.xfail(strict=True, reason="Nothing ties the timestamps of such a series to the ledger's clock.")
-def test_nor_do_those_of_a_series_that_has_waited_from_its_start():
+def test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh():
     hutch = Hutch()
 
     async def story():

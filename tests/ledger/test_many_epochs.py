@@ -148,3 +148,34 @@ def test_the_best_setting_of_a_long_shift_is_found_in_steps_and_is_the_same(monk
         return hutch.seen.results[3].best_epoch
 
     assert best_after(1) == best_after(1500) == 1
+
+
+def test_a_restored_store_waits_for_no_old_verdict_unless_its_counts_have_changed(monkeypatch):
+    monkeypatch.setattr(publisher, "UPHELD_AT_ONCE", 3)
+    hutch, show, judged = Hutch(ledgers=1), Judge.show, []
+    hutch.unsent = lambda frames: frames == 5
+
+    async def story():
+        for _ in range(30):
+            await asyncio.sleep(0.1)
+            hutch.change()
+        await hutch.until(lambda: sum(it.state == "final" for it in hutch.seen.results.values()) == 30)
+        before, version = dict(hutch.seen.results), hutch.seen.head.version
+        hutch.world.wipe("store0")
+        await asyncio.sleep(1)
+        await hutch.save(np.array([5]))
+        await asyncio.sleep(1)
+        monkeypatch.setattr(
+            Judge, "show", lambda it, book: judged.append(book.epoch.number) or show(it, book)
+        )
+        await hutch.restart_sealed_store()
+        await hutch.until(lambda: hutch.seen.head.version > version + 10**6)
+        after = hutch.seen.results
+        assert after[0].edge.coverage.included == before[0].edge.coverage.included + 1
+        for number in range(1, 10):
+            assert number not in judged and after[number].version > version + 10**6
+            assert replace(after[number], version=0) == replace(before[number], version=0)
+        await hutch.until(lambda: set(judged) == set(range(31)))
+        await hutch.finish()
+
+    hutch.run(story)

@@ -39,7 +39,7 @@ from beamloop.ledger.publishing.published_high_water import (
     result_above,
 )
 from beamloop.ledger.publishing.warnings import warnings_of
-from beamloop.ledger.recovery.final_results import FinalResults
+from beamloop.ledger.recovery.final_results import FinalResults, has_the_counts
 from beamloop.ledger.recovery.held_results import (
     HeldResults,
     as_published,
@@ -223,11 +223,15 @@ class Publisher:
         """A forgotten commit may have had any version and counts. So this result must be written before any head.
 
         Unless its final results are all `recalled`, it may have been shown as final, and cannot wait to be saved.
+        An old final result whose counts still hold only gets a new version, and is left to `check_older`.
         """
-        number = book.epoch.number
-        new = self._result(book, old := self._floor.result(number))
-        if not self._finals.may_show(new, old) and recalled and new.state == "final":
-            new = replace(new, state="closed")
+        old = self._floor.result(number := book.epoch.number)
+        if recalled and old and number < len(self._tally.books) - UPHELD_AT_ONCE and self._is_settled(old):
+            new, self._first_checked = old, max(self._first_checked, number + 1)
+        else:
+            new = self._result(book, old)
+            if not self._finals.may_show(new, old) and recalled and new.state == "final":
+                new = replace(new, state="closed")
         self._floor.raise_result(replace(new, version=self._next()))
         for page in self._due.pop(number, ()):
             self._floor.raise_windows(number, page, self._windows(book, page))
@@ -244,6 +248,11 @@ class Publisher:
         for key, value in writes.items():
             if self._floor.values.get(key) == value:
                 self._floor.unwritten.pop(key, None)
+
+    def _is_settled(self, result: Result) -> bool:
+        books = self._tally.books
+        same_indexing = result.indexing == reindexing.state_of(books[result.epoch].epoch)
+        return result.state == "final" and same_indexing and has_the_counts(result, books)
 
     def _advance(self) -> int:
         """The epoch that the next commit makes the current one. The floor gets a result for each before it."""

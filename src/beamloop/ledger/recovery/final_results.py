@@ -158,7 +158,7 @@ async def recall(
             elif record.saved_from is not None:
                 saved_from = min(saved_from, record.saved_from)
             for result in record.results:
-                if not (_is_of_a_closed_epoch(result, known) and (is_held or _has_the_counts(result, books))):
+                if not (_is_of_a_closed_epoch(result, known) and (is_held or has_the_counts(result, books))):
                     continue
                 if result.indexing.version != known.epochs[number := result.epoch].indexing.version:
                     if not is_left_behind(result):
@@ -182,13 +182,13 @@ def _is_of_a_closed_epoch(result: Result, known: EpochMap) -> bool:
     return epoch.open_ended or result.end_frame == epoch.end_frame
 
 
-def _has_the_counts(result: Result, books: Sequence[EpochEntries]) -> bool:
-    """Whether the batches that are away, whatever they held, have taken nothing from its epoch."""
+def has_the_counts(result: Result, books: Sequence[EpochEntries]) -> bool:
+    """Whether its epoch's book holds as many frames, hits and outcomes as it does."""
     if result.epoch >= len(books):
         return False
     totals, edge, remote = books[result.epoch].totals, result.edge, result.remote
-    counted = [totals[name] for name in ("included", "hits", "refined", "indexed")]
-    return counted == [edge.coverage.included, edge.hits, remote.hits_refined, remote.indexed]
+    counted = [totals[name] for name in ("included", "disputed", "hits", "refined", "indexed")]
+    return counted == [edge.coverage.included, edge.disputed, edge.hits, remote.hits_refined, remote.indexed]
 
 
 def _is_later(result: Result, other: Result | None) -> bool:

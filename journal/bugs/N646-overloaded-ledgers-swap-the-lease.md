@@ -1,0 +1,15 @@
+# N646: overloaded ledgers swap the lease
+
+**State.** Open.
+
+**Found by.** A model that ran benchmarks on too few cores.
+
+**How it showed.** The lease changed hands every 15 to 30 s. Results can be stale each time, and `quality` has no figures for seconds. Once, after 29 swaps,
+results turned final at only 8 a second.
+
+**Cause.** A standby has less to do, so it looks fitter whenever the 30 s of patience in `control/handover.py` have run out. The slow `final` is untraced.
+
+**Fix.** None was tried anew. [An earlier comparison](../quick-takeovers.md) found staying put no better, and a longer patience would keep a leader that is
+slow for a cause of its own.
+
+**Test.** `tests/ledger/test_handover.py`, `test_the_lease_stays_at_rest_while_leading_slows_every_ledger`, is an expected failure: five swaps in 50 s.
