@@ -26,4 +26,6 @@ in 19 runs of 30, against at most 2. That test's knob declares 1.2 s, as the dri
 **Test.** `tests/verdicts/test_shift.py`, `test_twofold_changes_on_a_calm_jet_are_called_within_two_seconds`, is an expected failure.
 
 The drill ran three times each, alternately, on 32 quiet cores. 0.5.0 had 90, 90 and 100% of its verdicts on time, and 62a8e506 had 90, 70 and 100%.
-All frames were saved. Only the one verdict above was traced, so the run with 70% is not fully explained.
+All frames were saved. All ten verdicts were then played in virtual time, with the expensive indexer and no fault (20 seeds). 0.5.0 and today's code had the
+same medians and worst times. The halved hit rate was late 8 times, the doubled one 7 times, and no other ever. So a third late verdict, as in the run
+with 70%, is not explained.
