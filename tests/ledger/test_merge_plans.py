@@ -136,7 +136,11 @@ def test_a_broker_learns_the_members_from_its_plans():
 
     learnt = []
     host = SimpleNamespace(name="a", membership=SimpleNamespace(members=SimpleNamespace(learn=learnt.append)))
-    asyncio.run(Merger(host, None)._take_plans(SimpleNamespace(call=call), None))
+    asyncio.run(
+        Merger(host, SimpleNamespace(detector=SimpleNamespace(polarisation=1.0)))._take_plans(
+            SimpleNamespace(call=call), None
+        )
+    )
     assert learnt == ["the members"]
 
 
