@@ -9,7 +9,7 @@ the move, while the beam was off.
 
 **Cause.** The first fix of [N668](N668-a-move-that-stops-the-jet-has-no-verdict.md) took dark frames for beam, and passed over time without beam.
 
-**Fix.** That fix was undone. In the second, the ledger counts the dark frames of each slice in an epoch's first five minutes, by the live view's threshold, and only lit slices show that the jet is gone.
+**Fix.** That fix was undone. In the second, the ledger counts the dark frames of each slice in an epoch's first five minutes, and only lit slices show that the jet is gone.
 All other time counts towards the span in which the jet may have stopped. The counts lie among the book's findings, since a new field of `SLICE` would have voided every checkpoint.
 
 **Test.** In `tests/verdicts/test_stoppage.py`, `test_a_shutter_that_closes_at_a_move_is_no_stopped_jet` fails without the dark counts, and

@@ -1,6 +1,6 @@
 # N668: a move that stopped the jet had no verdict
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** A model, while it worked on [drop-outs](../dropouts.md).
 
@@ -17,6 +17,9 @@ The crystals must have gone with the ring, and a knob must have changed. The ver
 and stood after the ledger was killed and restarted. It was not run beside a ledger of 0.5.0.
 
 **Cost.** On six jets that drop out by themselves, at most 2% of 1,000 idle moves are blamed. Those are the rows of that test. A checkpoint grows by up to 12 kB for an epoch with dark frames.
+
+**What is left.** Under a background of 0.15 photons a pixel there is still no verdict, since a row [does not tell that from a shutter](N1071-a-drifted-pedestal-passed-for-beam.md).
+A counting detector could do better if its rows said that it is one. The expected failure is `test_a_move_that_stops_the_jet_is_worse_on_a_faint_background`.
 
 **What one move cannot show.** In vacuum a missed jet may give dark frames, like a shutter, and then stays undecided. A clog that begins well into a stay withdraws "Better" and lowers
 the setting's rank, but one spell of it is not called "Worse": it gives the frames of `test_dropouts_that_come_by_chance_are_seldom_put_down_to_a_move`. A trial counts both against the setting.

@@ -21,8 +21,11 @@ from tests.verdicts.test_dropouts import slices_of, spells, stay
 RUNS, GONE, RINGLESS, SHUT, NO_BEAM, LOST = "r", "g", "c", "s", "b", "l"
 
 
-def folded(*stays, places=(0, 1, 2)):
-    """The last book, and its verdict. Each stay has a letter for each second, and its records come twice."""
+def folded(*stays, places=(0, 1, 2), air=0.5, shut=0.0, flags=0):
+    """The last book, and its verdict. Each stay has a letter for each second, and its records come twice.
+
+    Frames behind a closed shutter have the background `shut`, and these `flags`.
+    """
     tally = EpochJoin(Grid.at(1000), READER)
     judge, ends = Judge(tally, VerdictConfig()), [0, *np.cumsum([1000 * len(it) for it in stays]).tolist()]
     epochs = [Epoch(n, "steady", 1, ends[n], ends[n + 1], {"jet_um": places[n]}) for n in range(len(stays))]
@@ -31,7 +34,9 @@ def folded(*stays, places=(0, 1, 2)):
         hit = np.random.default_rng(second).random(1000) < 0.01 * (state in (RUNS, RINGLESS))
         records = frame_records(1000 * second + np.arange(1000), hit=hit)
         records.rows["flags"] |= RowFlag.NO_SOLVENT.value * (state != RUNS)
-        records.rows["background"] *= state not in (SHUT, NO_BEAM)
+        records.rows["background"] = air * (state not in (SHUT, NO_BEAM))
+        records.rows["background"] += shut * (state == SHUT)
+        records.rows["flags"] |= int(flags) * (state == SHUT)
         records.rows["monitor"] = 0 if state == NO_BEAM else np.nan
         for stream in () if state == LOST else (1, 2):
             tally.take(BatchId(stream, second), records)
@@ -63,6 +68,17 @@ def test_a_shutter_that_closes_at_a_move_is_no_stopped_jet(after):
     book, verdict = folded(RUNS * 12, after)
     assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
     assert EpochEntries.restored(book.saved(), book.grid, PageCache(book.grid)).dark[30] == 50
+
+
+@pytest.mark.parametrize(("drift", "flags"), [(0.01, 0), (0.05, 0), (0.14, 0), (0.2, RowFlag.MODULE_DRIFT)])
+def test_a_pedestal_that_is_too_high_is_not_taken_for_beam(drift, flags):
+    verdict = folded(RUNS * 12, SHUT * 12, shut=drift, flags=flags)[1]
+    assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
+
+
+@pytest.mark.xfail(strict=True, reason="A row does not tell so faint a beam from an error of the pedestal.")
+def test_a_move_that_stops_the_jet_is_worse_on_a_faint_background():
+    assert folded(RUNS * 12, GONE * 12, air=0.05)[1].hit_rate == "worse"
 
 
 @pytest.mark.parametrize("unwatched", [NO_BEAM, SHUT, LOST])

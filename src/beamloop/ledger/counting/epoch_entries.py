@@ -200,7 +200,7 @@ class EpochEntries:
 
     @property
     def dark(self) -> Table:
-        """For each of the first slices, how many of its frames without jet have next to no photons."""
+        """For each of the first slices, how many of its frames without jet may be dark."""
         return np.frombuffer(self.findings.dark.ljust(2 * DARK_SLICES, b"\0"), "<u2")
 
     def note_dark(self, window: int, places: kernels.Places) -> None:

@@ -18,14 +18,13 @@ from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.columns import Columns
 from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedBook
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
-from beamloop.ledger.counting.frame_classifier import FrameClassifier
+from beamloop.ledger.counting.frame_classifier import FrameClassifier, may_be_dark
 from beamloop.ledger.counting.page_cache import MAX_UNSAVED_BYTES, PLOTS_PAGE, PageCache
 from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.ledger.counting.strays import Strays
 from beamloop.ledger.indexing.vectors import RecentVectors
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.live import DARK_PHOTONS
 from beamloop.model.records import FRAME_KINDS, Author, BatchId, Kind, Records, Table, outcome_version
 from beamloop.science.screening.screening import count_jet_unknown
 from beamloop.storage.batch import Lot
@@ -333,9 +332,7 @@ class EpochJoin:
                 page, places, records, origins, marks, book.epoch, news
             )
             if (no_jet := marks & Mark.NO_JET.value != 0).any():
-                book.note_dark(
-                    number, places[no_jet & (news != 0) & (records.rows["background"] < DARK_PHOTONS)]
-                )
+                book.note_dark(number, places[no_jet & (news != 0) & may_be_dark(records.rows)])
             self._note_energies(book, records.rows["photon_ev"])
             book.findings.jet_unknown += count_jet_unknown(records.rows["flags"].compress(news))
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):

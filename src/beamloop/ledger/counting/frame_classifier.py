@@ -28,7 +28,7 @@ from beamloop.science.energies import (
     own_energies,
 )
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
-from beamloop.science.screening.screening import Finding, Screener
+from beamloop.science.screening.screening import DRIFT_PHOTONS, Finding, Screener
 
 VERSION = 8  # Raise it when marks or tallies change, so that checkpoints with the old ones are not used.
 
@@ -38,6 +38,13 @@ Floats = npt.NDArray[np.floating]
 
 def distance_of(epoch: Epoch) -> float | None:
     return distance_in(epoch.setting["distance_mm"]) if "distance_mm" in epoch.setting else None
+
+
+def may_be_dark(rows: Table) -> Table:
+    """Which frames have no more background than an error of the pedestal could give behind a closed shutter."""
+    return np.asarray(
+        ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
+    )
 
 
 class FrameClassifier:

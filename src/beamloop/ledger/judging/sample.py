@@ -63,7 +63,7 @@ class Book(Protocol):
 
     @property
     def dark(self) -> Table:
-        """For each of the first slices, how many of its frames without jet have next to no photons."""
+        """For each of the first slices, how many of its frames without jet may be dark."""
 
     @property
     def captured(self) -> int: ...
