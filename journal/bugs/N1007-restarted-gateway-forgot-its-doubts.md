@@ -16,6 +16,6 @@ The backlog had been read before any node answered, so its set of possible setti
 **Fix.** The rule was replaced (`edge/settings/doubts.py`). The agent commits the replaced settings with each `Reduction`, so no restart loses them. Beyond twelve, the oldest are merged into the loosest. The gateway gives each block its earliest time of capture, and a raw block carries that to the node as a generation.
 Lanes and nodes apply one function, so it no longer matters where a block is reduced. The spans, the sets, the hour and the wait for the reducer are deleted.
 
-**Test.** `tests/adapters/test_late_frames.py`.
+**Test.** `tests/adapters/test_late_frames.py`, seen to fail without the fix. The tester's script then passed 37 of 37 runs on real processes, mostly three at once. The last 30 also asked for the hits' peaks.
 
-**Cost.** Up to 3 KB more in the agent's head, and about 50 bytes for each replaced setting in each answer to a lane. A DECTRIS gateway reads the detector's clock before its first image, which takes 0.2 s, and at most 2 s. While the agent is of 0.5.0, nothing is in doubt, as in that release.
+**Cost.** Up to 3 KB more in the agent's head, and about 50 bytes for each replaced setting in each answer to a lane. A DECTRIS gateway reads the detector's clock before its first image, which takes 0.2 s, and at most 2 s. The fix caused N1063 and N1064.

@@ -10,8 +10,8 @@
 
 **Cause.** The fix of N1006 needed 0.5 s of frames to rule out a backlog.
 
-**Fix.** At the time limit, the pace is judged by whatever has come. Two frames are enough. A single frame has no pace, and arrives exactly like one that was held up: that is N704.
+**Fix.** At the time limit, the pace is judged by whatever has come. That takes over 0.05 s of frames: judging by two caused N1065. A shorter tail cannot be told from one that was held up, which is N704.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`: the expected failure now passes, also with two frames, and a tail that was held up stays in its run. The tester's script passed on real processes.
+**Test.** `tests/adapters/test_jungfrau_joiner.py`: the expected failure now passes, also with four frames, and a tail that was held up stays in its run. The tester's script passed on real processes.
 
 **Cost.** None.

@@ -14,4 +14,4 @@
 
 **Test.** `tests/adapters/test_late_frames.py` asks for the peaks, and for the new threshold in a backlog from after the change.
 
-**Cost.** A hit in doubt is searched up to three times. A stream that cannot be dated keeps the hits of a looser setting for an hour. So may the backlog of a gateway that starts together with all edge nodes, within an hour of a change. Such rows enter no verdict.
+**Cost.** A hit in doubt is searched up to three times. A stream that cannot be dated keeps the hits of a looser setting for an hour. So may the backlog of a gateway that starts together with all edge nodes. Such rows enter no verdict.

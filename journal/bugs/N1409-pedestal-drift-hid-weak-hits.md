@@ -10,7 +10,7 @@
 
 **Cause.** The peak finder took the drift for photons, and gave it their noise. It measured the drift, but took it off only the stored pixels.
 
-**Fix.** It takes the frame's drift off the background's sample and off each pixel that it measures. The sieve's sums keep it, so its thresholds have it added.
+**Fix.** It takes the frame's drift, if it is positive (N1069), off the background's sample and off each pixel that it measures. The sieve's sums keep it, so its thresholds have it added.
 
 **Test.** `tests/science/test_drifted_pedestal.py`, of whose 15 cases 10 failed before. It was not run on real processes or real frames.
 

@@ -10,7 +10,7 @@
 
 **Cause.** The lowest first number decided both, and it is that of the module which has fallen behind.
 
-**Fix.** An acquisition begins when any trusted port begins one. In a tie the higher first number wins.
+**Fix.** An acquisition begins when any trusted port begins one, and none carries on (N1066). In a tie the higher first number wins.
 
 **Test.** `test_the_module_that_missed_a_trigger_is_the_one_that_the_next_acquisition_masks` in `tests/adapters/test_jungfrau_joiner.py`, seen to fail before. It was not run on real processes.
 

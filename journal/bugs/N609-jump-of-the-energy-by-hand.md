@@ -43,4 +43,4 @@ The second search stays for a turn that nobody tells of, as in an outage of the 
 
 **Cost of the wait.** In the same set-up, saving takes so much longer, results are 0.25 s older, and lanes hold that many more raw frames.
 
-**Test.** `tests/science/test_lower_energy.py`, and in `tests/edge/test_knob_energy.py`, `test_a_jump_of_the_energy_by_hand_loses_no_weak_hit`, which was expected to fail.
+**Test.** `tests/science/test_lower_energy.py`, and in `tests/edge/test_knob_energy.py`, `test_a_jump_of_the_energy_by_hand_loses_no_weak_hit`, which was expected to fail. On real processes, a jump from 18 to 6 keV at 50 Hz stored 4 weak hits as blanks in each of three runs before, and none in two runs after.

@@ -198,7 +198,7 @@ def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone(first
 NO_PACE = pytest.mark.xfail(strict=True, reason="N704: one frame that was held up arrives just the same.")
 
 
-@pytest.mark.parametrize("count", [10, 2, pytest.param(1, marks=NO_PACE)])
+@pytest.mark.parametrize("count", [10, 4, pytest.param(1, marks=NO_PACE)])
 def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_their_own_run(count):
     it = Bench()
     it.shots(range(100))
@@ -228,3 +228,23 @@ def test_the_module_that_missed_a_trigger_is_the_one_that_the_next_acquisition_m
     it.end()
     assert it.captured() == [50, 50]
     assert "port 1" in " ".join(it.images[75].warnings)
+
+
+def test_a_tail_that_was_held_up_and_drains_slowly_stays_in_its_run():
+    it = Bench(1)
+    it.shots(range(100))
+    it.wait(6)
+    for index in range(140, 150):
+        it.now += PERIOD_S / 1.5
+        it.send(0, index)
+    assert it.captured() == [150]
+
+
+@pytest.mark.parametrize("n_ports", [2, 4])
+def test_a_receiver_that_restarts_in_an_acquisition_does_not_split_it(n_ports):
+    it = Bench(n_ports)
+    it.shots(range(50))
+    for index in range(50):
+        it.send(0, index, first=51)
+        it.shots([50 + index], ports=it.ports[1:])
+    assert it.captured() == [100]

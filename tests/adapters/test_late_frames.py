@@ -14,7 +14,7 @@ from beamloop.control.steering import Steering
 from beamloop.edge.protocol import SetupNews
 from beamloop.edge.reduce_block import following
 from beamloop.edge.sending.lane_reducer import LaneReducer
-from beamloop.edge.settings.doubts import CLOCKS_WITHIN_S, Generations, doubting, doubts_of
+from beamloop.edge.settings.doubts import Generations, doubting, doubts_of
 from beamloop.model.commands import Command
 from beamloop.model.records import Kind
 from beamloop.model.setups import Setup
@@ -167,13 +167,11 @@ def test_a_restarted_gateway_gets_the_reducers_of_earlier_masks_and_so_keeps_no_
 
 
 def after(*settings):
-    """The `Reduction` that has come through these values of `min_peaks` and the energy, a second apart."""
+    """The `Reduction` that has come through these values of `min_peaks` and the energy."""
     reduction = Reduction()
     for order, (min_peaks, knob_ev) in enumerate(settings):
         setup, energies = Setup("g", min_peaks, 0.05, False), (((0, 0), knob_ev),)
-        reduction = Reduction({}, order, min_peaks, setup=setup, energies=energies).succeeding(
-            reduction, order
-        )
+        reduction = Reduction({}, order, min_peaks, setup=setup, energies=energies).succeeding(reduction)
     return reduction
 
 
@@ -206,19 +204,30 @@ def test_many_thresholds_and_energies_in_doubt_keep_their_hits_and_no_blank():
 def test_a_frame_doubts_what_was_replaced_after_its_capture_or_before_the_lane_could_hear_of_it():
     generations, settings = Generations(), [(12, 0.0), (20, 0.0), (30, 0.0)]
 
-    def doubted(taken_after, unix_s):
-        return [
-            it.veto.min_peaks for it in generations.doubts_from(generations.earliest(taken_after, unix_s))
-        ]
+    def doubted(taken_after):
+        return [it.veto.min_peaks for it in generations.doubts_from(generations.earliest(taken_after))]
 
     for now, reduction in (10, after(*settings[:2])), (20, after(*settings)), (30, after(*settings[:2])):
         generations.hear(SetupNews(generation=reduction.generation, doubts=doubts_of(reduction, 1)), now)
-    assert [doubted(it, it) for it in (-1e6, 9, 19, 21)] == [[12, 20], [12, 20], [20], []]
-    assert doubted(9, CLOCKS_WITHIN_S + 1.5) == [20]
+    assert [doubted(it) for it in (-1e6, 9, 19, 21)] == [[12, 20], [12, 20], [20], []]
 
 
 def test_a_node_that_is_behind_puts_no_later_frame_in_doubt():
     generations = Generations()
     generations.hear(SetupNews(generation=5), since=20)
     generations.hear(SetupNews(generation=3), since=10)
-    assert [generations.earliest(it, it) for it in (5, 15, 25)] == [0, 3, 5]
+    assert [generations.earliest(it) for it in (5, 15, 25)] == [0, 3, 5]
+
+
+def test_late_hits_are_kept_under_an_agent_that_names_no_replaced_settings(tmp_path, monkeypatch):
+    monkeypatch.setattr(Reduction, "succeeding", lambda new, *_: new)
+    hits, blanks = Late(tmp_path).queue_over([{"min_peaks": 30.0}], "")
+    assert hits["pixel_bytes"].all() and hits["n_peaks"].all()
+    assert np.count_nonzero(blanks["pixel_bytes"]) < 20
+
+
+def test_late_hits_are_kept_whatever_the_gateways_wall_clock_says(tmp_path, monkeypatch):
+    host = type((it := Late(tmp_path)).world.host("operator"))
+    unix_time = host.unix_time
+    monkeypatch.setattr(host, "unix_time", lambda self: unix_time(self) + 7200 * (self.name == "gateway"))
+    assert it.queue_over([{"min_peaks": 30.0}], "")[0]["n_peaks"].all()

@@ -20,4 +20,13 @@ def test_weak_hits_are_found_under_any_drift_and_blanks_stay_blanks(background, 
     rows = reducer.reduce(1, frames, numbered(len(frames), 1)).rows
     level = reducer.find_peaks(np.array(frames) - np.float32(drift * PHOTON_EV / 1000))
     assert (rows["n_peaks"] > 0).tolist() == [False, True] * 8
-    assert int(rows["n_found"].sum()) == pytest.approx(sum(map(len, level)), rel=0.03)
+    assert int(rows["n_found"].sum()) >= 0.97 * sum(map(len, level))
+    assert drift < 0 or int(rows["n_found"].sum()) <= 1.03 * sum(map(len, level))
+
+
+def test_one_low_module_hides_no_hit_on_the_others():
+    rng, mean = np.random.default_rng(0), water(GEOMETRY, 0.01, 0.01)
+    patterns = [add_spots(mean, scattered(rng, (176, 256), 20), 22) for _ in range(8)]
+    frames = [in_kev(rng, it, PHOTON_EV, -0.6 * (np.indices(mean.shape)[0] >= 192)) for it in patterns]
+    reducer = Reducer(GEOMETRY, Calibration(0 * FLAT, FLAT, PHOTON_EV))
+    assert reducer.reduce(1, frames, numbered(8, 1)).rows["n_peaks"].all()

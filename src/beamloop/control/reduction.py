@@ -60,7 +60,6 @@ class Replaced(msgspec.Struct, frozen=True):
     """Settings that are in force no more. A late frame may still be theirs: see `edge/settings/doubts.py`."""
 
     generation: int  # The last that had them.
-    unix_s: float  # When the next was committed.
     digest: int  # Of a reducer with their files.
     setup: Setup
     knob_evs: tuple[float, ...]  # The lowest energy of the knob, and 0 if the geometry's applied.
@@ -127,13 +126,11 @@ class Reduction(msgspec.Struct, frozen=True):
             self.above(self.generation), energies=energies[-MAX_ENERGIES:], steps=steps
         )
 
-    def succeeding(self, old: "Reduction", unix_s: float) -> "Reduction":
+    def succeeding(self, old: "Reduction") -> "Reduction":
         """The same settings, with `old` and its forerunners as those that they replace."""
         replaced = list(old.replaced)
         if old.setup and (old.setup, old.knob_ev) != (self.setup, self.knob_ev):
-            replaced.append(
-                Replaced(old.generation, unix_s, old.digest, old.setup, (old.knob_ev,), old.setup.veto)
-            )
+            replaced.append(Replaced(old.generation, old.digest, old.setup, (old.knob_ev,), old.setup.veto))
         kept = _shortened(replaced) if len(replaced) > MAX_REPLACED else replaced
         return msgspec.structs.replace(self, replaced=tuple(kept))
 

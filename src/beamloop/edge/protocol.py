@@ -96,7 +96,6 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
     """Settings that are in force no more, and may be those of a late frame."""
 
     generation: Count  # The last that had them.
-    unix_s: float  # When they were replaced, by the agent's clock.
     digest: int
     same_files: int  # The digest of the latest reducer with their geometry, mask and calibration.
     veto: Veto

@@ -10,7 +10,6 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.errors import InputError
-from beamloop.science.geometry import Geometry
 
 VERSION = 1  # Of the file. One that has none is of version 1.
 
@@ -118,16 +117,3 @@ def read_calibration(path: str | Path, content: bytes | None = None) -> Calibrat
         f"The calibration {path} has format version {version!r}, but this release reads only version {VERSION}. "
         "Upgrade beamloop, or make the file again with this release's `beamloop calibrate`."
     )
-
-
-def scale_of(geometry: Geometry) -> Calibration | None:
-    """One that applies the geometry's `adu_per_photon` or `adu_per_eV`. None if pixels are photon counts."""
-    if not geometry.scales_files:
-        return None
-    photon_ev = geometry.photon_ev or 0.0
-    adu_per_photon = np.ones(geometry.shape, np.float32)
-    for panel in geometry.panels:
-        adu_per_photon[panel.area] = panel.adu_of_a_photon(photon_ev)
-    gain = adu_per_photon * 1000 / photon_ev
-    per_photon = not any(panel.adu_per_ev for panel in geometry.panels)
-    return Calibration(np.zeros_like(gain), gain, photon_ev, per_photon)

@@ -21,7 +21,7 @@ from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.model.setups import Veto
-from beamloop.science.calibration import Calibration, read_calibration, scale_of
+from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.compile.jit import kernel
 from beamloop.science.energies import KnobEnergies, knob_energies_at
 from beamloop.science.formats.planes import Planes
@@ -410,7 +410,7 @@ def reducer_for(cluster: Cluster) -> Reducer:
     _refuse_lines_about_data_files(geometry, detector)
     reducer = Reducer(
         geometry,
-        read_calibration(cluster.path(detector.calibration)) if detector.calibration else scale_of(geometry),
+        read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
         read_mask(cluster.path(detector.mask), geometry.shape) if detector.mask else None,
         detector.thresholds,
         rate_hz=detector.rate_hz,

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from beamloop.adapters.files import FrameFile, open_frames
 from beamloop.adapters.files.frame_file import Corrections
 from beamloop.adapters.files.jungfrau import modes_in, require_mode
@@ -25,7 +27,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.errors import InputError
-from beamloop.science.calibration import read_calibration, scale_of
+from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.cell import read_cell
 from beamloop.science.geometry import Geometry, read_geometry
 from beamloop.science.jungfrau_settings import misfit
@@ -130,12 +132,18 @@ def _require_stages(files: list[FrameFile], calibration: Path | None) -> None:
 
 def _scale_from(geometry: Geometry, files: list[FrameFile], folder: Path) -> Path | None:
     """A calibration for frames that are corrected already, but not in photons, as the geometry says."""
-    if (scale := scale_of(geometry)) is None:
+    if not geometry.scales_files:
         return None
     if any(panel.adu_per_ev == 1 for panel in geometry.panels) and files[0].stores_integers:
         raise InputError(
             "The geometry says `adu_per_eV = 1`, the placeholder of CrystFEL's example, which would divide these "
             "whole numbers by thousands. Write `adu_per_photon = 1` for counts, or the true value for a photon."
         )
-    scale.save(folder / "calibration.npz")
+    photon_ev = geometry.photon_ev or 0.0
+    adu_per_photon = np.ones(geometry.shape, np.float32)
+    for panel in geometry.panels:
+        adu_per_photon[panel.area] = panel.adu_of_a_photon(photon_ev)
+    gain = adu_per_photon * 1000 / photon_ev
+    per_photon = not any(panel.adu_per_ev for panel in geometry.panels)
+    Calibration(np.zeros_like(gain), gain, photon_ev, per_photon).save(folder / "calibration.npz")
     return Path("calibration.npz")

@@ -75,6 +75,8 @@ class Acquisitions:
         anew = {
             it for it in by_place.keys() & self._numbering.trusted if last and last < (falls, by_place[it])
         }
+        if any(it in self._senders for it in frame.stretches):  # One carries on, so a receiver has restarted.
+            anew.clear()
         trusted = anew or by_place.keys() - self._numbering.doubted or by_place.keys()
         firsts = {by_place[place] for place in trusted}
         stamps = {place: it.timestamp for place, it in frame.parts.items()}

@@ -71,8 +71,8 @@ class Pace:
 
     @property
     def seems_live(self) -> bool:
-        """The likelier answer, for when no more parts can be waited for. A single part shows nothing."""
-        return not self.is_backlog and self.first_origin - self.origin < (self.time_s - self.first_s) / 2
+        """For when no more parts can be waited for. In doubt, they are taken to have been held up."""
+        return self.is_live if self.is_backlog is None else not self.is_backlog
 
     @property
     def is_steady(self) -> bool:

@@ -305,7 +305,7 @@ class Sequencer:
         self, new: reduction.Reduction, now: float, more: dict[str, bytes] | None = None
     ) -> None:
         """Write the settings in force where a starting edge node reads them. They must have their `since`."""
-        self.head.reduction = new = new.succeeding(self.head.reduction, self.timeline.unix_time())
+        self.head.reduction = new = new.succeeding(self.head.reduction)
         self.write(now, (more or {}) | {reduction.KEY: msgspec.json.encode(new)})
 
     def on_cell_file(self, cell: str, now: float) -> None:
@@ -390,7 +390,7 @@ class Sequencer:
     def _adopt(self, new: reduction.Reduction, stored: StoredSetup | None) -> dict[str, bytes]:
         """Returns what must be written with it."""
         new = replace(new, setup=stored.setup) if stored else new
-        self.head.reduction = new.succeeding(self.head.reduction, self.timeline.unix_time())
+        self.head.reduction = new.succeeding(self.head.reduction)
         return self.catalogue.add(stored, self.timeline.epoch) if stored else {}
 
     def _check_distance(self, readback: Setting, now: float) -> None:

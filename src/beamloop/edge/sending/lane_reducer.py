@@ -12,8 +12,10 @@ from collections.abc import Callable, Sequence
 from itertools import groupby
 from typing import Any, NoReturn
 
+from msgspec.structs import asdict
+
 from beamloop.config.cluster import Node
-from beamloop.edge.protocol import SetupNews
+from beamloop.edge.protocol import Doubt, SetupNews
 from beamloop.edge.reduce_block import HUNG_AFTER_S, following, inheriting, succeeding
 from beamloop.edge.sending.block import Block
 from beamloop.edge.settings.doubts import Generations, doubting
@@ -21,6 +23,7 @@ from beamloop.edge.settings.setup_transfer import Described, fetch_setup
 from beamloop.edge.settings.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.model.ring_height import RingHeight
+from beamloop.model.setups import Veto
 from beamloop.net.host import Host
 from beamloop.science.energies import KnobEnergies
 
@@ -85,7 +88,7 @@ class LaneReducer:
         """That of the oldest settings under which it may have been captured. None: its numbers say which."""
         if (at := block.taken_after) is None:
             return None
-        return self.generations.earliest(at, at - self._host.now() + self._host.unix_time())
+        return self.generations.earliest(at)
 
     def _suited(self, reducer: Any, block: Block) -> Any:
         doubts = self.generations.doubts_from(self.earliest_generation(block))
@@ -135,12 +138,19 @@ class LaneReducer:
             self._news[place] = news
         if heard := [news for _, news in sorted(self._news.items())]:
             if (latest := max(heard, key=lambda news: news.generation)).generation >= self.generation:
+                self._note_replaced_by(latest)
                 self.generation, self._using = latest.generation, latest.digest
                 self._energies = latest.energies
                 self._succession.begin(latest.order, latest.replaces, latest.since, latest.digest)
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()
             self._wanted.set()
+
+    def _note_replaced_by(self, news: SetupNews) -> None:
+        old_ev, new_ev = (it[-1][1] if it else 0.0 for it in (self._energies, news.energies))
+        if hasattr(self.reducer, "doubting") and (self._using, old_ev) != (news.digest, new_ev):
+            veto = Veto(**asdict(self.reducer.thresholds))
+            self.generations.note_replaced(Doubt(self.generation, self._using, self._using, veto, old_ev))
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:

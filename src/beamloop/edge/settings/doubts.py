@@ -8,8 +8,9 @@ change, and holds in a lane and in an edge node alike.
 """
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Mapping
+from itertools import chain
 from typing import Any
 
 from beamloop.control.reduction import Reduction
@@ -17,7 +18,6 @@ from beamloop.edge.protocol import Doubt, SetupNews
 from beamloop.edge.reduce_block import misfit_of
 from beamloop.model.setups import loosest
 
-CLOCKS_WITHIN_S = 3600.0  # The agent's date of a change rules out only frames that are so much later.
 _GENERATIONS_KEPT = 1024  # A frame from before them all is treated like one from before the lane's start.
 
 
@@ -27,7 +27,7 @@ def doubts_of(reduction: Reduction, digest: int) -> tuple[Doubt, ...]:
     if reduction.setup:
         latest[reduction.setup.files_key] = digest
     return tuple(
-        Doubt(it.generation, it.unix_s, it.digest, latest[it.setup.files_key], it.veto, knob_ev)
+        Doubt(it.generation, it.digest, latest[it.setup.files_key], it.veto, knob_ev)
         for it in reduction.replaced
         for knob_ev in it.knob_evs
     )
@@ -65,6 +65,7 @@ class Generations:
     def __init__(self) -> None:
         self._since = {0: -math.inf}  # In the order of the generations.
         self._doubts: tuple[Doubt, ...] = ()
+        self._untold = deque[Doubt](maxlen=_GENERATIONS_KEPT)
         self._doubts_of = 0  # The generation that they came with.
 
     def hear(self, news: SetupNews, since: float) -> None:
@@ -75,11 +76,14 @@ class Generations:
         if news.doubts and news.generation >= self._doubts_of:
             self._doubts, self._doubts_of = news.doubts, news.generation
 
-    def earliest(self, taken_after: float, unix_s: float) -> int:
-        """The lowest that can have been in force from this moment on, which is given by both of the lane's clocks."""
-        heard = next((generation for generation, at in reversed(self._since.items()) if at <= taken_after), 0)
-        long_gone = (it for it in self.doubts_from(heard) if it.unix_s + CLOCKS_WITHIN_S < unix_s)
-        return max((it.generation + 1 for it in long_gone), default=heard)
+    def note_replaced(self, doubt: Doubt) -> None:
+        """The lane has itself followed these settings. An agent or a node of release 0.5 does not tell of them."""
+        if not doubts_from(doubt.generation, self._doubts):
+            self._untold.append(doubt)
+
+    def earliest(self, taken_after: float) -> int:
+        """The lowest that can have been in force from this moment on."""
+        return next((generation for generation, at in reversed(self._since.items()) if at <= taken_after), 0)
 
     def doubts_from(self, generation: int | None) -> list[Doubt]:
-        return doubts_from(generation, self._doubts)
+        return doubts_from(generation, chain(self._doubts, self._untold))

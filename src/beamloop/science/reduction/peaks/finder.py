@@ -179,9 +179,11 @@ def _find(
             ):
                 signal["flags"] = RowFlag.MODULE_DRIFT.value
         signal["background"] = mean_photons(plan, background) - signal["offset"]
-        sound = for_frame(conversion, signal["photon_ev"], least_photons(background), signal["offset"])
-        if signal["offset"]:
-            take_off_drift(background, signal["offset"])
+        # One low module makes the whole frame's offset negative. Taking that off would add photons to the others.
+        drift: Any = max(signal["offset"], np.float32(0))
+        sound = for_frame(conversion, signal["photon_ev"], least_photons(background), drift)
+        if drift:
+            take_off_drift(background, drift)
         variances[number] = pooled(background.running, 0, len(background.mean))[2]
         signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
