@@ -345,12 +345,7 @@ def test_a_counter_that_creeps_ahead_takes_no_later_frames_into_its_epoch(lag_s)
     bench.run(story)
 
 
-SMALL_GAIN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N626: a gain of under 0.25 s of frames is believed."
-)
-
-
-@pytest.mark.parametrize("steps", [200, pytest.param(30, marks=SMALL_GAIN)])
+@pytest.mark.parametrize("steps", [200, 30])
 def test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting(steps):
     bench = Leaping()
     bench.check = lambda: Bench.check(bench)
@@ -361,6 +356,112 @@ def test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting(step
             bench.offset += round(0.08 * 0.05 * RATE_HZ)
             await asyncio.sleep(0.05)
         await bench.change(set={"jet_um": 5.0})
+
+    bench.run(story)
+
+
+def start_timed_lane(bench, offset=lambda: 0):
+    """As `start_lane`, with timestamps in true seconds."""
+
+    async def lane(host):
+        log = LogClient(host, bench.cluster.nodes("edge"))
+        while True:
+            await asyncio.sleep(0.05)
+            newest = bench.instrument.armings[-1].captured(bench.world.now()) + offset() - 1
+            records = frame_records(np.array([newest]), hit=False)
+            records.rows["time_s"] = newest / RATE_HZ
+            await log.save(records)
+
+    bench.world.start("lane", lane)
+
+
+@pytest.mark.parametrize("too_many", [1, 500])
+def test_a_counter_that_is_a_little_high_in_a_pause_gives_the_next_frames_no_earlier_setting(too_many):
+    bench = Leaping()
+
+    async def story():
+        taken = bench.instrument.series()[0].captured + 2 * RATE_HZ
+        start_timed_lane(bench, lambda: min(taken - bench.instrument.series()[0].captured, 0))
+        bench.instrument.extra = lambda it: replace(it, captured=min(it.captured, taken) + too_many)
+        await asyncio.sleep(3)
+        await bench.change(set={"jet_um": 5.0})
+        assert [bench.map.locate(1, it).kind for it in (taken - 1, taken)] == ["steady", "transition"]
+
+    bench.run(story)
+
+
+def test_a_step_at_a_change_of_agent_puts_no_frame_under_an_earlier_setting():
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(1)
+        bench.world.kill(await bench.active_agent())
+        await asyncio.sleep(0.2)
+        bench.offset, beat = int(1.5 * RATE_HZ), bench.map.watermark.beat
+        await bench.until(lambda: bench.map.watermark.beat > beat)
+        await asyncio.sleep(0.3)
+        await bench.change(set={"jet_um": 5.0})
+
+    bench.run(story)
+
+
+NO_FRAME_YET = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N626: only time checks a counter until its run has a saved frame.",
+)
+
+
+@pytest.mark.parametrize("saves_for_s", [2, pytest.param(0, marks=NO_FRAME_YET)])
+def test_a_counter_that_gains_while_nothing_is_saved_puts_no_frame_under_an_earlier_setting(saves_for_s):
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(saves_for_s)
+        bench.world.kill("lane")
+        for _ in range(200):
+            bench.offset += round(0.08 * 0.05 * RATE_HZ)
+            await asyncio.sleep(0.05)
+        bench.instrument.turn("jet_um", 5.0)
+        await asyncio.sleep(1)
+        assert len(bench.map.epochs) < 5
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("fault", ["lane", "agent"])
+def test_a_sound_counter_keeps_its_epoch_through_a_pause(fault):
+    bench = Bench(agents=1)
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(2)
+        steady, name = bench.map.current, fault.replace("agent", "agent0")
+        bench.world.pause(name)
+        await asyncio.sleep(20 if fault == "lane" else 1.5)
+        assert fault == "agent" or bench.map.watermark.frame > 21.8 * RATE_HZ
+        bench.world.resume(name)
+        await asyncio.sleep(3)
+        assert bench.map.current.number == steady.number
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("lag_s", [0.2, 2])
+def test_saved_frames_show_a_counters_undeclared_lag(lag_s):
+    bench = Bench()
+    bench.instrument.extra = lambda it: replace(it, captured=max(it.captured - int(lag_s * RATE_HZ), 0))
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(10)
+        await bench.change(set={"jet_um": 5.0})
+        await asyncio.sleep(1)
+        assert "counter_lag_s" in " ".join(bench.map.current.warnings)
 
     bench.run(story)
 

@@ -17,7 +17,15 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.catalogue import energy_source
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.counter.gains import Gains
-from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, LEAST_LEAP_FRAMES, MAX_FRAME, Leaps
+from beamloop.control.agent.counter.hidden_lag import LAGS, HiddenLag
+from beamloop.control.agent.counter.leaps import (
+    BEYOND_RANGE,
+    FALLEN,
+    LEAST_LEAP_FRAMES,
+    MAX_FRAME,
+    RISING_S,
+    Leaps,
+)
 from beamloop.control.agent.evidence import CaptureTimes, Span
 from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline, continued
@@ -28,6 +36,7 @@ from beamloop.model.epochs import Epoch
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
+UNVOUCHED_S = 0.5  # Of frames. While none is saved, the watermark trails a rising counter by no more.
 FORGOTTEN = "forgotten/"  # With its run, the id of a series that only saved frames tell of.
 
 
@@ -69,6 +78,9 @@ class Counting:
         self.times = CaptureTimes(config.counter_lag_s, now)
         self.unsaved_from = timeline.inherited_unsaved_from
         self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
+        self.hidden_lag = HiddenLag()
+        self._waits_since = now  # For a saved frame that bears out the count.
+        self.has_looked = timeline.epoch is None  # For saved frames, since this tenure began.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
         if timeline.epoch and timeline.epoch.leap:
             self.leaps.await_proof(timeline.counts.captured, now)
@@ -96,11 +108,22 @@ class Counting:
     def vouched_before(self, time: float) -> int | None:
         """A steady epoch may take the frames below the answer, if nothing had moved by this time."""
         count = self._timeline.counts.captured_before(time)
-        return self.gains.vouched(count, time) if count and self._is_live else count
+        if not (count and self._is_live):
+            return count
+        if not self.has_looked and self.gains.newest < 0:
+            return None
+        return self.gains.vouched(count, time, self._timeline.dating.rate.hz)
+
+    def unvouched_s(self, now: float) -> float:
+        """The counted frames that a steady epoch takes only once a later one is saved, in seconds."""
+        count, rate_hz = self._timeline.counts.captured, self._timeline.dating.rate.hz
+        reach = max(self.gains.vouched(count, now, rate_hz), self._timeline.frame)
+        return (count - reach) / rate_hz if self._is_live and self._epochs.steady else 0.0
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self._timeline
         before = timeline.counts.captured
+        is_after_gap = span.received > self._counted_at + TIMED_WITHIN_S
         still_listed = may_grow = False
         if self._head.series_unlisted:
             self._doubt_unlisted_time(listed, span.received)
@@ -145,6 +168,7 @@ class Counting:
             self._head.series_unlisted = not still_listed
             self._epochs.write(span.received)
         self._reopen_if_grown(span.received)
+        self._stop_waiting_for_saves(span.received, is_after_gap=is_after_gap)
         if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self._head.counter_rests:
             self._head.counter_rests = rests
             self._epochs.write(span.received)
@@ -188,6 +212,17 @@ class Counting:
         )
         if has_grown and self._epochs.steady and self.times.uncounted_after < self.steady_since:
             self._epochs.interrupt("late")
+            self._epochs.write(now)
+
+    def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
+        """Counted frames that no saved one bears out get a transition, so that they are reported as missing."""
+        rests = self.gains.counter_rose_at < now
+        if self.unvouched_s(now) <= (0 if rests else UNVOUCHED_S) or is_after_gap:
+            self._waits_since = now
+        elif now > max(self._waits_since, self.gains.found_at) + RISING_S:
+            if self.gains.counter_rose_at > self._waits_since:
+                self.leaps.await_proof(self._timeline.counts.captured, now)
+            self._epochs.interrupt("leap")
             self._epochs.write(now)
 
     def _reopen_if_grown(self, now: float) -> None:
@@ -259,6 +294,10 @@ class Counting:
 
     def _count(self, series: Series, span: Span, ended: Ended) -> None:
         counts = self._timeline.counts
+        if self._is_live:
+            series = self._with_hidden_lag(series, span)
+        if series.captured > counts.captured:
+            self.gains.note_rise(self.times.uncounted_after, span.received)
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
@@ -281,6 +320,15 @@ class Counting:
         checked = self._timeline.note_header(series.header)
         if (series.warnings and self._timeline.warn(series.warnings)) or redated or checked:
             self._epochs.write(span.received)
+
+    def _with_hidden_lag(self, series: Series, span: Span) -> Series:
+        as_of = span.sent - self._config.counter_lag_s - series.behind_s
+        self.hidden_lag.note_count(self._timeline.run, series.captured, as_of)
+        if not (lag_s := self.hidden_lag.least_s):
+            return series
+        return replace(
+            series, behind_s=series.behind_s + lag_s, warnings=(*series.warnings, LAGS.format(lag_s))
+        )
 
     def _series_waits(self, end_known: bool, now: float) -> bool:
         """For a rest to be confirmed, or for a readback that vouches for the last frames of the series before.

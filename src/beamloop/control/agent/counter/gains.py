@@ -1,15 +1,16 @@
-"""Notices a counter that gains on its detector too slowly for `leaps`, by the frames that are saved. Pure.
+"""Keeps a counter that reads too high, by however little, from putting later frames into a steady epoch. Pure.
 
-Saved frames also trail a sound counter when lanes fall behind. Their timestamps show that, and it is allowed for.
-Once the counter has gained a block, a steady epoch reaches only as far as the saved frames.
+A steady epoch reaches only as far as the saved frames bear out: to the newest, and on at their pace for the time since
+it was taken. Their timestamps give both, so lanes that fall behind hold up nothing. That time ends with the counter's
+last rise, since the detector may have paused.
 """
 
 import math
+from collections import deque
+from statistics import median_low
 
-from beamloop.control.agent.counter.leaps import BLOCK_S, LEAST_BLOCK_FRAMES
-
-LASTS_S = 1.0  # A shorter lead may be a pulse train that is still being saved.
-SAVING_S = 1.0  # Without a newer frame for so long, the lanes are taken to have stopped.
+FASTEST_CLOCK = 2  # Timestamps that outrun the agent's clock by this factor, or stand still, tell nothing.
+PACES_KEPT = 9  # Each is between two frames that were found. The median ignores a pause among them.
 
 
 class Gains:
@@ -17,23 +18,30 @@ class Gains:
 
     def __init__(self) -> None:
         self.newest = -1  # The highest frame known to be saved.
-        self.lead = 0  # Of the counter over that frame when it was found. 0 while the counter is believed.
-        self._newest_at = -math.inf
-        self._least_delay_s = math.inf  # From a frame's timestamp until it was found. The two clocks differ.
-        self._gained_since = math.inf
+        self.found_at = self.counter_rose_at = -math.inf
+        self._running_at = -math.inf  # The detector had not paused for good by then.
+        self._time_s = math.nan  # The timestamp of `newest`.
+        self._taken_by = -math.inf  # The latest that it can have been taken, on the agent's clock.
+        self._paces: deque[float] = deque(maxlen=PACES_KEPT)
 
-    def note_saved(self, frame: int, time_s: float, captured: int, rate_hz: float, now: float) -> None:
-        if frame <= self.newest or not math.isfinite(time_s):
+    def note_rise(self, after: float, now: float) -> None:
+        """The counter has counted a frame that was taken after that time."""
+        self._running_at, self.counter_rose_at = max(self._running_at, after), now
+
+    def note_saved(self, frame: int, time_s: float, now: float) -> None:
+        if frame <= self.newest:
             return
-        self.newest, self._newest_at = frame, now
-        self._least_delay_s = min(self._least_delay_s, now - time_s)
-        lead, behind_s = captured - frame - 1, now - time_s - self._least_delay_s
-        allowed = max(rate_hz * BLOCK_S, LEAST_BLOCK_FRAMES) / (2 if self.lead else 1)
-        self._gained_since = min(self._gained_since, now) if lead - rate_hz * behind_s > allowed else math.inf
-        self.lead = lead if now >= self._gained_since + LASTS_S else 0
+        if 0 < (since_s := time_s - self._time_s) < FASTEST_CLOCK * (now - self._taken_by):
+            self._paces.append((frame - self.newest) / since_s)
+            self._taken_by = min(self._taken_by + since_s, now)
+        else:
+            self._taken_by = now
+        self.newest, self._time_s, self.found_at = frame, time_s, now
 
-    def vouched(self, count: int, now: float) -> int:
-        """How much of this count a steady epoch may take."""
-        if self.lead and now < self._newest_at + SAVING_S:
-            return min(count, self.newest + 1)
-        return count - self.lead
+    def vouched(self, count: int, time: float, rate_hz: float) -> int:
+        """How many of the counted frames had been taken by this time. Without a saved frame, all of them."""
+        if self.newest < 0:
+            return count
+        since_s = min(time, max(self._running_at, self._taken_by)) - self._taken_by
+        more = median_low(self._paces or [rate_hz]) * since_s
+        return self.newest + 1 + math.floor(max(min(count - self.newest - 1, more), -self.newest - 1))

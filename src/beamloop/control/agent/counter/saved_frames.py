@@ -7,6 +7,7 @@ from functools import partial
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.agent.counter.counting import Counting
 from beamloop.control.agent.counter.leaps import MAX_FRAME
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epics.counter import ImageCount
@@ -24,24 +25,31 @@ ASK_EVERY_S = (
 )
 ASK_SLOWLY_EVERY_S = 0.1
 COMPARE_EVERY_S = 0.5
+AWAITED_EVERY_S = 0.05
+TRAILS_S = 0.1  # Of frames: more than a beat, and what lanes take to save one.
+FIRST_LOOK_S = 0.3  # For so long a new agent's watermark waits for a silent node, if no other has a frame.
+MADE_UP_S = 10.0  # Of frames. No counter lags by so many.
 TIMEOUT_S = 1.0
 
 
 async def keep_asking(host: Host, cluster: Cluster, sequencer: Sequencer, images: ImageCount) -> NoReturn:
     edges = ByNode(host.membership.members, cluster.nodes("edge"), lambda node: node)
+    if not sequencer.counting.has_looked:
+        await asyncio.gather(*(_look_once(host, sequencer, node) for node in edges.values()))
+        sequencer.counting.has_looked = True
     await edges.run_each(partial(_keep_asking_node, host, sequencer, images))
 
 
 async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount, node: Node) -> NoReturn:
     with closing(Caller(host, node.address)) as caller:
-        compare_at = host.now() + COMPARE_EVERY_S
+        compared_at = host.now()
         while True:
-            if sequencer.timeline.open and host.now() >= compare_at:
+            if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(
+                sequencer.counting, host.now()
+            ):
                 with suppress(BeamloopError):
                     await _compare(host, sequencer, caller)
-                compare_at = host.now() + (
-                    ASK_SLOWLY_EVERY_S if sequencer.counting.gains.lead else COMPARE_EVERY_S
-                )
+                compared_at = host.now()
             if doubted := sequencer.counting.doubted_from:
                 with suppress(BeamloopError):
                     frame, _ = await _newest_frame(caller, *doubted)
@@ -55,16 +63,34 @@ async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount
             await asyncio.sleep(ASK_SLOWLY_EVERY_S if can_wait else ASK_EVERY_S)
 
 
+def _compare_every_s(counting: Counting, now: float) -> float:
+    """Often while the watermark waits for the answer. A rising counter soon passes its few unvouched frames."""
+    rests = now > counting.gains.counter_rose_at + AWAITED_EVERY_S
+    if counting.unvouched_s(now) > (0 if rests else TRAILS_S):
+        return AWAITED_EVERY_S
+    return ASK_SLOWLY_EVERY_S if counting.gains.newest < 0 else COMPARE_EVERY_S
+
+
+async def _look_once(host: Host, sequencer: Sequencer, node: Node) -> None:
+    with closing(Caller(host, node.address)) as caller, suppress(BeamloopError, TimeoutError):
+        async with asyncio.timeout(FIRST_LOOK_S):
+            await _compare(host, sequencer, caller)
+
+
 async def _compare(host: Host, sequencer: Sequencer, caller: Caller) -> None:
-    gains, timeline = sequencer.counting.gains, sequencer.timeline
-    frame, time_s = await _newest_frame(caller, timeline.run, gains.newest + 1)
-    if frame < timeline.counts.captured + timeline.dating.rate.hz:  # Else its number is made up.
-        gains.note_saved(frame, time_s, timeline.counts.captured, timeline.dating.rate.hz, host.now())
+    gains, timeline, run = sequencer.counting.gains, sequencer.timeline, sequencer.timeline.run
+    made_up_from = min(timeline.counts.captured + math.ceil(MADE_UP_S * timeline.dating.rate.hz), MAX_FRAME)
+    frame, time_s = await _newest_frame(caller, run, gains.newest + 1, made_up_from)
+    if frame > gains.newest:
+        sequencer.counting.hidden_lag.note_saved(run, frame, host.now())
+        gains.note_saved(frame, time_s, host.now())
 
 
-async def _newest_frame(caller: Caller, run: int, first_frame: int) -> tuple[int, float]:
-    """The highest number, and its `time_s`, in the last batch of each writer that has reached `first_frame`. Or -1."""
-    found = await caller.call(AskRange(run, first_frame, MAX_FRAME), InRange, timeout_s=TIMEOUT_S)
+async def _newest_frame(
+    caller: Caller, run: int, first_frame: int, end_frame: int = MAX_FRAME
+) -> tuple[int, float]:
+    """The highest number, and its `time_s`, in the last batch of each writer that reaches into the range. Or -1."""
+    found = await caller.call(AskRange(run, first_frame, end_frame), InRange, timeout_s=TIMEOUT_S)
     last = [
         BatchId(stream, bounds[-1] - 1)
         for stream, bounds in found.batches.bounds.items()
@@ -74,6 +100,7 @@ async def _newest_frame(caller: Caller, run: int, first_frame: int) -> tuple[int
         return -1, math.nan
     packet = await caller.exchange(FetchBatches(last[-MAX_BATCHES_A_FETCH:]), timeout_s=TIMEOUT_S)
     expect(packet, Fetched)
-    of_run = [lot.records for lot in parse_lots(packet.payload) if lot.records.run == run]
-    newest = (it.rows[it.rows["frame"].argmax()] for it in of_run if len(it.rows))
+    of_run = (lot.records.rows for lot in parse_lots(packet.payload) if lot.records.run == run)
+    in_range = (rows[rows["frame"] < end_frame] for rows in of_run)
+    newest = (rows[rows["frame"].argmax()] for rows in in_range if len(rows))
     return max(((int(row["frame"]), float(row["time_s"])) for row in newest), default=(-1, math.nan))
