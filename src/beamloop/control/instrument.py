@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Node
 from beamloop.control.log.run_register import RunRegister
 from beamloop.control.readable import HIGHEST_OWN_RUN, MAX_FRAME_AGE_S
+from beamloop.control.run_permits import Numbering, Reservations, RunPermit
 from beamloop.control.series_ids import is_among
 from beamloop.errors import BeamloopError, Refused
 from beamloop.model.header import DetectorHeader
@@ -72,17 +73,12 @@ class Series(msgspec.Struct, frozen=True):
     reserved_run: int | None = None
 
 
-class Numbering(msgspec.Struct, frozen=True):
-    """Only a counter of release 0.5 sends it, which may still choose runs by itself."""
-
-    counter: str  # Differs whenever it may have forgotten some.
-
-
 class ReadCounter(Message, frozen=True):
     # The ids of the series that the agent has come to. A restarted counter may not know that it has a run.
     current: tuple[str, ...] = ()
     run_floor: int | None = None  # The runs up to this one may have been used.
     committed_run: int | None = None  # The epoch map is stored up to this run. Release 0.5 does not say.
+    permit: RunPermit | None = None
 
 
 class CounterReading(Message, frozen=True):
@@ -219,6 +215,10 @@ def _lacking_runs(listed: Sequence[Series]) -> list[Series]:
     ]
 
 
+def _highest_run(listed: Sequence[Series]) -> int:
+    return max((it.run for it in listed if it.run and it.run <= HIGHEST_OWN_RUN), default=0)
+
+
 def _before_known(listed: Sequence[Series], known: Collection[str]) -> set[str]:
     """The ids of the series that come before a known one. Only an agent assigns those again."""
     last = max((n for n, it in enumerate(listed) if is_among(it, known)), default=0)
@@ -272,30 +272,48 @@ def serve_counter(
     assign: Callable[[str, int], None],
     edges: Sequence[Node] = (),
     unasked: tuple[Callable[[], Sequence[Series]], Callable[[str, int], None]] | None = None,
+    tenure: Callable[[], int | None] = lambda: None,
 ) -> None:
     """`assign(series id, run)` is called for each series that `read` lists without a run.
 
     That also happens while the agents or the control store are away. The run then comes straight from the `edges`,
     which are by default those of the cluster file that `host_in` was given. `unasked` replaces `read` and `assign`
-    where no agent has asked, for a counter that must know the difference.
+    where no agent has asked, for a counter that must know the difference. `tenure` changes whenever a rival may have
+    served in its place.
     """
     window, uncounted, rises = _Window(), _Uncounted(), _Rises()
     run_floor: int | None = None
-    agent_chooses = False  # One of release 0.5 does, without the register.
+    by_permit, reservations = False, Reservations(None)  # An agent of release 0.5 knows no register.
     read_unasked, assign_unasked = unasked or (read, assign)
 
+    def reserve(listed: Sequence[Series], permit: RunPermit | None = None) -> dict[str, int]:
+        nonlocal reservations
+        if tenure() != reservations.tenure:
+            reservations = Reservations(tenure())
+        lacking = [it.id for it in _lacking_runs(listed)]
+        if permit:
+            reservations.take(permit, lacking, _highest_run(listed))
+        reservations.reserve(lacking)
+        return reservations.runs
+
     async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
-        nonlocal run_floor, agent_chooses
-        agent_chooses = request.committed_run is None
+        nonlocal run_floor, by_permit
+        if not (by_permit := request.committed_run is None):
+            reservations.give_up_permit()
         run_floor, now = request.run_floor, asyncio.get_running_loop().time()
-        uncounted.forget_up_to(request.committed_run or 0)
-        return CounterReading(
-            window.over(uncounted.added_to(rises.dated(read(), now)), request.current, now, uncounted.runs)
-        )
+        uncounted.forget_up_to(request.permit.counted_run if request.permit else request.committed_run or 0)
+        listed = uncounted.added_to(rises.dated(read(), now))
+        reserved, numbering = reserve(listed, request.permit if by_permit else None), reservations.numbering
+        if reserved or numbering.next_run:  # With 0, an agent of release 0.5 chooses none.
+            listed = [it if it.run else replace(it, reserved_run=reserved.get(it.id, 0)) for it in listed]
+        series = window.over(listed, request.current, now, uncounted.runs)
+        return CounterReading(series, numbering if by_permit else None)
 
     async def assign_from(register: RunRegister, series: Series, listed: Sequence[Series]) -> None:
-        used = (it.run for it in listed if it.run and it.run <= HIGHEST_OWN_RUN)
-        run = await register.run_for(series, max(used, default=0), run_floor)
+        if (run := reserve(listed).get(series.id)) is None:
+            if by_permit:
+                return
+            run = await register.run_for(series, _highest_run(listed), run_floor)
         if any(it.id == series.id and it.run is None for it in read_unasked()):
             assign_unasked(series.id, run)
             uncounted.add(series, run)
@@ -310,12 +328,12 @@ def serve_counter(
                 now = clock()
                 try:
                     lacking = _lacking_runs(listed := uncounted.added_to(rises.dated(read_unasked(), now)))
-                    if old is None and lacking:
+                    if old is None and lacking and not by_permit:
                         old = _before_known(listed, await register.newest_series())
                     lacking = [it for it in lacking if it.id not in (old or ())]
                     since = {it.id: since.get(it.id, now - 0.5 / RUNS_A_SECOND) for it in lacking}
                     is_overdue = lacking and now >= since[lacking[0].id] + AGENT_WAIT_S
-                    if is_overdue and not agent_chooses and len(uncounted.runs) < MAX_UNCOUNTED_SERIES:
+                    if is_overdue and len(uncounted.runs) < MAX_UNCOUNTED_SERIES:
                         await assign_from(register, lacking[0], listed)
                 except BeamloopError:
                     pass

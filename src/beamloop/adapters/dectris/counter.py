@@ -82,6 +82,7 @@ class Counter:
             self._assign,
             cluster.nodes("edge"),
             (self._read_unasked, self._assign_unasked),
+            lambda: self._lead.book.id if self._lead.book else 0,
         )
         answer_health(self.router, self._health)
 

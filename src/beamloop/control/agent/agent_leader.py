@@ -258,7 +258,12 @@ class AgentLeader:
         if timeline.epoch and not sequencer.changes.uncommitted:
             self._committed_run = timeline.run
         try:
-            request = ReadCounter(sequencer.counting.current_series, numbering.floor, self._committed_run)
+            request = ReadCounter(
+                sequencer.counting.current_series,
+                numbering.floor,
+                self._committed_run,
+                permit=numbering.permit(),
+            )
             listed = await self._devices.read_counter(request)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
@@ -271,7 +276,7 @@ class AgentLeader:
         self._note("images", self._devices.images_trouble)
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover, outages, numbering, forgotten)
-        numbering.end_old_permit(self._devices.numbering, span.received)
+        numbering.note_counter(self._devices.numbering, span.received)
         try:
             whole = await forgotten.added_to(await numbering.with_runs(listed))
         except Unreachable as error:

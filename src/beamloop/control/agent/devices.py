@@ -22,13 +22,13 @@ from beamloop.control.instrument import (
     KnobReading,
     LatestMove,
     MoveKnobs,
-    Numbering,
     ReadCounter,
     ReadKnobs,
     Series,
     Setting,
     stamps_of,
 )
+from beamloop.control.run_permits import Numbering
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host

@@ -68,7 +68,7 @@ class LastStop(msgspec.Struct, frozen=True):
 
 
 class PermittedCounter(msgspec.Struct, frozen=True):
-    """The counter that an agent of release 0.5 let choose runs. By `unix_s` it had used none from `next_run` on."""
+    """The counter that may choose runs: see `run_permits`. By `unix_s` it had used none from `next_run` on."""
 
     name: str = ""
     next_run: int = 0

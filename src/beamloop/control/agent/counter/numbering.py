@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from beamloop.control.agent.counter.counting import is_passed_over
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import PermittedCounter
-from beamloop.control.instrument import MAX_UNCOUNTED_SERIES, Numbering, Series
+from beamloop.control.instrument import MAX_UNCOUNTED_SERIES, Series
 from beamloop.control.log.run_register import NoRegister, RunRegister
+from beamloop.control.run_permits import Numbering, RunPermit
 from beamloop.control.series_ids import is_among
 from beamloop.errors import Unreachable
 
@@ -39,7 +40,7 @@ class SeriesNumbering:
             await asyncio.sleep(TELL_EVERY_S / 20)
         while True:
             with suppress(Unreachable):
-                floor = max(self._timeline.next_run - 1, self._register.highest)
+                floor = max(self._highest_permitted(), self._register.highest)
                 await self._register.tell_floor(floor, self._head.runs)
             await asyncio.sleep(TELL_EVERY_S)
 
@@ -57,10 +58,31 @@ class SeriesNumbering:
         self._runs = runs = {it.id: self._runs[it.id] for it in listed if it.id in self._runs}
         return tuple(replace(it, reserved_run=runs[it.id]) if it.id in runs else it for it in listed)
 
-    def end_old_permit(self, numbering: Numbering | None, now: float) -> None:
-        """Release 0.5 let a counter choose runs. Once that one has gone, all that it can have chosen are left out."""
-        permitted = self._head.counter
-        if permitted.name and permitted.name != (numbering.counter if numbering else ""):
-            floor = max(permitted.next_run, self._timeline.next_run) + MAX_UNCOUNTED_SERIES
-            self._head.counter, self._timeline.run_floor = PermittedCounter(run_floor=floor), floor
+    def permit(self) -> RunPermit | None:
+        """For a counter of release 0.5. None unless a successor would know all that it says."""
+        permitted, timeline = self._head.counter, self._timeline
+        if (
+            self._sequencer.changes.uncommitted
+            or timeline.next_run > permitted.next_run
+            or not permitted.name
+        ):
+            return None
+        return RunPermit(permitted.name, timeline.next_run, timeline.run if timeline.epoch else 0)
+
+    def note_counter(self, numbering: Numbering | None, now: float) -> None:
+        """Once a permitted counter has gone, all runs that it can have chosen are left out."""
+        before, timeline, numbering = self._head.counter, self._timeline, numbering or Numbering("")
+        if not (before.name or numbering.counter):
+            return
+        floor = before.run_floor
+        if before.name != numbering.counter:
+            floor = timeline.run_floor = max(self._highest_permitted(), self._register.highest)
+        next_run = max(before.next_run, numbering.next_run, timeline.next_run)
+        self._head.counter = PermittedCounter(numbering.counter, next_run, timeline.unix_time(), floor)
+        if (before.name, before.next_run) != (numbering.counter, next_run):
             self._sequencer.write(now)
+
+    def _highest_permitted(self) -> int:
+        """The highest run that can have been used without the register."""
+        permitted, next_run = self._head.counter, self._timeline.next_run
+        return max(permitted.next_run, next_run) + MAX_UNCOUNTED_SERIES if permitted.name else next_run - 1
