@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.control.members.client import begin
+from beamloop.control.members.protocol import RetireNode
 from beamloop.errors import Unreachable
 from beamloop.storage.copies import enough_answered, failure_domains
 from tests.control.bench import Bench
@@ -205,5 +207,35 @@ def test_counting_goes_on_when_one_rack_returns_after_the_other_has_died():
         lose(bench, *FIRST)
         start(bench, *SECOND)
         assert await opens_within(bench, 10)
+
+    bench.run(story)
+
+
+def test_counting_goes_on_on_the_rack_that_returns_once_the_other_is_retired():
+    bench = in_pairs()
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        lose(bench, *FIRST)
+        start(bench, *SECOND)
+        await asyncio.sleep(2)
+        for name in FIRST:
+            request = RetireNode(name, powered_off=True, one_rack=True)
+            await begin(bench.world.host("operator"), bench.cluster, request)
+        assert await opens_within(bench, 10)
+
+    bench.run(story)
+
+
+def test_with_three_racks_one_may_return_as_another_dies():
+    bench = in_pairs(3)
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        lose(bench, *FIRST)
+        start(bench, *SECOND)
+        assert await opens_within(bench, 3)
 
     bench.run(story)

@@ -347,9 +347,6 @@ def test_the_series_of_another_past_get_no_epochs(armed_first):
     site.world.run(story())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N640: only the clock tells what a backup lacks."
-)
 def test_two_starts_from_one_backup_share_no_run_though_the_clock_stands_still(monkeypatch):
     monkeypatch.setattr(VirtualHost, "unix_time", lambda _: 1.8e9)
     site, runs = Site(), set()
@@ -364,5 +361,28 @@ def test_two_starts_from_one_backup_share_no_run_though_the_clock_stands_still(m
             await asyncio.sleep(10)
             runs.add(site.run_given)
         assert len(runs) == 2
+
+    site.world.run(story())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N640: a clock that goes back with the folders looks right."
+)
+def test_a_backup_that_is_put_back_with_its_clock_uses_no_run_again(monkeypatch):
+    site, unix_time = Site(), VirtualHost.unix_time
+    site.cluster = replace(site.cluster, node=tuple(map(site.cluster.named, HUTCH)))
+
+    async def story():
+        site.up(*HUTCH), site.arm()
+        await asyncio.sleep(5)
+        backup = backup_of(site)
+        for _ in range(90):
+            site.instrument.restart()
+            await asyncio.sleep(0.2)
+        used = site.run_given
+        monkeypatch.setattr(VirtualHost, "unix_time", lambda host: unix_time(host) - 18)
+        put_back(site, backup), site.up(*HUTCH)
+        await asyncio.sleep(10)
+        assert site.run_given > used
 
     site.world.run(story())

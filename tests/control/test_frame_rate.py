@@ -340,3 +340,11 @@ def test_a_faster_detector_is_measured_although_its_count_waits_for_slow_lanes(f
         assert rates == [("steady", pytest.approx(factor * RATE_HZ, rel=0.02))]
 
     bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N649: each wait for a frame passes for a pause."
+)
+def test_a_rate_below_half_a_frame_a_second_is_measured():
+    rates = rates_of(lambda time: (1, int(0.3 * time)), 100)
+    assert rates[max(rates)] == pytest.approx(0.3, rel=0.1)

@@ -408,3 +408,24 @@ def test_a_counter_that_is_upgraded_in_an_outage_uses_no_run_of_its_permit_again
         assert 2 == by_permit < by_register
 
     bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202: it is dated by when it is found.")
+def test_a_forgotten_series_has_its_true_clock_time():
+    bench = Bench()
+    bench.check = lambda: None  # Nobody saw the last counts.
+
+    async def story():
+        lane = bench.world.host("lane")
+        await take_away(bench, AWAY[1])
+        await arm(bench, each_s=1)
+        run, taken_s = bench.instrument.armings[-1].run, lane.unix_time()
+        await LogClient(lane, bench.cluster.nodes("edge")).save(frame_records(np.arange(10), run))
+        await lose_counter(bench)
+        await asyncio.sleep(10)
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await bench.until(lambda: bench.map.locate(run, 0))
+        assert bench.map.locate(run, 0).frame_times[0][1] == pytest.approx(taken_s, abs=2)
+
+    bench.run(story)

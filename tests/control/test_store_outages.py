@@ -96,3 +96,24 @@ def test_frames_keep_the_setting_of_a_move_that_settles_while_the_store_is_away(
         assert (await bench.decision("move")).state == "settled"
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("turned", [False, True])
+def test_a_standby_that_is_cut_off_with_the_store_wastes_no_settled_frames(turned):
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        apart = ["store0", {"agent0": "agent1", "agent1": "agent0"}[await bench.active_agent()]]
+        others = [it.name for it in bench.cluster.node if it.name not in apart]
+        bench.world.partition(apart, [*others, "instrument"])
+        await asyncio.sleep(6)
+        if turned:
+            bench.instrument.turn("jet_um", 1.0)
+        await asyncio.sleep(6)
+        bench.world.heal()
+        await asyncio.sleep(6)
+        assert bench.map.watermark.frame > 18 * RATE_HZ
+        assert in_transitions_s(bench) < 0.5
+
+    bench.run(story)

@@ -160,3 +160,20 @@ def test_a_dead_lanes_late_block_does_not_put_the_alarm_off(site):
         assert all(await alarms_during(site, 3))
 
     site.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N645: a ledger knows only the lanes that it has heard."
+)
+def test_a_lane_that_died_before_the_ledgers_started_is_named(site):
+    async def story():
+        await asyncio.sleep(4)
+        site.dead = {1}
+        await asyncio.sleep(1)
+        for name in ("ledger0", "ledger1"):
+            site.world.kill(name)
+            site.world.start(name)
+        await asyncio.sleep(2)
+        assert "from lane 1 has" in (await alarms_during(site, 6))[-1]
+
+    site.run(story)

@@ -181,3 +181,18 @@ def test_a_ledger_that_starts_while_the_store_is_away_gives_glimpses():
             assert seen.frames == pytest.approx(RATE_HZ, rel=0.1) and seen.age_s < 0.5
 
     hutch.run(story)
+
+
+def test_frames_that_waited_in_their_lane_are_not_fresh_while_the_store_is_away():
+    hutch = Hutch()
+
+    async def story():
+        hutch.world.power_loss("store0")
+        await asyncio.sleep(2)
+        hutch.beam_on = False
+        await asyncio.sleep(4)
+        await hutch.save(hutch.captured + np.arange(RATE_HZ))
+        await asyncio.sleep(0.1)
+        assert (await glimpse(hutch)).age_s == pytest.approx(3.1, abs=0.2)
+
+    hutch.run(story)

@@ -6,14 +6,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.members import Member, MemberList, Stage
 from beamloop.storage.client import LogClient
 from tests.ledger.hutch import Hutch, frame_records
 
 FAR = ["edge2", "edge3"]
 
 
-@pytest.mark.parametrize("new_ledgers", [False, True])
-def test_frames_that_a_cut_off_rack_has_acknowledged_count_when_it_is_back(new_ledgers):
+@pytest.mark.parametrize(("new_ledgers", "retired"), [(False, False), (True, False), (False, True)])
+def test_frames_that_a_cut_off_rack_has_acknowledged_count_when_it_is_back(new_ledgers, retired):
     hutch = Hutch(edges=4)
     nodes = (replace(it, rack=f"r{it.name in FAR}") if it.role == "edge" else it for it in hutch.cluster.node)
     hutch.cluster = replace(hutch.cluster, node=tuple(nodes))
@@ -33,6 +34,13 @@ def test_frames_that_a_cut_off_rack_has_acknowledged_count_when_it_is_back(new_l
         assert not hutch.seen.current.edge.stale
         result = hutch.seen.results[0].edge
         assert result.coverage.captured - result.coverage.included == len(frames)
+        if retired:
+            gone = MemberList().merged(Member(it, Stage.RETIRED) for it in hutch.cluster.nodes("edge")[2:])
+            for name in [*near, "hutch"]:
+                hutch.world.host(name).membership.members.learn(gone)
+            await hutch.until(lambda: hutch.seen.results[0].state == "final")
+            assert hutch.seen.results[0].edge.missing == len(frames)
+            return
         for name in ["ledger0", "ledger1"] * new_ledgers:
             hutch.world.kill(name)
             hutch.world.start(name)

@@ -100,3 +100,35 @@ def test_a_ledger_that_does_not_hear_a_rack_calls_no_saved_frame_missing():
         await hutch.finish()
 
     hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N638: a made-up frame without a rival looks real."
+)
+def test_a_frame_that_was_saved_before_it_was_taken_does_not_stand_in_for_a_lost_one():
+    hutch = Hutch()
+
+    async def story():
+        made_up = hutch.captured + np.arange(800, 810)
+        hutch.unsent = lambda frames: np.isin(frames, made_up)
+        await hutch.log.save(frame_records(made_up))
+        await asyncio.sleep(3)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N637: a lost frame raises only the denominator."
+)
+def test_included_over_captured_never_falls_in_an_open_epoch():
+    hutch = Hutch()
+
+    async def story():
+        before = hutch.seen.current.edge.coverage
+        hutch.unsent = lambda frames: frames % 2 == 0
+        await asyncio.sleep(2)
+        after = hutch.seen.current.edge.coverage
+        assert after.included / after.captured >= before.included / before.captured
+
+    hutch.run(story)

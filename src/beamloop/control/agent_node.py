@@ -8,7 +8,7 @@ from typing import NoReturn
 
 import msgspec
 
-from beamloop.config.cluster import Cluster, Node
+from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.control.agent.agent_leader import AgentLeader, resume
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
@@ -30,12 +30,13 @@ from beamloop.control.readable import storable_cell
 from beamloop.control.steering import AskSetting, CommandDecided, PresentSetting, Steering, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
-from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
 from beamloop.model.indexing import NO_CELL, Indexer
 from beamloop.net.calls import Answer, Done, Router, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.science.cell import read_cell
+from beamloop.storage.hedge import first_success
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +44,7 @@ LEASE = "agent"
 SEAL_POLL_S = 0.1
 STORE_AWAY_S, OUTAGE_RECENT_S = 1.5, 5.0
 RATE_POLL_S = 1.0
+CONNECT_WITHIN_S = 1.0
 READ_AHEAD_EVERY_S = 10.0
 OTHER_PAST = (
     "witness: {} changes to the epoch map are of another past, as when the hutch was put back from a backup. They "
@@ -124,7 +126,8 @@ class Agent:
 
     async def _work(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
-        offers = await ask_rivals(host, self._rivals) if self._store_was_away() else []
+        was_cut_off = bool(self._rivals) and await self._waited_for_the_hutch()
+        offers = await ask_rivals(host, self._rivals) if was_cut_off or self._store_was_away() else []
         halts = self._halting.undecided
         offers += self._uncommitted()
         sequencer, stored = await resume(host, cluster, self._store, lease.term, offers, halts)
@@ -141,6 +144,29 @@ class Agent:
                 await self._tenure.run(cluster, mover, self._witness, self._steward.raise_format)
         finally:
             self._tenure = None
+
+    async def _waited_for_the_hutch(self) -> bool:
+        """It begins nothing while its machine is cut off, since a rival may go on seeing the instrument."""
+        cluster, members = self._cluster, self._host.membership.members
+        nodes = *cluster.nodes("agent"), *members.known.read(cluster.nodes("edge"))
+        here = machine_of(cluster.named(self._host.name))
+        addresses = [it.address for it in nodes if machine_of(it) != here]
+
+        async def reach(address: str) -> None:
+            with suppress(NotListening):
+                (await self._host.connect(address)).close()
+
+        waited = False
+        while addresses:
+            with suppress(Unreachable, TimeoutError):
+                async with asyncio.timeout(CONNECT_WITHIN_S):
+                    await first_success(
+                        [*cluster.instrument.counters, *addresses], reach, 0.0, "It is cut off"
+                    )
+                return waited
+            waited = True
+            await asyncio.sleep(SEAL_POLL_S)
+        return False
 
     def _uncommitted(self) -> list[Uncommitted]:
         return self._committer.uncommitted() if self._committer else []

@@ -53,8 +53,13 @@ async def caught_up_with_archive(host: Host, cluster: Cluster, witness: ControlL
     return False
 
 
-def highest_possible_run(run: int, then_unix_s: float, now_unix_s: float) -> int:
-    """`run` was the newest at that time, which is 0 if it is not known."""
+def highest_possible_run(run: int, then_unix_s: float, now_unix_s: float, chance: float = 0.0) -> int:
+    """`run` was the newest at that time, which is 0 if it is not known.
+
+    A clock that has not passed that time is wrong, and may read the same at the next start. So `chance`, a random number
+    below 1, then gives the place in the cycle.
+    """
+    place_s = chance * CYCLE_S if now_unix_s <= then_unix_s else now_unix_s % CYCLE_S
     is_dated = 0 < then_unix_s < now_unix_s
-    elapsed_s = now_unix_s - then_unix_s if is_dated else UNKNOWN_TIME_S + now_unix_s % CYCLE_S
+    elapsed_s = now_unix_s - then_unix_s if is_dated else UNKNOWN_TIME_S + place_s
     return max(run, min(run + round(RUNS_A_SECOND * elapsed_s), HIGHEST_FLOOR))

@@ -156,7 +156,8 @@ class Restorer:
             return max([own, *testimony.run_floors]), False
         last_s = testimony.last.unix_s if testimony.last else since or 0.0
         dated = [(run, last_s), *((it, at or last_s * (it == own)) for it, at in floors.items())]
-        return max(highest_possible_run(it, at, now) for it, at in dated), True
+        chance = self._host.random.random() if any(now <= at for _, at in dated) else 0.0
+        return max(highest_possible_run(it, at, now, chance) for it, at in dated), True
 
     async def _open(self, held: dict[str, bytes], testimony: ControlLogContents, floor: int) -> None:
         sequence, ours = held.get(SEQUENCE_KEY), {SEAL_KEY: self.seal, lease.FLOOR_KEY: b"%d" % floor}

@@ -44,6 +44,7 @@ MAX_HITS_SAMPLED = 128
 INDEX_FOR_S = 0.1
 MAP_CURRENT_S = 0.5  # After so long without a watermark, the agents are asked for the setting.
 AGENT_WITHIN_S = 0.1
+MOST_DELAY_S = 3600.0  # A timestamp that is further off is of another clock.
 
 Index = Callable[[Sequence[Hit], float], Awaitable[list[bool]]]
 """Whether each of the first hits has a lattice, for as many as can be tried in this many seconds."""
@@ -59,9 +60,12 @@ class Glimpses:
         self._host, self._accounts, self._index = host, accounts, index
         self._agents = [node.address for node in cluster.nodes("agent")]
         self._kept_s = SPAN_S + cluster.instrument.readback_lag_s  # Younger frames have no epoch yet.
-        self._arrived: deque[tuple[float, Lot, float]] = deque()  # With when it arrived, and was saved.
+        self._arrived: deque[tuple[float, Lot, float]] = (
+            deque()
+        )  # With when it arrived, and when its age began.
         self._backlog = accounts.backlog
         self._rows = 0  # In those.
+        self._promptest = 0, math.nan, math.nan  # The run, timestamp and arrival of the least delayed frame.
         self._turn = asyncio.Lock()
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
 
@@ -87,11 +91,25 @@ class Glimpses:
     def note(self, lot: Lot) -> None:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
             return
-        self._arrived.append((now := self._host.now(), lot, self._backlog.saved_after()))
+        self._arrived.append(
+            (now := self._host.now(), lot, min(self._backlog.saved_after(), self._taken_by(lot.records, now)))
+        )
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
             self._rows -= len(self._arrived.popleft()[1].records.rows)
+
+    def _taken_by(self, records: Records, now: float) -> float:
+        """Without a watermark, only their timestamps show that frames have waited in their lane."""
+        time_s, (run, known_s, known_at) = float(records.rows["time_s"].max()), self._promptest
+        delay_s = now - known_at - (time_s - known_s)
+        if self._has_current_map() or run != records.run or -SPAN_S < delay_s < 0:
+            self._promptest = records.run, time_s, now
+            return now
+        return now - delay_s if time_s != known_s and 0 < delay_s < MOST_DELAY_S else now
+
+    def _has_current_map(self) -> bool:
+        return self._host.now() <= (self._accounts.map.heard_at or -math.inf) + MAP_CURRENT_S
 
     def last_second(self) -> list[Lot]:
         """The lots of frames that arrived in the last second in which any did, and in the readback's lag before it."""
@@ -176,7 +194,7 @@ class Glimpses:
             with closing(Caller(self._host, address)) as caller:
                 return await caller.call(AskSetting(), PresentSetting, timeout_s=AGENT_WITHIN_S)
 
-        if known.current and self._host.now() > (known.heard_at or -math.inf) + MAP_CURRENT_S:
+        if known.current and not self._has_current_map():
             with suppress(Unreachable):
                 _, present = await first_success(self._agents, ask, 0.0, "No agent leads")
                 return replace(known.current, setting=present.setting)
