@@ -225,3 +225,20 @@ def test_a_viewer_that_stays_behind_its_stream_never_takes_that_for_the_drift_of
         assert clock.sent_s(server_s=second, received_s=received_s) <= second + 0.035
         if received_s > clock.reopen_at_s:
             clock.reopen(opened := second + 1)
+
+
+def test_results_that_await_their_head_are_not_shown_by_a_process_whose_watch_begins_again():
+    hutch = Hutch()
+
+    async def story():
+        await hutch.start()
+        hutch.world.pause("ledger")
+        store, later = open_store(hutch.world.host("successor"), CLUSTER), make_result(1000, epoch=1)
+        await store.commit({}, {key: it for key, it in writes_for(later).items() if key != HEAD_KEY})
+        hutch.world.kill("store"), hutch.world.start("store")
+        await asyncio.sleep(1)
+        assert list(await hutch.feeds["a"].epochs()) == [0]
+        await store.commit({}, writes_for(make_result(1001, epoch=2)))
+        assert list(await hutch.feeds["a"].epochs()) == [0, 1, 2]
+
+    hutch.world.run(story())

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.control.log.run_register import RunRegister
 from beamloop.control.members.client import begin
 from beamloop.control.members.protocol import RetireNode
 from beamloop.errors import Unreachable
@@ -237,5 +238,44 @@ def test_with_three_racks_one_may_return_as_another_dies():
         lose(bench, *FIRST)
         start(bench, *SECOND)
         assert await opens_within(bench, 3)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("rack", [FIRST, SECOND], ids=["first", "second"])
+def test_a_series_keeps_its_run_if_a_rack_dies_before_the_counter_is_told(rack):
+    bench = in_pairs()
+
+    async def story():
+        await asyncio.sleep(1.3)
+        bench.world.pause("store0")
+        bench.instrument.restart()
+        await asyncio.sleep(0.1)
+        lose(bench, *rack)
+        await asyncio.sleep(1)
+        bench.world.resume("store0")
+        await asyncio.sleep(5)
+        assert {it.run for it in bench.map.epochs} == {it.run for it in bench.instrument.armings}
+
+    bench.run(story)
+
+
+def test_an_agent_that_is_cut_off_with_a_rack_at_an_arming_counts_no_run_of_its_own(monkeypatch):
+    bench, run_for = in_pairs(), RunRegister.run_for
+
+    async def cut_first(*arguments):
+        monkeypatch.undo()
+        bench.world.partition([*FIRST, "instrument"], [*SECOND, "store0", "agent0", "agent1"])
+        return await run_for(*arguments)
+
+    async def story():
+        bench.instrument.end()
+        await asyncio.sleep(1)
+        monkeypatch.setattr(RunRegister, "run_for", cut_first)
+        bench.instrument.restart()
+        await asyncio.sleep(5)
+        bench.world.heal()
+        await asyncio.sleep(5)
+        assert {it.run for it in bench.map.epochs} == {it.run for it in bench.instrument.armings}
 
     bench.run(story)

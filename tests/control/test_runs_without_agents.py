@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from beamloop.control.agent.counter import forgotten_series
 from beamloop.control.instrument import MAX_SERIES, ReadCounter
@@ -427,5 +428,49 @@ def test_a_forgotten_series_has_its_true_clock_time():
             bench.world.start(name)
         await bench.until(lambda: bench.map.locate(run, 0))
         assert bench.map.locate(run, 0).frame_times[0][1] == pytest.approx(taken_s, abs=2)
+
+    bench.run(story)
+
+
+def test_a_found_series_that_is_listed_again_after_a_move_puts_no_frame_under_the_new_setting():
+    bench = Bench()
+
+    async def story():
+        bench.instrument.end()
+        await take_away(bench, AWAY[1])
+        await arm(bench)
+        await save_frames(bench, [2])
+        await lose_counter(bench)
+        await bring_back(bench, AWAY[1])
+        await bench.until(lambda: bench.map.current.kind == "steady")
+        await bench.change(set={"jet_um": 3.0})
+        del bench.instrument.series
+        await asyncio.sleep(5)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("ended", [True, False])
+def test_a_forgotten_series_after_one_that_is_still_listed_gets_no_later_setting(ended):
+    bench = Bench()
+    bench.check = lambda: None  # Nobody saw the last counts.
+
+    async def story():
+        await take_away(bench, AWAY[1])
+        await arm(bench)
+        await save_frames(bench, [2])
+        await lose_counter(bench)
+        bench.instrument.series = lambda: [
+            replace(it, ended=it.ended and ended)
+            for it in Instrument.series(bench.instrument)
+            if it.id != "1"
+        ]
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await asyncio.sleep(5)
+        assert bool(bench.map.locate(2, 4)) == ended
+        await bench.change(set={"jet_um": 3.0})
+        await arm(bench)
+        await until_in_transitions(bench, [2])
 
     bench.run(story)

@@ -19,7 +19,14 @@ from beamloop.api.result_index import ResultIndex
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger.publishing.age_bound import AgeBound
-from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, RESULTS_PREFIX, WINDOWS_A_KEY, Published
+from beamloop.ledger.publishing.published import (
+    HEAD_KEY,
+    PREFIX,
+    RESULTS_PREFIX,
+    WINDOWS_A_KEY,
+    Published,
+    decode_result,
+)
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host
 
@@ -143,9 +150,8 @@ class Feed:
                 self._apply(update)
 
     def _apply(self, update: Update) -> None:
-        # A restored store has no head until a ledger has put back all that it lost.
         self._unshown |= update.entries
-        if update.entries.get(HEAD_KEY) is None:
+        if not _ends_with_head(update):
             return
         before, entries, self._unshown = self._copy.head, self._unshown, {}
         for key, value in entries.items():
@@ -160,3 +166,12 @@ class Feed:
             self._held_as_stored = self._results.stored(head.current.epoch)
             self._changed.set()
             self._changed.clear()
+
+
+def _ends_with_head(update: Update) -> bool:
+    """A ledger puts back what the store lacks before it writes a new head. An old one may still lie beside that."""
+    found = Published()
+    if entry := update.entries.get(HEAD_KEY):
+        found.apply(HEAD_KEY, entry)
+    results = (it for key, it in update.entries.items() if it and key.startswith(RESULTS_PREFIX))
+    return found.head is not None and all(decode_result(it).version <= found.head.version for it in results)

@@ -282,6 +282,8 @@ class AgentLeader:
         except Unreachable as error:
             self._note("counter", f"The next series waits. {error}")
             return False
+        if numbering.is_doubtful:
+            return await self._read_counter(mover, outages, numbering, forgotten)
         self._note("counter", None)
         await outages.prepare(whole, span)
         sequencer.counting.on_counter(whole, span)

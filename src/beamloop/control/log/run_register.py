@@ -6,6 +6,7 @@ nodes, as saving a frame does, and no store, agent or clock.
 - A node enters a run only above all that it knows of, and gives a series a second one only in place of its first.
 - A run is valid once two nodes have synced it, none has declined it, and either at most one is silent or the run's
   *home* node is among them. Two valid entries of one number therefore meet on some node, even if racks are cut apart.
+- Before a valid run is used, all nodes that answer are told so. It then stays valid for them when its home falls silent.
 - Folders that were put back from a backup lack later runs. So no run is given until the asker or one of the nodes has
   heard an agent's *floor* since its process began.
 """
@@ -38,7 +39,7 @@ class AskRun(Message, frozen=True):
     id: str = ""  # Of a series.
     rearmed: bool = False
     floor: int | None = None  # From an agent: the runs up to this one may have been used.
-    runs: dict[str, int] = {}  # From an agent: those of its newest series, for a node that has missed them.
+    runs: dict[str, int] = {}  # Valid ones. An agent repeats those of its newest series.
     enter: int = 0  # The run to give the series.
     in_place_of: int = 0  # An entry of it that never became valid.
 
@@ -49,6 +50,7 @@ class KnownRun(Message, frozen=True):
     highest: int
     has_floor: bool
     runs: dict[str, int]
+    is_valid: bool = False  # It has been told so of `run`.
 
 
 class TellClaim(Message, frozen=True):
@@ -85,6 +87,7 @@ class RunReplica:
         self._host, self._counted_run = host, counted_run
         self._entries: _Entries | None = None
         self._floor: int | None = None
+        self._valid: dict[str, int] = {}  # Of its entries.
         self._turn = asyncio.Lock()
         router.call(AskRun, self._answer)
         router.call(TellClaim, self._answer_claim)
@@ -105,13 +108,29 @@ class RunReplica:
             if request.floor is not None:
                 self._floor = max(self._floor or 0, request.floor)
             run = chosen_run(request, entries.runs)
-            if request.enter > entries.highest and run <= request.in_place_of:
+            if (
+                request.enter > entries.highest
+                and run <= request.in_place_of
+                and not chosen_run(request, self._valid)
+            ):
                 entries, run = entries.with_runs({request.id: request.enter}, without=run), request.enter
             if (entries := entries.with_runs(request.runs)) != self._entries:
                 await self._host.offload(self._host.disk.replace, FILE, encode_line(entries) + b"\n")
                 self._entries = entries
+            self._valid = {
+                name: it
+                for name, it in entries.runs.items()
+                if it in (self._valid.get(name), request.runs.get(name))
+            }
             highest = max(entries.highest, self._floor or 0, self._counted_run())
-            return KnownRun(self._host.name, run, highest, self._floor is not None, entries.runs)
+            return KnownRun(
+                self._host.name,
+                run,
+                highest,
+                self._floor is not None,
+                entries.runs,
+                0 < run == chosen_run(request, self._valid),
+            )
 
     def _load(self) -> _Entries:
         with suppress(FileNotFoundError):
@@ -129,6 +148,11 @@ class RunRegister:
         self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
         self._silent: set[str] = set()
         self._calls: dict[asyncio.Task[None], None] = {}
+
+    @property
+    def heard_all(self) -> bool:
+        """Whether every node answered the latest question."""
+        return not self._silent
 
     def close(self) -> None:
         for call in self._calls:
@@ -155,7 +179,9 @@ class RunRegister:
             if floor is None and not any(it.has_floor for it in answers.values()):
                 raise Unreachable("All edge nodes have restarted, and no agent has said which runs are free.")
             run = known = max(it.run for it in answers.values())
-            if self._is_valid(run, answers):
+            if any(it.is_valid and it.run == run for it in answers.values()):
+                return run
+            if self._is_valid(run, answers) and await self._confirmed(series, run, answers):
                 return run
             if not self._suffice(able := [name for name in answers if name not in failing], 0):
                 break
@@ -165,10 +191,24 @@ class RunRegister:
                     run += 1
             answers = await self._ask(AskRun(series.id, series.rearmed, enter=run, in_place_of=known))
             failing.update(name for name in able if name not in answers)
-            if self._is_valid(run, answers) and all(it.run == run for it in answers.values()):
+            is_agreed = self._is_valid(run, answers) and all(it.run == run for it in answers.values())
+            if is_agreed and await self._confirmed(series, run, answers):
                 return run
             declined = run
         raise Unreachable("The edge nodes have not agreed on a run.")
+
+    async def _confirmed(self, series: Named, run: int, answers: dict[str, KnownRun]) -> bool:
+        """Tell the nodes that it is valid. False if another asker has replaced it meanwhile."""
+        entry = {
+            name: run
+            for it in answers.values()
+            if it.run == run
+            for name, its in it.runs.items()
+            if its == run
+        }
+        return all(
+            it.run <= run for it in (await self._ask(AskRun(series.id, series.rearmed, runs=entry))).values()
+        )
 
     def _is_valid(self, run: int, answers: dict[str, KnownRun]) -> bool:
         return run > 0 and self._suffice([name for name, it in answers.items() if it.run == run], run)

@@ -128,14 +128,7 @@ class Counting:
         if self._head.series_unlisted:
             self._doubt_unlisted_time(listed, span.received)
         for series in listed:
-            if series.id not in self._head.runs and (twin := twin_of(series, self._head.runs)):
-                self._name_run(series, self._head.runs[twin])
-                self._epochs.write(span.received)
-            if series.id not in self._head.runs and (
-                found := self._head.runs.get(f"{FORGOTTEN}{series.run or series.reserved_run}")
-            ):
-                self._name_run(series, found)
-                self._epochs.write(span.received)
+            self._recognise(series, span.received)
             if (series.run or 0) > timeline.run:  # Its frames are saved under that, whatever it was called.
                 self._head.runs.pop(series.id, None)
             run = self._head.runs.get(series.id) or series.run or series.reserved_run or timeline.next_run
@@ -160,10 +153,10 @@ class Counting:
             )
         self._counted_at, self._counted = span.sent, True
         self.unsaved_from = _oldest_unsaved(listed, self._head.runs)
-        if still_listed:
-            self.times.renew(span.sent)
-        else:  # So that knobs can be moved before the next arming.
+        if not still_listed:  # So that knobs can be moved before the next arming.
             timeline.counts.add(span, timeline.counts.captured)
+        elif not listed[-1].id.startswith(FORGOTTEN):
+            self.times.renew(span.sent)
         if timeline.epoch and self._head.series_unlisted == still_listed:
             self._head.series_unlisted = not still_listed
             self._epochs.write(span.received)
@@ -200,8 +193,18 @@ class Counting:
         self._timeline.add_out_of_turn(late)
         self._epochs.write(now)
 
+    def _recognise(self, series: Series, now: float) -> None:
+        """It may have a run already: under another counter's id, or as a forgotten series."""
+        runs = self._head.runs
+        alias = twin_of(series, runs) or f"{FORGOTTEN}{series.run or series.reserved_run}"
+        if series.id not in runs and alias in runs:
+            self._name_run(series, runs[alias])
+            self._epochs.write(now)
+
     def _doubt_unlisted_time(self, listed: tuple[Series, ...], now: float) -> None:
         """Readings without the current series said nothing of the frames that turn up when it is listed again."""
+        for series in listed:
+            self._recognise(series, now)
         counts, current = self._timeline.counts, self.current_series
         again = list(dropwhile(lambda it: not is_among(it, current), listed))
         if not again:
@@ -360,7 +363,7 @@ class Counting:
         self.gains = Gains()
         if (
             epoch is not None
-            and not count_final
+            and (series.remembered or not count_final)
             and epoch.kind == "steady"
             and series.captured > series.first_frame
         ):

@@ -76,7 +76,8 @@ class ForgottenSeries:
         coming = {run for run in map(run_of, listed) if run > timeline.run}
         end_run = max(coming, default=max(self._register.highest + 1, timeline.next_run))
         # A stray sender's run cannot be told from a forgotten one, and must not end the series that goes on.
-        if (listed and run_of(listed[-1]) == timeline.run) or end_run - timeline.run <= max(len(coming), 1):
+        goes_on = listed and run_of(listed[-1]) == timeline.run and not listed[-1].ended
+        if goes_on or end_run - timeline.run <= max(len(coming), 1):
             self._ahead, self._found = None, {}
             return listed
         if (ahead := Gap((timeline.run + 1, 0), (end_run + bool(coming), 0))) != self._ahead:
@@ -156,7 +157,9 @@ class ForgottenSeries:
             last_run = 0
         from_zero = any(map(is_of_a_stream, self._sequencer.head.runs))
         return [
-            Series(f"{FORGOTTEN}{run}", 0 if from_zero else low, high + 1, run, may_grow=True)
+            Series(
+                f"{FORGOTTEN}{run}", 0 if from_zero else low, high + 1, run, may_grow=True, remembered=True
+            )
             for run, (low, high) in sorted(spans.items())
             if low < HIGHEST_FIRST_FRAME and run > last_run
         ]
