@@ -441,6 +441,10 @@ def test_a_found_series_that_is_listed_again_after_a_move_puts_no_frame_under_th
         await arm(bench)
         await save_frames(bench, [2])
         await lose_counter(bench)
+        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+        await log.save(
+            frame_records(np.array([bench.instrument.armings[1].captured(bench.world.now()) - 1]), 2)
+        )
         await bring_back(bench, AWAY[1])
         await bench.until(lambda: bench.map.current.kind == "steady")
         await bench.change(set={"jet_um": 3.0})

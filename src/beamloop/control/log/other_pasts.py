@@ -56,8 +56,8 @@ async def caught_up_with_archive(host: Host, cluster: Cluster, witness: ControlL
 def highest_possible_run(run: int, then_unix_s: float, now_unix_s: float, chance: float = 0.0) -> int:
     """`run` was the newest at that time, which is 0 if it is not known.
 
-    A clock that has not passed that time is wrong, and may read the same at the next start. So `chance`, a random number
-    below 1, then gives the place in the cycle.
+    A clock that has not passed that time is wrong, and may read the same at the next start. So `chance`, a random
+    number below 1, then gives the place in the cycle.
     """
     place_s = chance * CYCLE_S if now_unix_s <= then_unix_s else now_unix_s % CYCLE_S
     is_dated = 0 < then_unix_s < now_unix_s

@@ -6,7 +6,7 @@ nodes, as saving a frame does, and no store, agent or clock.
 - A node enters a run only above all that it knows of, and gives a series a second one only in place of its first.
 - A run is valid once two nodes have synced it, none has declined it, and either at most one is silent or the run's
   *home* node is among them. Two valid entries of one number therefore meet on some node, even if racks are cut apart.
-- Before a valid run is used, all nodes that answer are told so. It then stays valid for them when its home falls silent.
+- Before a valid run is used, all nodes that answer are told so. It then stays valid when its home falls silent.
 - Folders that were put back from a backup lack later runs. So no run is given until the asker or one of the nodes has
   heard an agent's *floor* since its process began.
 """

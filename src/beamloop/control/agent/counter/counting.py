@@ -23,7 +23,6 @@ from beamloop.control.agent.counter.leaps import (
     FALLEN,
     LEAST_LEAP_FRAMES,
     MAX_FRAME,
-    RISING_S,
     Leaps,
 )
 from beamloop.control.agent.evidence import CaptureTimes, Span
@@ -37,6 +36,7 @@ VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
 UNVOUCHED_S = 0.5  # Of frames. While none is saved, the watermark trails a rising counter by no more.
+SAVED_WITHIN_S = 1.5  # The watermark waits no longer for a saved frame that bears out the count.
 FORGOTTEN = "forgotten/"  # With its run, the id of a series that only saved frames tell of.
 
 
@@ -222,7 +222,7 @@ class Counting:
         rests = self.gains.counter_rose_at < now
         if self.unvouched_s(now) <= (0 if rests else UNVOUCHED_S) or is_after_gap:
             self._waits_since = now
-        elif now > max(self._waits_since, self.gains.found_at) + RISING_S:
+        elif now > max(self._waits_since, self.gains.found_at) + SAVED_WITHIN_S:
             if self.gains.counter_rose_at > self._waits_since:
                 self.leaps.await_proof(self._timeline.counts.captured, now)
             self._epochs.interrupt("leap")
