@@ -8,14 +8,19 @@
 
 **Cause.** Elapsed time vouches for frames (`control/agent/counter/leaps.py`), at a rate that is measured from the same counter.
 
-**Fix.** In part. The agent compares the counter with the newest saved frame twice a second, and allows for slow lanes by the timestamps (`gains.py`).
-Once it has led by 0.25 s of frames for 1 s, a steady epoch reaches only as far as the saved frames. What is left: a smaller gain, the 2 s at a change
-of agent, and any gain while no frame is saved or the timestamps are no clock.
+**Fix.** In part. A steady epoch reaches only to the newest saved frame, and on at the pace of the saved frames' timestamps until the counter's last
+rise (`gains.py`). There is no allowance, so one frame too many is caught. It also holds while saving is interrupted. A new agent looks for saved
+frames before its watermark moves. What stays unvouched for 1.5 s gets a transition.
 
-**Test.** `tests/control/test_counter_glitches.py`, `test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting`. Its small gain is an
-expected failure.
+**What is left.** Until an agent has found a saved frame of the run, only time checks the counter. A counter that counts on while the detector pauses
+looks like lanes that are behind, as does a `time_s` that runs slow. Only sending every unsaved frame to a transition would close these.
 
-**Cost.** The agent reads the newest rows of each edge node twice a second.
+**Test.** `tests/control/test_counter_glitches.py`: the small gain, a counter that is high in a pause, a step at a change of agent, and a gain while
+nothing is saved. Each was seen failing without the fix. The last has the expected failure. The tester's case passes on real processes.
 
-**Attempts that failed.** An earlier version bounded every steady epoch by the saved frames. It was held back, because it delays the watermark of
-sound counters too, and gives a backlog to the next transition.
+**Cost.** A steady epoch's watermark trails by one more beat (25 ms) and the quickest save. Those frames go to the next transition. The agent reads
+each edge node's newest rows twice a second, and twenty times while the watermark waits for them.
+
+**Attempts that failed.** Bounding every epoch by the saved frames alone gave a backlog to the next transition. Acting only on a lead of 0.25 s that
+lasted 1 s missed smaller ones. Going on until the reading of the last rise arrived let 25 ms of frames through. Timestamps in other units gave a pace
+that split sound epochs.

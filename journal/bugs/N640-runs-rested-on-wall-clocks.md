@@ -8,10 +8,15 @@
 
 **Cause.** After a change of counter, or a backup of the whole hutch, runs were left out by elapsed time.
 
-**Fix.** The edge nodes keep one register of runs: see [the design](../runs-without-agents.md#one-register-in-place-of-all-this). No clock bears on a
-change of counter any more. What is left: if every folder of the hutch is put back, the archive is away and the counter has restarted too, nothing
-knows the later runs. They are still left out by the clock.
+**Fix.** In part. The edge nodes keep [one register of runs](../runs-without-agents.md#one-register-in-place-of-all-this), so no clock bears on a
+change of counter. After a backup, a clock that has not passed the backup's time is plainly wrong. The runs then go on from a random place among 86
+million.
 
-**Test.** `tests/control/test_runs_without_agents.py`, `test_no_run_with_saved_frames_is_used_again_however_wrong_the_agents_clocks_are`.
+**What is left.** Every folder of the hutch is put back, the archive is away, the counter has restarted, and the clock is slow but later than the
+backup. Nothing then knows of the later runs. A random leap at every start would give up the certainty that right clocks bring.
 
-**Cost.** Each arming waits for two round trips to the edge nodes and one sync.
+**Test.** `tests/control/test_forgotten_runs.py`. The clock that stands still was an expected failure, and passes.
+`test_a_backup_that_is_put_back_with_its_clock_uses_no_run_again` is one now. Not run on real processes.
+
+**Cost.** Each arming waits for three round trips to the edge nodes and one sync. About 50 starts with a clock that has gone back use up an
+experiment's leaps.

@@ -13,5 +13,6 @@
 Heartbeats from lanes would replace the statistics, and are not built.
 
 **Test.** `tests/ledger/test_dark_lanes.py`, `test_uneven_lanes_raise_nothing_though_some_blocks_are_lost`.
+`test_a_lane_that_died_before_the_ledgers_started_is_named` is an expected failure.
 
 **Cost.** Among other losses, a dead lane may be named later.

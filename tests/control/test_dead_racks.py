@@ -260,12 +260,16 @@ def test_a_series_keeps_its_run_if_a_rack_dies_before_the_counter_is_told(rack):
     bench.run(story)
 
 
-def test_an_agent_that_is_cut_off_with_a_rack_at_an_arming_counts_no_run_of_its_own(monkeypatch):
+@pytest.mark.parametrize("for_s", [0.6, 5])
+@pytest.mark.parametrize(("far", "near"), [(FIRST, SECOND), (SECOND, FIRST)], ids=["higher", "lower"])
+def test_an_agent_that_is_cut_off_with_a_rack_at_an_arming_counts_no_run_of_its_own(
+    monkeypatch, far, near, for_s
+):
     bench, run_for = in_pairs(), RunRegister.run_for
 
     async def cut_first(*arguments):
         monkeypatch.undo()
-        bench.world.partition([*FIRST, "instrument"], [*SECOND, "store0", "agent0", "agent1"])
+        bench.world.partition([*far, "instrument"], [*near, "store0", "agent0", "agent1"])
         return await run_for(*arguments)
 
     async def story():
@@ -273,7 +277,7 @@ def test_an_agent_that_is_cut_off_with_a_rack_at_an_arming_counts_no_run_of_its_
         await asyncio.sleep(1)
         monkeypatch.setattr(RunRegister, "run_for", cut_first)
         bench.instrument.restart()
-        await asyncio.sleep(5)
+        await asyncio.sleep(for_s)
         bench.world.heal()
         await asyncio.sleep(5)
         assert {it.run for it in bench.map.epochs} == {it.run for it in bench.instrument.armings}

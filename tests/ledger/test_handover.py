@@ -95,3 +95,20 @@ def test_the_lease_comes_to_rest_when_leading_is_what_slows_a_ledger(turn_s):
         await hutch.finish()
 
     hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N646: a ledger's patience ends after 30 s.")
+def test_the_lease_stays_at_rest_while_leading_slows_either_ledger():
+    hutch = Hutch()
+
+    async def story():
+        await asyncio.sleep(2)
+        began = hutch.world.now()
+        while hutch.world.now() < began + 45 and len(leaders(hutch)) - 1 <= 3:
+            hutch.world.pause(slow := hutch.active())
+            await asyncio.sleep(0.15)
+            hutch.world.resume(slow)
+            await asyncio.sleep(0)
+        assert len(leaders(hutch)) - 1 <= 3
+
+    hutch.run(story)

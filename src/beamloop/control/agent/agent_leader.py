@@ -265,6 +265,11 @@ class AgentLeader:
                 permit=numbering.permit(),
             )
             listed = await self._devices.read_counter(request)
+            if numbering.doubtful:
+                for series_id, run in numbering.doubtful.items():
+                    await self._devices.assign(series_id, run)
+                numbering.doubtful.clear()
+                listed = await self._devices.read_counter(request)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
                 for series in listed:
@@ -282,7 +287,7 @@ class AgentLeader:
         except Unreachable as error:
             self._note("counter", f"The next series waits. {error}")
             return False
-        if numbering.is_doubtful:
+        if numbering.doubtful:
             return await self._read_counter(mover, outages, numbering, forgotten)
         self._note("counter", None)
         await outages.prepare(whole, span)

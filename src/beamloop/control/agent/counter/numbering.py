@@ -23,8 +23,8 @@ class SeriesNumbering:
         self._sequencer, self._register = sequencer, register
         self._head, self._timeline = sequencer.head, sequencer.timeline
         self._timeline.run_floor = max(self._timeline.run_floor, self._head.counter.run_floor)
-        # The latest reading got a run from only some edge nodes. Its counter may be cut off with the others by now.
-        self.is_doubtful = False
+        # By series: runs from only some edge nodes. The counter may get another from the rest, so it must decide.
+        self.doubtful: dict[str, int] = {}
         self._has_begun = False
         self._runs: dict[str, int] = {}  # Of the series of the latest reading that were not counted yet.
 
@@ -49,13 +49,13 @@ class SeriesNumbering:
     async def with_runs(self, listed: tuple[Series, ...]) -> tuple[Series, ...]:
         """Each series that needs a run has it as its `reserved_run`. Raises `Unreachable` if it cannot be had."""
         floor = above = self._timeline.next_run - 1
-        self.is_doubtful = False
         for series in listed:
             has_run = series.run or series.reserved_run or is_among(series, self._head.runs)
             if not (has_run or series.id in self._runs or is_passed_over(series, listed)):
                 try:
                     self._runs[series.id] = await self._register.run_for(series, above, floor)
-                    self.is_doubtful |= not self._register.heard_all
+                    if self._timeline.epoch and not self._register.heard_all:
+                        self.doubtful[series.id] = self._runs[series.id]
                 except NoRegister:
                     self._runs[series.id] = max(above, self._register.highest) + 1
             above = max(above, series.run or series.reserved_run or self._runs.get(series.id, 0))
