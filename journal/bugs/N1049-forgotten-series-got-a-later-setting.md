@@ -16,3 +16,6 @@ epoch, as if just armed.
 without the fix. The case passes on real processes.
 
 **Cost.** None.
+
+**Attempts that failed.** Searching after every ended series gave a stray sender's frames an epoch (seed 5000001). The register must now have a later
+series.

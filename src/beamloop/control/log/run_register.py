@@ -143,6 +143,7 @@ class RunRegister:
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         self.highest = 0  # Of the runs that it has heard of.
+        self.highest_entered = 0  # Of those that were entered for a series, and not only left out.
         members = host.membership.members
         self._nodes = ByNode(members, edges, lambda node: node)
         self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
@@ -233,6 +234,7 @@ class RunRegister:
                 older.extend([node.name] * (UNKNOWN_REQUEST in str(error)))
                 return
             answers[node.name], self.highest = known, max(self.highest, known.highest)
+            self.highest_entered = max([self.highest_entered, *known.runs.values()])
             self._silent.discard(node.name)
 
         callers = dict(self._callers)

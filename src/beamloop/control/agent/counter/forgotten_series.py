@@ -76,7 +76,8 @@ class ForgottenSeries:
         coming = {run for run in map(run_of, listed) if run > timeline.run}
         end_run = max(coming, default=max(self._register.highest + 1, timeline.next_run))
         # A stray sender's run cannot be told from a forgotten one, and must not end the series that goes on.
-        goes_on = listed and run_of(listed[-1]) == timeline.run and not listed[-1].ended
+        was_followed = listed and listed[-1].ended and self._register.highest_entered > timeline.run
+        goes_on = listed and run_of(listed[-1]) == timeline.run and not was_followed
         if goes_on or end_run - timeline.run <= max(len(coming), 1):
             self._ahead, self._found = None, {}
             return listed
