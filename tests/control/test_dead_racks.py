@@ -6,6 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.control.log.run_register import RunRegister
+from beamloop.control.members.client import begin
+from beamloop.control.members.protocol import RetireNode
 from beamloop.errors import Unreachable
 from beamloop.storage.copies import enough_answered, failure_domains
 from tests.control.bench import Bench
@@ -205,5 +208,78 @@ def test_counting_goes_on_when_one_rack_returns_after_the_other_has_died():
         lose(bench, *FIRST)
         start(bench, *SECOND)
         assert await opens_within(bench, 10)
+
+    bench.run(story)
+
+
+def test_counting_goes_on_on_the_rack_that_returns_once_the_other_is_retired():
+    bench = in_pairs()
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        lose(bench, *FIRST)
+        start(bench, *SECOND)
+        await asyncio.sleep(2)
+        for name in FIRST:
+            request = RetireNode(name, powered_off=True, one_rack=True)
+            await begin(bench.world.host("operator"), bench.cluster, request)
+        assert await opens_within(bench, 10)
+
+    bench.run(story)
+
+
+def test_with_three_racks_one_may_return_as_another_dies():
+    bench = in_pairs(3)
+
+    async def story():
+        lose(bench, *SECOND)
+        await asyncio.sleep(2)
+        lose(bench, *FIRST)
+        start(bench, *SECOND)
+        assert await opens_within(bench, 3)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("rack", [FIRST, SECOND], ids=["first", "second"])
+def test_a_series_keeps_its_run_if_a_rack_dies_before_the_counter_is_told(rack):
+    bench = in_pairs()
+
+    async def story():
+        await asyncio.sleep(1.3)
+        bench.world.pause("store0")
+        bench.instrument.restart()
+        await asyncio.sleep(0.1)
+        lose(bench, *rack)
+        await asyncio.sleep(1)
+        bench.world.resume("store0")
+        await asyncio.sleep(5)
+        assert {it.run for it in bench.map.epochs} == {it.run for it in bench.instrument.armings}
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("for_s", [0.6, 5])
+@pytest.mark.parametrize(("far", "near"), [(FIRST, SECOND), (SECOND, FIRST)], ids=["higher", "lower"])
+def test_an_agent_that_is_cut_off_with_a_rack_at_an_arming_counts_no_run_of_its_own(
+    monkeypatch, far, near, for_s
+):
+    bench, run_for = in_pairs(), RunRegister.run_for
+
+    async def cut_first(*arguments):
+        monkeypatch.undo()
+        bench.world.partition([*far, "instrument"], [*near, "store0", "agent0", "agent1"])
+        return await run_for(*arguments)
+
+    async def story():
+        bench.instrument.end()
+        await asyncio.sleep(1)
+        monkeypatch.setattr(RunRegister, "run_for", cut_first)
+        bench.instrument.restart()
+        await asyncio.sleep(for_s)
+        bench.world.heal()
+        await asyncio.sleep(5)
+        assert {it.run for it in bench.map.epochs} == {it.run for it in bench.instrument.armings}
 
     bench.run(story)

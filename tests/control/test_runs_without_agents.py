@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from beamloop.control.agent.counter import forgotten_series
 from beamloop.control.instrument import MAX_SERIES, ReadCounter
@@ -369,24 +370,111 @@ def test_a_late_series_raises_the_format_only_once_every_node_has_answered():
     bench.run(story)
 
 
-@pytest.mark.parametrize(
-    "wanted",
-    [
-        None,
-        pytest.param(
-            2, marks=pytest.mark.xfail(strict=True, reason="N1031: it would be safe only by a permit.")
+def read_as_the_last_release(patch, *, permits=True):
+    patch.setattr(
+        "beamloop.control.agent.agent_leader.ReadCounter",
+        lambda current, *_, permit=None: ReadCounter(
+            current, **{"permit": permit} if permit and permits else {}
         ),
-    ],
-)
-def test_the_run_of_a_series_in_an_outage_of_an_agent_of_the_last_release(wanted, monkeypatch):
-    monkeypatch.setattr(
-        "beamloop.control.agent.agent_leader.ReadCounter", lambda current, *_: ReadCounter(current)
     )
+
+
+@pytest.mark.parametrize(("permits", "wanted"), [(False, None), (True, 2)])
+def test_the_run_of_a_series_in_an_outage_of_an_agent_of_the_last_release(permits, wanted, monkeypatch):
+    read_as_the_last_release(monkeypatch, permits=permits)
     bench = Bench()
 
     async def story():
         await take_away(bench, AWAY[1])
         await arm(bench, each_s=3)
         assert bench.instrument.armings[-1].run == wanted
+
+    bench.run(story)
+
+
+def test_a_counter_that_is_upgraded_in_an_outage_uses_no_run_of_its_permit_again(monkeypatch):
+    read_as_the_last_release(monkeypatch)
+    bench = Bench()
+    bench.check = lambda: None  # The store stays away.
+
+    async def story():
+        await asyncio.sleep(2)
+        bench.world.kill("agent0"), bench.world.kill("agent1")
+        await arm(bench, each_s=3)
+        series = bench.instrument.series
+        bench.instrument.series = lambda: series()[2:]
+        bench.world.kill("instrument"), bench.world.start("instrument")
+        await arm(bench, each_s=3)
+        _, by_permit, by_register = (it.run for it in bench.instrument.armings)
+        assert 2 == by_permit < by_register
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202: it is dated by when it is found.")
+def test_a_forgotten_series_has_its_true_clock_time():
+    bench = Bench()
+    bench.check = lambda: None  # Nobody saw the last counts.
+
+    async def story():
+        lane = bench.world.host("lane")
+        await take_away(bench, AWAY[1])
+        await arm(bench, each_s=1)
+        run, taken_s = bench.instrument.armings[-1].run, lane.unix_time()
+        await LogClient(lane, bench.cluster.nodes("edge")).save(frame_records(np.arange(10), run))
+        await lose_counter(bench)
+        await asyncio.sleep(10)
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await bench.until(lambda: bench.map.locate(run, 0))
+        assert bench.map.locate(run, 0).frame_times[0][1] == pytest.approx(taken_s, abs=2)
+
+    bench.run(story)
+
+
+def test_a_found_series_that_is_listed_again_after_a_move_puts_no_frame_under_the_new_setting():
+    bench = Bench()
+
+    async def story():
+        bench.instrument.end()
+        await take_away(bench, AWAY[1])
+        await arm(bench)
+        await save_frames(bench, [2])
+        await lose_counter(bench)
+        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+        await log.save(
+            frame_records(np.array([bench.instrument.armings[1].captured(bench.world.now()) - 1]), 2)
+        )
+        await bring_back(bench, AWAY[1])
+        await bench.until(lambda: bench.map.current.kind == "steady")
+        await bench.change(set={"jet_um": 3.0})
+        del bench.instrument.series
+        await asyncio.sleep(5)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("ended", [True, False])
+def test_a_forgotten_series_after_one_that_is_still_listed_gets_no_later_setting(ended):
+    bench = Bench()
+    bench.check = lambda: None  # Nobody saw the last counts.
+
+    async def story():
+        await take_away(bench, AWAY[1])
+        await arm(bench)
+        await save_frames(bench, [2])
+        await lose_counter(bench)
+        bench.instrument.series = lambda: [
+            replace(it, ended=it.ended and ended)
+            for it in Instrument.series(bench.instrument)
+            if it.id != "1"
+        ]
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await asyncio.sleep(5)
+        assert bool(bench.map.locate(2, 4)) == ended
+        await bench.change(set={"jet_um": 3.0})
+        await arm(bench)
+        await until_in_transitions(bench, [2])
 
     bench.run(story)

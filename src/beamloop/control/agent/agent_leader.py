@@ -258,8 +258,18 @@ class AgentLeader:
         if timeline.epoch and not sequencer.changes.uncommitted:
             self._committed_run = timeline.run
         try:
-            request = ReadCounter(sequencer.counting.current_series, numbering.floor, self._committed_run)
+            request = ReadCounter(
+                sequencer.counting.current_series,
+                numbering.floor,
+                self._committed_run,
+                permit=numbering.permit(),
+            )
             listed = await self._devices.read_counter(request)
+            if numbering.doubtful:
+                for series_id, run in numbering.doubtful.items():
+                    await self._devices.assign(series_id, run)
+                numbering.doubtful.clear()
+                listed = await self._devices.read_counter(request)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
                 for series in listed:
@@ -271,12 +281,14 @@ class AgentLeader:
         self._note("images", self._devices.images_trouble)
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover, outages, numbering, forgotten)
-        numbering.end_old_permit(self._devices.numbering, span.received)
+        numbering.note_counter(self._devices.numbering, span.received)
         try:
             whole = await forgotten.added_to(await numbering.with_runs(listed))
         except Unreachable as error:
             self._note("counter", f"The next series waits. {error}")
             return False
+        if numbering.doubtful:
+            return await self._read_counter(mover, outages, numbering, forgotten)
         self._note("counter", None)
         await outages.prepare(whole, span)
         sequencer.counting.on_counter(whole, span)

@@ -17,7 +17,14 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.catalogue import energy_source
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.counter.gains import Gains
-from beamloop.control.agent.counter.leaps import BEYOND_RANGE, FALLEN, LEAST_LEAP_FRAMES, MAX_FRAME, Leaps
+from beamloop.control.agent.counter.hidden_lag import LAGS, HiddenLag
+from beamloop.control.agent.counter.leaps import (
+    BEYOND_RANGE,
+    FALLEN,
+    LEAST_LEAP_FRAMES,
+    MAX_FRAME,
+    Leaps,
+)
 from beamloop.control.agent.evidence import CaptureTimes, Span
 from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline, continued
@@ -28,6 +35,8 @@ from beamloop.model.epochs import Epoch
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
+UNVOUCHED_S = 0.5  # Of frames. While none is saved, the watermark trails a rising counter by no more.
+SAVED_WITHIN_S = 1.5  # The watermark waits no longer for a saved frame that bears out the count.
 FORGOTTEN = "forgotten/"  # With its run, the id of a series that only saved frames tell of.
 
 
@@ -69,6 +78,9 @@ class Counting:
         self.times = CaptureTimes(config.counter_lag_s, now)
         self.unsaved_from = timeline.inherited_unsaved_from
         self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
+        self.hidden_lag = HiddenLag()
+        self._waits_since = now  # For a saved frame that bears out the count.
+        self.has_looked = timeline.epoch is None  # For saved frames, since this tenure began.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
         if timeline.epoch and timeline.epoch.leap:
             self.leaps.await_proof(timeline.counts.captured, now)
@@ -96,23 +108,27 @@ class Counting:
     def vouched_before(self, time: float) -> int | None:
         """A steady epoch may take the frames below the answer, if nothing had moved by this time."""
         count = self._timeline.counts.captured_before(time)
-        return self.gains.vouched(count, time) if count and self._is_live else count
+        if not (count and self._is_live):
+            return count
+        if not self.has_looked and self.gains.newest < 0:
+            return None
+        return self.gains.vouched(count, time, self._timeline.dating.rate.hz)
+
+    def unvouched_s(self, now: float) -> float:
+        """The counted frames that a steady epoch takes only once a later one is saved, in seconds."""
+        count, rate_hz = self._timeline.counts.captured, self._timeline.dating.rate.hz
+        reach = max(self.gains.vouched(count, now, rate_hz), self._timeline.frame)
+        return (count - reach) / rate_hz if self._is_live and self._epochs.steady else 0.0
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self._timeline
         before = timeline.counts.captured
+        is_after_gap = span.received > self._counted_at + TIMED_WITHIN_S
         still_listed = may_grow = False
         if self._head.series_unlisted:
             self._doubt_unlisted_time(listed, span.received)
         for series in listed:
-            if series.id not in self._head.runs and (twin := twin_of(series, self._head.runs)):
-                self._name_run(series, self._head.runs[twin])
-                self._epochs.write(span.received)
-            if series.id not in self._head.runs and (
-                found := self._head.runs.get(f"{FORGOTTEN}{series.run or series.reserved_run}")
-            ):
-                self._name_run(series, found)
-                self._epochs.write(span.received)
+            self._recognise(series, span.received)
             if (series.run or 0) > timeline.run:  # Its frames are saved under that, whatever it was called.
                 self._head.runs.pop(series.id, None)
             run = self._head.runs.get(series.id) or series.run or series.reserved_run or timeline.next_run
@@ -137,14 +153,15 @@ class Counting:
             )
         self._counted_at, self._counted = span.sent, True
         self.unsaved_from = _oldest_unsaved(listed, self._head.runs)
-        if still_listed:
-            self.times.renew(span.sent)
-        else:  # So that knobs can be moved before the next arming.
+        if not still_listed:  # So that knobs can be moved before the next arming.
             timeline.counts.add(span, timeline.counts.captured)
+        elif not listed[-1].id.startswith(FORGOTTEN):
+            self.times.renew(span.sent)
         if timeline.epoch and self._head.series_unlisted == still_listed:
             self._head.series_unlisted = not still_listed
             self._epochs.write(span.received)
         self._reopen_if_grown(span.received)
+        self._stop_waiting_for_saves(span.received, is_after_gap=is_after_gap)
         if timeline.open and (rests := timeline.count_age_s() > MAX_ERROR_S) != self._head.counter_rests:
             self._head.counter_rests = rests
             self._epochs.write(span.received)
@@ -176,8 +193,18 @@ class Counting:
         self._timeline.add_out_of_turn(late)
         self._epochs.write(now)
 
+    def _recognise(self, series: Series, now: float) -> None:
+        """It may have a run already: under another counter's id, or as a forgotten series."""
+        runs = self._head.runs
+        alias = twin_of(series, runs) or f"{FORGOTTEN}{series.run or series.reserved_run}"
+        if series.id not in runs and alias in runs:
+            self._name_run(series, runs[alias])
+            self._epochs.write(now)
+
     def _doubt_unlisted_time(self, listed: tuple[Series, ...], now: float) -> None:
         """Readings without the current series said nothing of the frames that turn up when it is listed again."""
+        for series in listed:
+            self._recognise(series, now)
         counts, current = self._timeline.counts, self.current_series
         again = list(dropwhile(lambda it: not is_among(it, current), listed))
         if not again:
@@ -188,6 +215,17 @@ class Counting:
         )
         if has_grown and self._epochs.steady and self.times.uncounted_after < self.steady_since:
             self._epochs.interrupt("late")
+            self._epochs.write(now)
+
+    def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
+        """Counted frames that no saved one bears out get a transition, so that they are reported as missing."""
+        rests = self.gains.counter_rose_at < now
+        if self.unvouched_s(now) <= (0 if rests else UNVOUCHED_S) or is_after_gap:
+            self._waits_since = now
+        elif now > max(self._waits_since, self.gains.found_at) + SAVED_WITHIN_S:
+            if self.gains.counter_rose_at > self._waits_since:
+                self.leaps.await_proof(self._timeline.counts.captured, now)
+            self._epochs.interrupt("leap")
             self._epochs.write(now)
 
     def _reopen_if_grown(self, now: float) -> None:
@@ -259,6 +297,10 @@ class Counting:
 
     def _count(self, series: Series, span: Span, ended: Ended) -> None:
         counts = self._timeline.counts
+        if self._is_live:
+            series = self._with_hidden_lag(series, span)
+        if series.captured > counts.captured:
+            self.gains.note_rise(self.times.uncounted_after, span.received)
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
@@ -281,6 +323,15 @@ class Counting:
         checked = self._timeline.note_header(series.header)
         if (series.warnings and self._timeline.warn(series.warnings)) or redated or checked:
             self._epochs.write(span.received)
+
+    def _with_hidden_lag(self, series: Series, span: Span) -> Series:
+        as_of = span.sent - self._config.counter_lag_s - series.behind_s
+        self.hidden_lag.note_count(self._timeline.run, series.captured, as_of)
+        if not (lag_s := self.hidden_lag.least_s):
+            return series
+        return replace(
+            series, behind_s=series.behind_s + lag_s, warnings=(*series.warnings, LAGS.format(lag_s))
+        )
 
     def _series_waits(self, end_known: bool, now: float) -> bool:
         """For a rest to be confirmed, or for a readback that vouches for the last frames of the series before.
@@ -312,7 +363,7 @@ class Counting:
         self.gains = Gains()
         if (
             epoch is not None
-            and not count_final
+            and (series.remembered or not count_final)
             and epoch.kind == "steady"
             and series.captured > series.first_frame
         ):
