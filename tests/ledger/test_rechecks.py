@@ -90,10 +90,23 @@ def test_plates_with_salt_in_the_same_frame_are_hits(spots):
     assert totals["hits"] / totals["included"] > 0.97
 
 
-@pytest.mark.xfail(strict=True, reason="Salt that is not on a full ring stays among the crystal's few spots.")
 def test_every_weak_plate_with_salt_in_the_same_frame_is_a_hit():
     totals = counted(salted_plates(15))
     assert totals["hits"] == totals["included"]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A circle with five of a plate's spots is set aside with the salt's rings."
+)
+def test_a_weak_plate_with_full_circles_is_indexed_beside_salt():
+    rng = np.random.default_rng(7)
+    patterns = [np.concatenate([salt(rng, LARGE), at[:15]]) for _ in range(4) for at in plates(rng, LARGE)]
+    assert Indexer(CELL).index(LARGE.q(*patterns[196].T))
+
+
+def test_a_plates_own_circles_are_not_set_aside_to_fit_a_doubled_edge():
+    indexer = Indexer(Cell(150, 150, 200, 90, 90, 90))
+    assert sum(bool(indexer.index(LARGE.q(*at.T))) for at in plates(np.random.default_rng(2), LARGE)) <= 1
 
 
 def test_an_epoch_of_earlier_rules_keeps_its_hits():

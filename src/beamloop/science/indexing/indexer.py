@@ -15,6 +15,7 @@ from beamloop.model.records import CRYSTAL, Table
 from beamloop.science.cell import Cell, cell_parameters
 from beamloop.science.compile.jit import kernel, step
 from beamloop.science.indexing.algebra import Floats
+from beamloop.science.indexing.false_lattices import is_part_of_another_lattice
 from beamloop.science.indexing.lattice import Lattice, Tables
 from beamloop.science.indexing.solve import solve
 from beamloop.science.indexing.survey import is_periodic
@@ -77,6 +78,7 @@ class Indexer:
         hkl = np.random.default_rng(0).integers(-5, 6, (40, 3))
         self.index(q := hkl @ np.linalg.inv(self._lattice.reduced).T)
         self.has_any_lattice(q)
+        is_part_of_another_lattice(q, np.eye(3))
 
     def _solved(self, q: npt.ArrayLike) -> tuple[Table, Floats, Places]:
         vectors, most, lattice = _as_vectors(q), self._max_crystals, self._lattice
@@ -86,16 +88,33 @@ class Indexer:
             np.empty(len(vectors), np.intp),
         )
         found = _index(vectors, lattice.tables, lattice.spacing, table, bases, owners)
-        if not found and len(vectors) <= 2 * (powder := _are_on_rings(vectors)).sum():
-            vectors[powder] = 0  # The spots of salt or ice may hide a weak crystal.
-            found = _index(vectors, lattice.tables, lattice.spacing, table, bases, owners)
+        for powder in () if found else _guesses_at_powder(vectors):
+            others = np.where(powder[:, None], 0, vectors)
+            if found := _index(others, lattice.tables, lattice.spacing, table, bases, owners):
+                # What was set aside may be the rest of a plate that shares only two edges with the cell.
+                left_over, primitive = vectors[owners < 0], self.cell.to_primitive @ bases[0]
+                found = (
+                    0
+                    if is_part_of_another_lattice(
+                        left_over[_usable(left_over, lattice.spacing)[0]], primitive
+                    )
+                    else found
+                )
+                break
         return table[:found], bases, owners
 
 
-def _are_on_rings(q: Floats) -> npt.NDArray[np.bool_]:
+def _guesses_at_powder(q: Floats) -> list[npt.NDArray[np.bool_]]:
+    """Which peaks may be those of salt or ice, and hide a weak crystal. No guesses unless a third lie on rings.
+
+    A plate has its own spots on circles too, but fewer on each.
+    """
     lengths = np.linalg.norm(q.clip(-_MAX_Q, _MAX_Q), axis=1)
     first, end = np.searchsorted(np.sort(lengths), np.outer((1 - _RING_WIDTH, 1 + _RING_WIDTH), lengths))
-    return np.asarray(end - first >= max(3, _LEAST_ON_A_RING * len(q)))
+    on_rings, on_full_rings = (end - first >= max(3, _LEAST_ON_A_RING * len(q)) + more for more in (0, 2))
+    if not on_rings.any() or 3 * on_rings.sum() < len(q):
+        return []
+    return [it for it in (on_rings, on_full_rings) if it.any()]
 
 
 def _as_vectors(q: npt.ArrayLike) -> Floats:
