@@ -239,6 +239,11 @@ def test_a_space_group_that_the_intensities_contradict_gets_the_right_one_named(
     assert f"--space-group: {wanted}" in figures.symmetry_advice and not figures.is_enough
 
 
+def test_an_orthorhombic_cell_that_was_taken_for_tetragonal_gets_the_right_group_named():
+    figures = quality(merged(sample_of("P222").stills(600)[0], sample_of("P422").cell)[0])
+    assert "--space-group: P 2 2 2," in figures.symmetry_advice and not figures.is_enough
+
+
 def test_a_missing_or_impossible_space_group_says_what_to_give():
     sample = sample_of("P4")
     stills, cell = sample.stills(200)[0], replace(sample.cell, space_group="")

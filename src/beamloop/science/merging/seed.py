@@ -115,7 +115,7 @@ def reference_from(
     flat = Curves(float(polarisation), resolution_a, limit_a, np.zeros(_NODES), 1.0, 0.0, 0.0, _LEAST_ERROR)
     curves, observations = _fitted_curves(seed, owners, flat)
 
-    uniques, lowest = Uniques(cell, symmetry, limit_a), symmetry_of(cell)
+    uniques = Uniques(cell, symmetry, limit_a)
     halves = groups_of(seed.crystals, symmetry, uniques) % 2
     settled = settle(uniques, hkl, observations, owners, halves)
     is_resolved = settled.has_signal and settled.unlike[1:].all()
@@ -123,7 +123,7 @@ def reference_from(
         "none" if len(settled.correlations) == 1 else "resolved" if is_resolved else "unresolved"
     )
     advice = _advice_if_higher(cell, symmetry, uniques, settled)
-    if len(lowest.rotations) < len(symmetry.rotations):
+    for lowest in _lower_symmetries(cell, symmetry):
         fewer = Uniques(cell, lowest, max(limit_a, finest_limit_a(cell, lowest)))
         apart = settle(fewer, hkl, observations, owners, halves)
         advice = _advice_if_lower(cell, symmetry, lowest, fewer, apart) or advice
@@ -184,6 +184,14 @@ def _advice_if_higher(cell: Cell, symmetry: Symmetry, uniques: Uniques, settled:
         f"The intensities have more symmetry than {symmetry.name}. Unless the crystals are twinned, or still too few "
         f"to settle their indexing, give a higher space group with --space-group{_such_as(cell, higher)}."
     )
+
+
+def _lower_symmetries(cell: Cell, given: Symmetry) -> list[Symmetry]:
+    """Those in which `given` is tested. Positions take an orthorhombic cell with two like edges for tetragonal."""
+    lower = [symmetry_of(cell)]
+    if cell.lattice_type == "tetragonal":
+        lower.insert(0, symmetry_of(Cell.from_space_group(cell.parameters, f"{cell.centering}222")))
+    return [it for it in lower if len(it.rotations) < len(given.rotations)]
 
 
 def _advice_if_lower(
