@@ -10,10 +10,8 @@ from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth
 from beamloop.sim.scenario import parse_scenario
 
-THINLY = pytest.mark.xfail(strict=True, reason="The spots of two powders lie too thinly on their many rings.")
 
-
-@pytest.mark.parametrize("powders", [["ice"], ["salt"], pytest.param(["ice", "salt"], marks=THINLY)])
+@pytest.mark.parametrize("powders", [["ice"], ["salt"], ["ice", "salt"]])
 def test_a_streak_and_a_powder_in_one_frame_make_no_hit(powders):
     events = [
         f'{{ at_s = 0, for_s = 9, kind = "{it}", frame_prob = 0.5, spots = [20, 0.5] }}' for it in powders

@@ -11,7 +11,8 @@ from scipy.spatial.transform import Rotation
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.model.entries import Mark
-from beamloop.model.epochs import LEAST_SCREENING, Epoch
+from beamloop.model.epochs import LEAST_SCREENING, SCREENING, Epoch
+from beamloop.model.indexing import Indexing
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.model.results import Verdict
 from beamloop.science.calibration import Calibration
@@ -155,14 +156,12 @@ def test_salt_among_crystals_is_no_hit_soon_after_a_detector_with_a_step_moves(r
     assert not hits[25:, 0].any() and hits[:, 1:].all()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Rings count against a hit only if two of the last 400 hits had the like."
-)
 def test_salt_in_one_hit_in_five_hundred_is_no_hit(rng):
     patterns = [
         rng.uniform(300, 1700, (30, 2)) if number % 500 else salt(rng, LARGE) for number in range(2001)
     ]
-    assert not are_hits(LARGE, patterns)[-1]
+    hits = are_hits(LARGE, patterns)
+    assert not hits[-1] and hits[np.arange(2001) % 500 > 0].all()
 
 
 def knots(angle):
@@ -292,3 +291,31 @@ def test_a_module_s_own_drift_is_reported_and_taken_off_its_stored_pixels(rng, d
     left = decompress(records.bulk, geometry.shape) - photons
     assert not any(np.ptp(left[panel.area]) for panel in geometry.panels)
     assert abs(left).max() <= all(drifts)
+
+
+@pytest.mark.xfail(strict=True, reason="Hits are screened with the geometry that their epoch opened with.")
+def test_salt_that_a_wrong_centre_let_through_is_no_hit_once_the_geometry_is_corrected(rng):
+    (panel,) = LARGE.panels
+    wrong = replace(LARGE, panels=(replace(panel, corner=(panel.corner[0] + 30, panel.corner[1])),))
+    rows, peaks, artefacts = np.zeros(50, ROW), np.zeros((50, 30), PEAK), Artefacts(wrong)
+    rows["flags"], rows["n_peaks"], rows["monitor"], rows["photon_ev"] = RowFlag.HIT, 30, 1, np.nan
+    for place, own in enumerate(peaks):
+        own["fs"], own["ss"] = salt(rng, LARGE).T
+        artefacts.flag_recurring(rows[place : place + 1], own, 12)
+    reader, records = (
+        FrameClassifier(wrong, "", DetectorConfig("", 100)),
+        Records(Kind.FRAMES, 1, rows, peaks.ravel()),
+    )
+    reader.geometries = {"right": LARGE.text()}
+    epoch = Epoch(
+        0,
+        "steady",
+        1,
+        0,
+        50,
+        {},
+        screening=SCREENING,
+        indexing=Indexing(geometry="right"),
+        superseded=((Indexing(), ""),),
+    )
+    assert (reader.marks(records, epoch, reader.vectors(records, epoch)) & Mark.HIT.value != 0).sum() <= 5

@@ -91,5 +91,5 @@ class Artefacts:
         self._score = min(score, _MOST_ARTEFACTS)
         if score > _ENOUGH_ARTEFACTS:
             rows["flags"] |= RowFlag.ARTEFACTS.value
-            rings.flag(rows, q, min_peaks)
+        rings.flag(rows, q, min_peaks)
         rows["flags"][rows["flags"] & RowFlag.ARTEFACTS.value != 0] |= _RECURS

@@ -13,7 +13,7 @@ from beamloop.model.records import ROW, RowFlag, Table
 from beamloop.science.compile.jit import kernel, step
 from beamloop.science.compile.simd import WIDTH, filled, load, magnitude, total, where
 from beamloop.science.reduction.photons import Array
-from beamloop.science.screening.screening import NEIGHBOURHOOD_Q, ring_width
+from beamloop.science.screening.screening import NEIGHBOURHOOD_Q, on_the_streak, ring_width
 
 _BINS_A_PIXEL = 5
 _HIGHEST_Q = 0.5  # In 1/angstrom. Where `Artefacts` puts the detector, its corners lie at 0.47.
@@ -59,6 +59,7 @@ class KnownRings:
         _learn(q, self._pixel_q, self._scores, self._rings_below)
 
     def flag(self, rows: Table, q: Array, min_peaks: int) -> None:
+        """However long ago the rings were learnt. The knots of a streak count neither for nor against them."""
         _flag(rows, q, self._pixel_q, min_peaks, self._rings_below)
 
 
@@ -91,11 +92,18 @@ def _learn(q: Array, pixel_q: float, scores: Array, rings_below: Array) -> None:
 
 @kernel(nogil=False)
 def _flag(rows: Table, q: Array, pixel_q: float, min_peaks: int, rings_below: Array) -> None:
+    if not rings_below[-1]:
+        return
+    knots = np.zeros(len(q), np.bool_)
     # A weak crystal in a frame of salt has some of its own peaks on the rings, but not five in six.
     start, n_bins, most_others = 0, len(rings_below) - 1, min_peaks // 6
     for row in rows:
         n_peaks, others, evidence = int(row["n_peaks"]), 0, 0.0
+        if row["flags"] & RowFlag.STREAK.value:
+            on_the_streak(q[start : start + n_peaks], pixel_q, knots[start : start + n_peaks], 0)
         for i in range(start, start + n_peaks):
+            if knots[i]:
+                continue
             own, _ = _bins(_radius(q, i), 0.0, pixel_q, n_bins)
             if rings_below[own + 1] > rings_below[own]:
                 first, end = _bins(_radius(q, i), NEIGHBOURHOOD_Q, pixel_q, n_bins)
@@ -106,7 +114,7 @@ def _flag(rows: Table, q: Array, pixel_q: float, min_peaks: int, rings_below: Ar
             else:
                 break
         if others <= most_others and evidence > _ENOUGH_EVIDENCE:
-            row["flags"] |= RowFlag.KNOWN_RINGS.value
+            row["flags"] |= RowFlag.ARTEFACTS.value | RowFlag.KNOWN_RINGS.value
         start += n_peaks
 
 

@@ -155,7 +155,7 @@ def _screen(
                 on_line = _on_two_lines(q[first:last], pixel_q, aside[first:last], spare) or on_line
             has_streak = rules > 2 and row["flags"] & RowFlag.STREAK.value != 0
             if has_streak:
-                on_line = _on_the_streak(q[first:last], pixel_q, aside[first:last], on_line)
+                on_line = on_the_streak(q[first:last], pixel_q, aside[first:last], on_line)
             left = _radii(q[first:last], aside[first:last], radii)
             on_rings, on_ice, fullest = _on_rings(radii[: -(-left // _LANES) * _LANES], left, pixel_q)
             found |= Finding.STREAK.value if on_line else 0
@@ -220,7 +220,7 @@ def _on_a_line(q: Array, pixel_q: float, aside: Array, streak_seen: bool) -> int
 
 
 @step()
-def _on_the_streak(q: Array, pixel_q: float, aside: Array, n_aside: int) -> int:
+def on_the_streak(q: Array, pixel_q: float, aside: Array, n_aside: int) -> int:
     """In a frame that shows a streak, set aside the fullest line, unless more are aside already. Returns how many are.
 
     Beside ice or salt, the streak's knots may be a small share of the peaks.
