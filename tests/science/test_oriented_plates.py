@@ -52,7 +52,7 @@ def test_three_forms_that_are_equally_common_are_found():
     assert [it.indexed for it in find_cells([patterns.on_detector(q, 100.0) for q in lists], 0.1)] == [15] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="No still alone shows enough layers of so long an edge.")
+@pytest.mark.xfail(strict=True, reason="Smaller cells with the same plane fit nearly as many stills.")
 def test_the_cell_of_rough_plates_with_a_very_long_edge_is_found():
     cell = Cell.from_space_group((62, 62, 340, 90, 90, 90), "P41212")
     stills = plates(cell, range(15, 45), 3.5, 1e-3, 3e-4)

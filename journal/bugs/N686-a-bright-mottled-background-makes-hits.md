@@ -1,0 +1,17 @@
+# N686: a bright, mottled background makes hits
+
+**State.** Open.
+
+**Found by.** A model that tested the reduction.
+
+**How it showed.** A mottle of 5% gives 5, 17 and 48 false peaks a frame at 100, 300 and 1,000 times the usual background.
+
+**Cause.** The threshold takes the noise of neighbouring pixels to be independent. The false peaks are steady, but they are not learnt as
+hot in 800 frames, since broad spots in one place are also those of a crystal that stays.
+
+**Attempts.** Taking the threshold from the measured scatter, with its excess counted nine times, left 5, 13 and 23 false peaks, which still
+makes hits. Of 1,000 true spots it found 936, 734 and 432, in place of 947, 759 and 505. It was not kept. Learning the pattern from blanks
+was not built: at the highest level no frame is a blank.
+
+**Test.** `tests/science/test_detector_faults.py`, `test_a_very_bright_background_that_is_mottled_by_a_twentieth_makes_no_hit`, is expected
+to fail.
