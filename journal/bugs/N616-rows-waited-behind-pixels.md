@@ -4,16 +4,28 @@
 
 **Found by.** A model that read the code and the journal of 0.5.0.
 
-**How it showed.** The audit's `slow-disks` counted frames up to 5.5 s late.
+**How it showed.** The audit's `slow-disks` counted frames up to 5.5 s late, and left blocks uncounted.
 
-**Cause.** Lanes held rows to a seventh of the bottleneck. What remains is worst in a surge's first seconds, probably behind the
-records that are already under way.
+**Cause.** Lanes held rows to a seventh of the bottleneck. On slow disks there were also the causes of N617.
 
-**Fix.** In part. The rationing is deleted. On SQLite and shared cores `narrow-network` then passed, and `slow-disks` still
-failed, with waits of about 2.5 s against 2. In virtual time a surge of 20 times the network is counted within 2.4 s at first, and
-1.3 s later.
+**Fix.** In part. The rationing is deleted. That alone left pixels 71% of a narrow network at 20 times its capacity, against the
+test's 90%. So rows now go to the partner compressed, and the test gives 96 to 100% over four seeds.
 
-**Test.** `tests/edge/test_narrow_network.py`, `test_a_surge_costs_frames_and_delays_neither_commands_nor_what_comes_after`.
-`test_every_frame_of_a_deep_surge_is_counted_within_two_seconds` is expected to fail.
+That test flatters the fix: its rows are mostly zeros, and its network lets small packets pass free. The audit's rows and peaks
+shrink by only 28%. With random values and 15 peaks for each hit of 10 KB (`NoisySurge`, two seeds):
 
-**Cost.** Pixels get what rows leave: with hits of 10 KB at 20 times the network, 71% of it, where they had over 90%.
+| Times the network | Pixels' share of it | Longest wait to be counted |
+|---|---|---|
+| 6 | 85% | 0.8 s |
+| 12 | 71% | 1.6 s |
+| 20 | 50% | 3.1 s |
+| 30 | 33% | 6.0 s |
+
+The last two lines are what is left. With the brief's hits, of 2 KB in 1.15 MB, rows take half only at about 300 times.
+
+**What failed.** Starting no second copy for a while after rows were late gave 3.0 and 6.0 s, and was removed.
+
+**Test.** `tests/edge/test_narrow_network.py`. `test_every_frame_of_a_deep_surge_is_counted_within_two_seconds` is expected to
+fail at 20 times.
+
+**Cost.** Pixels get what rows leave. Their first copies are kept meanwhile.

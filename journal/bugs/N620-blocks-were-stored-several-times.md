@@ -1,17 +1,19 @@
-# N620: a lane sends again before its answer comes
+# N620: a lane sent again before its answer came
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that read the code and the journal of 0.5.0.
 
-**How it showed.** A block was stored six times on a narrow network.
+**How it showed.** A block was stored six times on a narrow network. That was not reproduced. On slow disks in virtual time, 2 to
+12 blocks were stored again in each of 32 runs.
 
-**Cause.** The lane sends again after 5 s, whatever the node is doing.
+**Cause.** The lane sent again after 5 s whatever the node was doing, and after 0.2 s at a surge's start, when no node yet knew
+that its disk was saturated.
 
-**Fix.** In part. A record is not sent again while its node is short of network or disk and goes on saving others. Raw blocks
-still are, since their window is short: 4 of 188 on slow disks in virtual time. The six copies were not reproduced.
+**Fix.** A record is not sent again while its node is short of network or disk and goes on saving others. Nodes say when they are
+`behind`, and while all are, a lane waits 1 s. A late raw block becomes a record (N617). No block was stored again in 16 seeds.
 
-**Test.** `tests/edge/test_outbox.py`, `test_a_record_is_not_sent_again_while_its_node_saves_others_over_a_full_network`.
-`tests/edge/test_slow_disks.py`, `test_no_block_is_stored_again_while_the_disks_are_only_slow` is expected to fail.
+**Test.** `tests/edge/test_outbox.py`, `test_a_record_is_not_sent_again_while_its_node_saves_others_over_a_full_network`, and
+that of N617.
 
-**Cost.** A few records may wait longer on a slow node.
+**Cost.** If a node stops while all are behind, its blocks go elsewhere after 1 s, where it was 0.2.

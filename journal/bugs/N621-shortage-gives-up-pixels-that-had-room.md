@@ -4,14 +4,19 @@
 
 **Found by.** A model that read the code and the journal of 0.5.0.
 
-**How it showed.** With raw lanes on slow disks, acknowledged pixels use 0.46 to 0.90 of the disks over 20 seeds. Five are under
-the test's 0.7. Earlier code gave 0.54 to 0.88, with three under it, so the test had passed by its seed.
+**How it showed.** While no partner had room, pixels were given up though their node's own disk had. With raw lanes on slow
+disks, acknowledged pixels used as little as 46% of the disks.
 
-**Cause.** The worst seed made third copies of 7 of 49 batches. Also, no first copy is kept while no partner has room.
+**Cause.** First copies were kept only for a full network. Slow disks wrote third copies and repeated blocks (N617, N620).
 
-**Fix.** None was tried.
+**Fix.** A node whose partners take only rows says that it `keeps` records. It syncs them alone, and copies them once there is
+room. Slow disks are now used to 79% or more.
 
-**Test.** `tests/edge/test_slow_disks.py`, `test_slow_disks_keep_what_they_write_for_raw_lanes_whatever_the_seed` is expected to
-fail.
+**What is left.** Slow disks keep two copies of fewer hits, where they could keep one of twice as many. Both cannot be had from
+the same writes, and only two copies can be acknowledged. After a node fails on a full network, others may share a partner,
+which delays second copies. No first copy is kept by a node that reaches no other at all. No fix was tried for that.
 
-**Cost.** None.
+**Test.** `tests/edge/test_rows_ahead.py`, `test_pixels_get_a_first_copy_while_only_one_disk_has_room`, seen failing without
+the fix. It was not run on real processes. `test_pixels_get_a_first_copy_while_only_one_node_runs` is expected to fail.
+
+**Cost.** The last disk with room fills too.

@@ -70,6 +70,29 @@ def test_a_block_that_crashes_nodes_is_given_up_after_three(monkeypatch, seed):
     assert len(site.lost) <= 8 and len(site.saved_at) + len(site.lost) == 400
 
 
+@pytest.mark.xfail(strict=True, reason="A lane cannot tell why a node has died.")
+def test_a_good_block_is_saved_though_three_nodes_are_killed_as_they_get_it(monkeypatch):
+    site, killed, reduce_packet = Site(edges=6), [], intake.reduce_packet
+
+    def unlucky(live, threads, packet):
+        reduced = reduce_packet(live, threads, packet)
+        records = getattr(reduced.message, "records", None)
+        if records and POISON in records.rows["frame"] and len(killed) < 3:
+            killed.append(live._host.name)
+            asyncio.get_running_loop().call_soon(site.world.kill, killed[-1])
+        return reduced
+
+    monkeypatch.setattr("beamloop.edge.node.reduce_packet", unlucky)
+
+    async def story():
+        await site.start(lanes=1)
+        await site.beam(2)
+        await site.flush()
+
+    site.world.run(story())
+    assert POISON in site.saved_at
+
+
 @pytest.mark.parametrize(("edges", "gap_s"), [(3, 0.3), (4, 0.15), (4, 0.3), (6, 0.05)])
 def test_nodes_that_go_down_one_after_another_cost_no_good_raw_frame(edges, gap_s):
     for seed in 0, 1, 2, 3, 10:

@@ -97,6 +97,21 @@ def test_pixels_get_a_first_copy_while_only_one_disk_has_room(threads, roomy):
     assert site.copies(Kind.FRAMES) == dict.fromkeys(range(4200), 2)
 
 
+@pytest.mark.xfail(strict=True, reason="A node that reaches no other takes no frames.")
+def test_pixels_get_a_first_copy_while_only_one_node_runs():
+    site, later = OneLane(edges=2), range(4000, 4040)
+
+    async def story():
+        await site.begin(1)
+        site.world.kill("edge0")
+        await asyncio.sleep(2)
+        await site.send(later)
+        await site.flush()
+
+    site.world.run(story())
+    assert site.copies(Kind.FRAMES).keys() >= set(later)
+
+
 @BOTH_LANES
 def test_a_filling_disk_refuses_pixels_and_then_rows_and_still_takes_outcomes(threads):
     site = OneLane(edges=2)

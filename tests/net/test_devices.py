@@ -23,6 +23,8 @@ def mounted(tmp_path, monkeypatch):
     numbers.mkdir()
     monkeypatch.setattr(devices, "BLOCK_DEVICES", numbers)
     monkeypatch.setattr(devices, "MOUNTS", tmp_path / "mountinfo")
+    monkeypatch.setattr(devices, "PROCESSORS", tmp_path / "cpuinfo", raising=False)
+    devices.PROCESSORS.write_text("flags : fpu avx2\n")
 
     def mount(source):
         number = "{}:{}".format(*(part(tmp_path.stat().st_dev) for part in (os.major, os.minor)))
@@ -51,6 +53,15 @@ def mounted(tmp_path, monkeypatch):
 )
 def test_a_folder_is_traced_to_its_disks(mounted, source, disks):
     assert disks_of(FolderDisk(mounted(source)).device()) == disks
+
+
+@pytest.mark.parametrize("hidden_by", ["hypervisor", "controller"])
+def test_disks_that_may_be_one_count_as_one(mounted, tmp_path, hidden_by):
+    if hidden_by == "hypervisor":
+        devices.PROCESSORS.write_text("flags : fpu hypervisor avx2\n")
+    else:
+        (tmp_path / "block" / "driver").symlink_to(tmp_path / "megaraid_sas")
+    assert len(disks_of(device_of(mounted("md0")))) == 1
 
 
 def test_a_file_system_in_memory_stands_for_itself(mounted, tmp_path):

@@ -10,6 +10,9 @@ from pathlib import Path
 
 BLOCK_DEVICES = Path("/sys/dev/block")
 MOUNTS = Path("/proc/self/mountinfo")
+PROCESSORS = Path("/proc/cpuinfo")
+# What these drivers show as several disks may be one.
+HIDING_DRIVERS = {"aacraid", "arcmsr", "hpsa", "megaraid_sas", "mpi3mr", "smartpqi", "virtio-pci"}
 
 
 def device_of(folder: Path) -> str:
@@ -61,7 +64,16 @@ def _disks_below(block: Path) -> set[str]:
     if (block / "partition").exists():
         return _disks_below(block.parent)
     below = {disk for part in block.glob("slaves/*") for disk in _disks_below(part)}
-    return below or {re.sub(r"^(nvme\d+)n\d+$", r"\1", block.name)}  # The namespaces of one NVMe drive.
+    return below or {_disk_name(block)}
+
+
+def _disk_name(block: Path) -> str:
+    """All that a hypervisor or a RAID controller shows counts as one disk, as do the namespaces of an NVMe drive."""
+    if "hypervisor" in PROCESSORS.read_text().split():
+        return "behind the hypervisor"
+    if hiding := HIDING_DRIVERS & {(it / "driver").resolve().name for it in block.parents}:
+        return f"behind {min(hiding)}"
+    return re.sub(r"^(nvme\d+)n\d+$", r"\1", block.name)
 
 
 def _mount(folder: Path) -> tuple[str, str]:
