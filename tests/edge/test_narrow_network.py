@@ -151,3 +151,25 @@ def test_pulls_that_were_asked_for_before_a_surge_take_one_batch_of_its_network(
         return await asyncio.gather(*(caller.exchange(request, timeout_s=60) for _ in range(4)))
 
     assert sorted(len([*parse_all(it.payload)]) for it in site.world.run(story())) == [0, 0, 0, 1]
+
+
+def test_an_export_leaves_most_of_a_full_network_to_new_frames():
+    site, fetched_bytes = Site(edges=2, hit_bytes=10_000), []
+
+    async def export(log, batch):
+        while True:
+            records = await log.fetch(batch, pixels=True, holders=["edge0"], patient=True)
+            fetched_bytes.append(len(records.bulk))
+
+    async def story():
+        await site.start(lanes=1, lane_hosts=["edge0"])
+        narrow_way(site.world, ["edge0"], 0.5e6)
+        await site.beam(2, blocks_per_s=60, frames=6)
+        host = site.world.host("exporter")
+        batch = next(it.header.id for it in site.batches_on("edge0") if it.header.pixel_bytes)
+        for log in [LogClient(host, site.edges[:1])] * 8:
+            host.spawn(export(log, batch))
+        await site.beam(6, blocks_per_s=60, frames=6)
+
+    site.world.run(story())
+    assert 0 < sum(fetched_bytes) < 0.2 * 6 * 0.5e6

@@ -107,7 +107,7 @@ async def audit_records(
     """
     reader.geometries, epochs = epoch_map.geometries, ended_epochs(epoch_map, results)
     recount = recount or partial(_recount, host, nodes, reader)
-    with closing(RangeReader(host, nodes)) as ranges:
+    with closing(RangeReader(host, nodes, patient=True)) as ranges:
         await ranges.probe()
         mark = due or epoch_map.watermark
         unplaced = [
@@ -174,7 +174,9 @@ async def _recount(
         came = await ranges.read(held, lambda lot: recount.add(BatchId(*lot.batches[0]), lot.records), bare)
         return recount.tag_counts()[0], came
 
-    with closing(RangeReader(host, [node for node in nodes if node.name not in silent])) as ranges:
+    with closing(
+        RangeReader(host, [node for node in nodes if node.name not in silent], patient=True)
+    ) as ranges:
         held = await ranges.locate(part.request)
         unasked = dict(held)
         bare = await ranges.without_pixels(held)

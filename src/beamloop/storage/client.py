@@ -114,24 +114,31 @@ class LogClient:
         *,
         pixels: bool = False,
         holders: Sequence[str] = (),
+        patient: bool = False,
     ) -> Records:
         """A batch, or the rows at the given places in it. The nodes named in `holders` are asked first.
 
+        A `patient` reader, such as an export, is slowed while the edge's network is full.
         Raises `Unreachable` if no node gave it, which does not prove that it is lost.
         """
-        request = FetchBatches([batch], pixels, None if rows is None else [int(row) for row in rows])
+        request = FetchBatches([batch], pixels, None if rows is None else [int(row) for row in rows], patient)
 
-        async def fetch_from(name: str) -> Records:
+        async def fetch_from(name: str) -> tuple[Records, float]:
             packet = await self._callers[name].exchange(request, timeout_s=CALL_TIMEOUT_S)
-            expect(packet, Fetched)
+            rest_s = expect(packet, Fetched).rest_s
             for found in parse_all(packet.payload):
                 if not found.pixels_intact():
                     raise Corrupt("its pixels fail their checksum")
-                return found.records()
+                return found.records(), rest_s
             raise Refused("it has no readable copy" + " with pixels" * pixels)
 
         names = list(dict.fromkeys([*holders, *self._callers]))
-        return (await first_success(names, fetch_from, HEDGE_AFTER_S, f"No node gave batch {batch}"))[1]
+        _, (records, rest_s) = await first_success(
+            names, fetch_from, HEDGE_AFTER_S, f"No node gave batch {batch}"
+        )
+        if rest_s:
+            await asyncio.sleep(rest_s)
+        return records
 
     async def holdings(self, timeout_s: float = 1.0) -> dict[str, Holdings | None]:
         """What each node holds now, by name. None means unknown, as when another node answers at its address."""

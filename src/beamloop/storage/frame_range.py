@@ -39,7 +39,9 @@ class RangeReader:
     A node that fails is left out from then on, and others that hold its batches are asked instead.
     """
 
-    def __init__(self, host: Host, nodes: Sequence[Node]) -> None:
+    def __init__(self, host: Host, nodes: Sequence[Node], *, patient: bool = False) -> None:
+        """A `patient` reader is slowed while the edge's network is full."""
+        self._patient = patient
         self.silent: set[str] = set()
         self._host = host
         self._archives = {node.name for node in nodes if node.role == "archive"}
@@ -105,7 +107,9 @@ class RangeReader:
 
             async def fetch_lots() -> None:
                 while wanted := list(islice(ids, MAX_BATCHES_A_FETCH)):
-                    while wanted and (lots := await self._fetch(name, FetchBatches(wanted))):
+                    while wanted and (
+                        lots := await self._fetch(name, FetchBatches(wanted, patient=self._patient))
+                    ):
                         for lot in lots:
                             take(
                                 lot._replace(records=replace(lot.records, kind=Kind.ROWS)) if as_rows else lot
@@ -146,7 +150,8 @@ class RangeReader:
             return []
         try:
             packet = await self._callers[name].exchange(request, timeout_s=CALL_TIMEOUT_S)
-            expect(packet, Fetched)
+            if rest_s := expect(packet, Fetched).rest_s:
+                await asyncio.sleep(rest_s)
             return parse_lots(packet.payload)
         except BeamloopError:
             self.silent.add(name)

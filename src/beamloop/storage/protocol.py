@@ -101,10 +101,13 @@ class FetchBatches(Message, frozen=True):
     batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
     pixels: bool = False
     rows: list[int] | None = None  # Only the rows at these places of each batch.
+    patient: bool = False  # The reader wants much, and no live result waits for it.
 
 
 class Fetched(Message, frozen=True):
     least_rank = Trust.CENTRE
+
+    rest_s: float = 0.0  # A `patient` reader waits so long before it goes on, since the network is full.
 
 
 class PullBatches(Message, frozen=True):
@@ -233,6 +236,7 @@ class Holdings(Message, frozen=True):
     earlier: str | msgspec.UnsetType = msgspec.UNSET
     failed: bool = False  # Its disk has. It gives what it can still read, but counts as no copy.
     takes_rows: bool = False  # It can store more rows, whether or not it is `accepting`.
+    narrow: bool = False  # Its second copies have lately had to wait for the network.
     expands: bool = False  # It takes `CopyBatches` that are `compressed`.
     # Batches whose second copies it has put off, so that none of them is acknowledged.
     deferred: BatchSet = msgspec.field(default_factory=BatchSet)

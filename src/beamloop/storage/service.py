@@ -58,6 +58,7 @@ UNPROVEN_ALARM_S = 10.0
 TIME_LEFT_ALARM_S = 900.0
 # In a shortage. Exports and backfill have few calls under way, so this slows them, and is too short for them to hedge.
 READERS_WAIT_S = 0.1
+READERS_SHARE, LONGEST_REST_S = 1 / 8, 10.0  # The share is of what second copies get.
 PULL_WAITS_S = 1.0  # At most, for second copies that are late.
 MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
@@ -89,7 +90,7 @@ class Storage:
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
-        self._slow_pull_at = self._unproven_at = -math.inf
+        self._slow_pull_at = self._unproven_at = self._readers_rest_until = -math.inf
         self._lost_pixels = LostPixels(host)
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
@@ -222,7 +223,18 @@ class Storage:
         batches = await self._read(request.batches, pixels=request.pixels)
         if request.rows is not None:
             batches = [Batch.of(one.header.id, [select_rows(one.records(), request.rows)]) for one in batches]
-        return Fetched(), [part for batch in batches for part in batch.parts()]
+        parts = [part for batch in batches for part in batch.parts()]
+        return Fetched(self._rest_after(sum(map(len, parts))) if request.patient else 0.0), parts
+
+    def _rest_after(self, size_bytes: int) -> float:
+        """Holds all patient readers together to a share of a full network, which the ledgers' rows must cross too."""
+        now, rates = self._host.now(), [it.copied_per_s for _, it in self.peers.answering() if it.narrow]
+        bytes_per_s = max([self.writer.narrow * self.writer.copied.per_s(now), *rates])
+        if not bytes_per_s or self._node.role != "edge":
+            return 0.0
+        rest_s = max(self._readers_rest_until - now, 0) + size_bytes / (READERS_SHARE * bytes_per_s)
+        self._readers_rest_until = now + min(rest_s, LONGEST_REST_S)
+        return min(rest_s, LONGEST_REST_S)
 
     async def _pull(self, request: PullBatches, _: memoryview) -> Answer:
         """While second copies wait for the network, one pull in `PULL_WAITS_S` gets one batch, and the others none.
@@ -281,6 +293,7 @@ class Storage:
             earlier=(self.earlier.digest if self.earlier else "") or UNSET,
             failed=self.log.failed,
             takes_rows=self.log.takes_rows,
+            narrow=self.writer.narrow,
             expands=True,
             deferred=self.writer.deferred,
             under_way=self.writer.under_way,

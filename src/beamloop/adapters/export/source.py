@@ -106,7 +106,7 @@ class Source:
             for nodes in (self.cluster.nodes("edge"), self.cluster.nodes("archive"))
         )
         self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
-        self._ranges = RangeReader(self._host, self._nodes)
+        self._ranges = RangeReader(self._host, self._nodes, patient=True)
         self._asked_all_at = -math.inf
         # The edge nodes that were ever silent. Even one may hide a batch, if its partner's disk is old or empty.
         self.silent_edges = set(snapshot.silent)
@@ -275,7 +275,9 @@ class Source:
             holders = [name for name, held in whole.items() if batch in held]
             for _ in range(_TRIES_A_FETCH if holders else 1):
                 with suppress(BeamloopError):
-                    records = await log.fetch(batch, rows[first:end].tolist(), pixels=True, holders=holders)
+                    records = await log.fetch(
+                        batch, rows[first:end].tolist(), pixels=True, holders=holders, patient=True
+                    )
                     return range(first, end), records.bulk
             return range(first, end), None
 
