@@ -58,7 +58,7 @@ UNPROVEN_ALARM_S = 10.0
 TIME_LEFT_ALARM_S = 900.0
 # In a shortage. Exports and backfill have few calls under way, so this slows them, and is too short for them to hedge.
 READERS_WAIT_S = 0.1
-READERS_SHARE, LONGEST_REST_S = 1 / 8, 10.0  # The share is of what second copies get.
+READERS_SHARE, LONGEST_REST_S = 1 / 8, 4.0  # The share is of what second copies get.
 PULL_WAITS_S = 1.0  # At most, for second copies that are late.
 MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
