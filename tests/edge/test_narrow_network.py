@@ -115,6 +115,13 @@ def test_every_frame_of_a_deep_surge_is_counted_within_two_seconds(times, monkey
     assert (run.counted_s - run.frames / RATE_HZ).max() < 2
 
 
+@pytest.mark.xfail(
+    strict=True, reason="Rows go first, and those that do not compress take over a tenth of it."
+)
+def test_pixels_get_nine_tenths_of_the_network_in_a_deep_surge(monkeypatch):
+    assert NoisySurge(20, monkeypatch).saved_share(1, SURGE_S) * 20 > 0.9
+
+
 TOO_SHORT = pytest.mark.xfail(
     strict=True, reason="What the network carries in 1 s is too little to count as fresh."
 )

@@ -213,7 +213,7 @@ class AskHoldings(Message, frozen=True):
     )
 
 
-class Holdings(Message, frozen=True):
+class Holdings(Message, frozen=True, omit_defaults=True):
     """All that the node has synced and has not since found damaged."""
 
     least_rank = Trust.CENTRE
