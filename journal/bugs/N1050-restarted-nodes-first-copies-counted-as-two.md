@@ -14,7 +14,8 @@ cannot say.
 whose frames all count already, by rows that went ahead.
 
 **Test.** `tests/ledger/test_rows_ahead.py`, `test_first_copies_do_not_count_as_two_when_their_node_cannot_name_them_to_a_new_leader`.
-All three cases were seen failing without the fix. The test of N1014 had never caused a takeover, and now does.
+All three cases were seen failing without the fix. The test of N1014 had never caused a takeover, and now does. The finder's
+case then passed once on real processes.
 
 **Cost.** Such a takeover reads the tables of the batches that have one copy, if any row is counted without its pixels. A batch of
 the last moment before the restart, whose rows had not gone ahead, cannot be told from one whose other copy is out of reach. It

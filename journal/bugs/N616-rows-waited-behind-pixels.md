@@ -23,9 +23,20 @@ shrink by only 28%. With random values and 15 peaks for each hit of 10 KB (`Nois
 
 The last two lines are what is left. With the brief's hits, of 2 KB in 1.15 MB, rows take half only at about 300 times.
 
+An export and an audit also took the link from the ledgers. Nodes now hold such readers to an eighth of what second copies get.
+
+**The audit's plans still fail**, against their limit of 2 s. These are single runs, with the whole cluster on four cores of a busy host:
+
+| Plan | Longest wait | When |
+|---|---|---|
+| `slow-disks`, SQLite | 2.05 s; 5.97 s and 44 blocks uncounted before N617's fix | After the sender itself had stalled for 1 s, during the export. Tests ran on the same cores |
+| `slow-disks`, etcd | 2.20 s, and 11 blocks uncounted | At 10 s, unexplained, and during the export, when the lane could not reduce in time |
+| `narrow-network`, etcd | 2.29 s; 3.30 s before readers were held back | The earlier run: during the export |
+
 **What failed.** Starting no second copy for a while after rows were late gave 3.0 and 6.0 s, and was removed.
 
 **Test.** `tests/edge/test_narrow_network.py`. `test_every_frame_of_a_deep_surge_is_counted_within_two_seconds` is expected to
-fail at 20 times.
+fail at 20 times, and so is `test_pixels_get_nine_tenths_of_the_network_in_a_deep_surge`.
+`test_an_export_leaves_most_of_a_full_network_to_new_frames` fails with a reader that is not held back.
 
-**Cost.** Pixels get what rows leave. Their first copies are kept meanwhile.
+**Cost.** Pixels get what rows leave. Their first copies are kept meanwhile. Exports and audits are slower while the network is full.

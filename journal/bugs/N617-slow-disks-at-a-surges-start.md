@@ -23,6 +23,9 @@ Raw lanes in virtual time. The changes were measured only together.
 | Before, 20 seeds | 2.5 to 4.0 s | Up to 4.1% | 1.0 to 2.4 s | 46 to 90% |
 | After, 16 seeds | 0.3 to 1.0 s | None | 0.2 to 0.3 s | 79 to 90% |
 
+On real processes, the first 8 s of the audit's `slow-disks` now had waits of at most 1 s, in two runs. That plan still fails
+later on (N616). `benchmarks.faults.shortage disk 30` was not run again.
+
 **What failed.** Taking a disk for slow until it had been timed broke the test that large commits do not wait for one another.
 
 **Test.** `tests/edge/test_slow_disks.py`, `test_a_surge_on_slow_disks_delays_no_row_of_a_raw_lane_and_stores_no_block_again`.
