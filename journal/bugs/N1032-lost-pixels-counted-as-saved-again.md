@@ -11,7 +11,7 @@
 **Fix.** Each edge node keeps the archive's last word in its folder. A ledger that has heard no word since it started goes by those.
 
 **Test.** `tests/ledger/test_lost_archive.py`, `test_lost_pixels_stay_lost_for_a_wiped_ledger_while_the_archive_is_away`, in which
-every edge node restarts too. It was seen failing without the fix.
+every edge node restarts too. It was seen failing without the fix. The finder's case then passed once on real processes.
 
 **Cost.** An edge node that was away all the while that a restored archive was up keeps the old word. A ledger that starts then
 calls those pixels lost until the archive answers.
