@@ -77,7 +77,7 @@ class LedgerLeader:
 
     async def _work(self, lease: Lease) -> None:
         try:
-            head = await self._succeed(lease.term)
+            head = await self._succeed(lease)
             if restored := head is None:
                 recalled = await self._history.recall_final_results()
                 async for superseded in self._history.recount_superseded():
@@ -99,12 +99,12 @@ class LedgerLeader:
         finally:
             self.active, self._accounts.on_change = False, None
 
-    async def _succeed(self, term: int) -> published.Head | None:
+    async def _succeed(self, lease: Lease) -> published.Head | None:
         """Wait until all that was published before is included here. The predecessor is fenced by now.
 
         Returns the store's head, or None if the store may have lost some of it.
         """
-        accounts, floor = self._accounts, self._floor
+        accounts, floor, term = self._accounts, self._floor, lease.term
         followed = await self._read_if_followed(term)
         entries = followed or await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
@@ -141,7 +141,10 @@ class LedgerLeader:
         self._history.in_doubt = False
         accounts.tally.expire(progress.expired)
         accounts.tally.expire_pixels(progress.pixels_expired)
-        head = None if restored else entries.get(published.HEAD_KEY)
+        if (head := entries.get(published.HEAD_KEY)) and restored:
+            # Beside an old head, an API process that reads the store afresh would show the repair too early.
+            await lease.commit({published.HEAD_KEY: None})
+            return None
         return msgspec.msgpack.decode(head, type=published.Head) if head else None
 
     async def _read_if_followed(self, term: int) -> dict[str, bytes] | None:
@@ -184,9 +187,6 @@ class LedgerLeader:
             self._publisher.renew(book, recalled=book.epoch.number in recalled)
 
     async def _repair(self, lease: Lease) -> None:
-        """Beside an old head, an API process that reads the store afresh would show these results too early."""
-        if await self._store.get(published.HEAD_KEY):
-            await lease.commit({published.HEAD_KEY: None})
         while self._floor.unwritten:
             await lease.commit(writes := self._publisher.prepare_repair())
             self._publisher.committed(writes)
