@@ -140,7 +140,7 @@ def _is_due_halt(record, told):
 def moves_happen_once_and_in_order(record):
     accepted = {decision["command"]["id"]: decision for decision in accepted_commands(record)}
     epochs = {result["epoch"]: result for result in record["final"]}
-    times_told = Counter(told["id"] for told in record["told"] if not _is_due_halt(record, told))
+    times_told = Counter(told["id"] for told in record["told"])
     repeated = Counter(repeated_stops(record))
     for name, count in times_told.items():
         if count > 1 + repeated[name]:
@@ -148,6 +148,9 @@ def moves_happen_once_and_in_order(record):
     last_order = -1
     for told in record["told"]:
         if _is_due_halt(record, told):
+            stop = accepted.get(told["id"].removeprefix(HALT_PREFIX))
+            if stop and stop["reply"]["order"] < last_order:
+                yield f"the motors were told {told} after a command that follows its stop"
             continue
         if told["id"] not in accepted:
             yield f"the motors were told {told}, which is not an accepted command"

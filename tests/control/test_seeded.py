@@ -112,6 +112,12 @@ def test_no_fault_costs_a_right_answer(seed, monkeypatch):
         for name, time in told:
             if name in waits:  # A halt comes only while a stop waits overlong for its decision.
                 assert waits[name][0] + HALT_AFTER_S <= time <= waits[name][1] + FRESH_S
+        orders = {decision.command.id: decision.reply.order for decision in accepted}
+        heard = [name for name, _ in bench.instrument.actuations]
+        for halt in waits.keys() & heard:  # It comes once, and before every move that follows its stop.
+            assert heard.count(halt) == 1
+            order = orders.get(halt.removeprefix(HALT_PREFIX), math.inf)
+            assert all(orders.get(name, 0) <= order for name in heard[: heard.index(halt)])
         made = [command for command, _ in bench.instrument.actuations if command not in waits]
         assert made == [
             d.command.id
