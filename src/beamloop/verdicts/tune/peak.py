@@ -69,7 +69,7 @@ class Peak:
         upset_s: float = 1.0,
         widths: Floats | None = None,
     ) -> None:
-        """`moves_ring` marks the knobs that carry the jet through the beam. An upset fades by 1/e in `upset_s`.
+        """`moves_ring` marks the knobs that may carry the jet through the beam. An upset fades by 1/e in `upset_s`.
 
         The peak is more likely near `start`, and near `widths` if those are given.
         """
@@ -88,6 +88,8 @@ class Peak:
         self._floor[RING, (kind < 0.35) | (not any(moves_ring))] = 1  # A floor of 1 is no peak at all.
         self._floor[YIELD, kind < 0.1] = 1
         self._habits = random.uniform(_HABITS[:, :1], _HABITS[:, 1:], (len(_HABITS), MANY))
+        self._ring_follows = np.repeat(self._moves_ring[:, None], MANY, axis=1)
+        self._doubt_what_the_ring_follows(1.0)
         # For each curve: the means of its log at `_place` and of the upset, their variances, and their covariance.
         self._heights = np.zeros((5, 2, MANY))
         self._heights[0] = np.log([[0.07], [1.0]]) + (logs := np.log(self._curves(start)))
@@ -110,6 +112,7 @@ class Peak:
             self._centre[knobs, jumpers] += widths * self._width[knobs, jumpers]
             self._weights[jumpers] *= seconds / JUMP_GAP_S / JUMPERS
             self._weights /= self._weights.sum()
+        self._doubt_what_the_ring_follows(0.03)
         self._centre = self._centre.clip(-2 * self._width, 1 + 2 * self._width)
         self._heights[0] += np.log(self._curves(self._place) / before)
         self._heights[2] += np.exp(2 * self._habits[_DRIFTS]) * seconds
@@ -179,7 +182,10 @@ class Peak:
 
     def _curves(self, place: Floats) -> Floats:
         away = (place[:, None] - self._centre) / self._width
-        squares = np.square(away).sum(axis=0), np.square((away - self._offset)[self._moves_ring]).sum(axis=0)
+        squares = (
+            np.square(away).sum(axis=0),
+            np.square((away - self._offset) * self._ring_follows).sum(axis=0),
+        )
         return _bell(np.array(squares), self._floor)
 
     def _shares(self, places: Floats, drawn: npt.NDArray[np.intp]) -> Floats:
@@ -206,6 +212,12 @@ class Peak:
         self._centre[:, which] += (self._offset[:, which] - offsets) * self._width[:, which]
         self._offset[:, which] = offsets
 
+    def _doubt_what_the_ring_follows(self, share: float) -> None:
+        """Of two knobs, it may follow both or either alone. Each of these must last until readings tell them apart."""
+        if self._moves_ring.sum() == 2:
+            which = np.flatnonzero(self._random.random(self._ring_follows.shape[1]) < share)
+            self._ring_follows[:, which] = self._random.choice([[1, 1], [1, 0], [0, 1]], len(which)).T
+
     def _draw(self, count: int) -> npt.NDArray[np.intp]:
         marks = (np.arange(count) + self._random.random()) / count
         return np.searchsorted(np.cumsum(self._weights), marks).clip(max=len(self._weights) - 1)
@@ -216,6 +228,7 @@ class Peak:
         spread = SPREAD * min(15 * np.square(self._weights).sum(), 1)
         self._centre, self._offset = self._centre.take(drawn, -1), self._offset.take(drawn, -1)
         self._heights, self._lowest = self._heights.take(drawn, -1), self._lowest[drawn]
+        self._ring_follows = self._ring_follows.take(drawn, -1)
         self._width = (
             self._width.take(drawn, -1) * np.exp(normal(0, 0.03 + spread / 2, self._centre.shape))
         ).clip(0.002, 1)

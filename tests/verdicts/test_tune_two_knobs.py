@@ -1,0 +1,35 @@
+"""A tune of two knobs, of which the solvent ring follows only the first."""
+
+import numpy as np
+import pytest
+
+from beamloop.verdicts.tune.peak import Count, Reading
+from beamloop.verdicts.tune.tracker import Tracker
+
+
+def bells(place):
+    return np.exp(-0.5 * np.square((place - [0.65, 0.667]) / [0.075, 0.144]))
+
+
+def share_after_a_tune(seed):
+    random, place = np.random.default_rng(seed), np.array([0.55, 0.444])
+    tracker = Tracker(place, (True, True), random.spawn(1)[0], hold=False)
+    for _ in range(300):
+        seconds = tracker.reading_s
+        crystals = Count(random.poisson(120 * seconds * bells(place).prod()), 300 * seconds)
+        ring = Count.of((2 * bells(place)[0] + 0.02) * random.normal(1, 0.01), 0.01)
+        tracker.take(Reading(tuple(place), seconds, 1.0, crystals, ring), seconds + 0.5)
+        if (target := tracker.next_place(0.3, 60)) is not None:
+            place = target
+        if tracker.has_ended:
+            break
+    return bells(place).prod()
+
+
+def test_a_tune_mostly_finds_the_peak_of_a_knob_that_the_ring_does_not_follow():
+    assert sum(share_after_a_tune(seed) > 0.7 for seed in range(12)) >= 9
+
+
+@pytest.mark.xfail(strict=True, reason="The fit may settle too soon on which knobs the ring follows.")
+def test_every_tune_finds_the_peak_of_a_knob_that_the_ring_does_not_follow():
+    assert all(share_after_a_tune(seed) > 0.7 for seed in range(200))
