@@ -15,6 +15,8 @@ tunes that left under 70% fell from 18 in 20 to 6 in 100. Without drawing anew, 
 **Test.** `tests/verdicts/test_tune_two_knobs.py` has a test of that share, which the old fit misses by far, and an expected failure for the
 rest.
 
+The finder's case passed on real processes, before the drawing anew was added.
+
 **Cost.** None.
 
 **Rank.** 1. Left to try: told that only the first knob moves the ring, the fit failed in none of 20.
