@@ -140,6 +140,7 @@ def test_the_page_begins_a_hold_draws_it_and_ends_it(client, demo_url, page, tmp
             expect(page.locator("#reply")).to_contain_text("the lower one first")
     expect(page.locator("#title")).to_have_text("Holding jet_um")
     page.reload()
+    expect(page.locator("#title")).to_have_text("Holding jet_um")
     page.locator("#tuned").scroll_into_view_if_needed()
     expect(page.locator("#tune-charts")).to_contain_text("best from")
     page.fill("[name=dilution]", "2")
