@@ -451,6 +451,38 @@ def test_a_sound_counter_keeps_its_epoch_through_a_pause(fault):
     bench.run(story)
 
 
+def test_a_sound_counter_with_a_generous_lag_keeps_its_epoch_while_nothing_is_saved():
+    bench = Bench(counter_lag_s=2.0)
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(4)
+        before = bench.map.current.number
+        bench.world.kill("lane")
+        await asyncio.sleep(8)
+        assert bench.map.current.number == before
+
+    bench.run(story)
+
+
+MANY_STRAYS = pytest.mark.xfail(strict=True, reason="Only the newest saved frame is looked at.")
+
+
+@pytest.mark.parametrize("every_s", [4, pytest.param(0.5, marks=MANY_STRAYS)])
+def test_stray_frames_ahead_of_a_sound_counter_show_no_lag(every_s):
+    bench = Bench()
+
+    async def story():
+        start_timed_lane(bench)
+        log = LogClient(bench.world.host("stray"), bench.cluster.nodes("edge"))
+        for _ in range(int(32 / every_s)):
+            await asyncio.sleep(every_s)
+            await log.save(frame_records(np.array([bench.map.watermark.captured + 5 * RATE_HZ]), hit=False))
+        assert "counter_lag_s" not in " ".join(bench.map.current.warnings)
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("lag_s", [0.2, 2])
 def test_saved_frames_show_a_counters_undeclared_lag(lag_s):
     bench = Bench()

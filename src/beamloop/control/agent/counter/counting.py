@@ -35,7 +35,7 @@ from beamloop.model.epochs import Epoch
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
-UNVOUCHED_S = 0.5  # Of frames. While none is saved, the watermark trails a rising counter by no more.
+UNVOUCHED_S = 0.5  # Of frames. While none is saved, the watermark falls no further behind a rising counter.
 SAVED_WITHIN_S = 1.5  # The watermark waits no longer for a saved frame that bears out the count.
 FORGOTTEN = "forgotten/"  # With its run, the id of a series that only saved frames tell of.
 
@@ -80,6 +80,8 @@ class Counting:
         self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
         self.hidden_lag = HiddenLag()
         self._waits_since = now  # For a saved frame that bears out the count.
+        self._usual_trail_s = 0.0  # `unvouched_s` at the last saved frame: unused lag, and the time to save.
+        self._trail_of = -1  # That frame.
         self.has_looked = timeline.epoch is None  # For saved frames, since this tenure began.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
         if timeline.epoch and timeline.epoch.leap:
@@ -220,7 +222,13 @@ class Counting:
     def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
         """Counted frames that no saved one bears out get a transition, so that they are reported as missing."""
         rests = self.gains.counter_rose_at < now
-        if self.unvouched_s(now) <= (0 if rests else UNVOUCHED_S) or is_after_gap:
+        if self.gains.newest != self._trail_of:
+            self._usual_trail_s, self._trail_of = self.unvouched_s(now), self.gains.newest
+        if (
+            self.unvouched_s(now)
+            <= (0 if rests else self._usual_trail_s + self._config.counter_lag_s + UNVOUCHED_S)
+            or is_after_gap
+        ):
             self._waits_since = now
         elif now > max(self._waits_since, self.gains.found_at) + SAVED_WITHIN_S:
             if self.gains.counter_rose_at > self._waits_since:
