@@ -71,3 +71,9 @@ def test_a_file_system_in_memory_stands_for_itself(mounted, tmp_path):
 def test_nodes_that_share_any_disk_form_one_group():
     named = {"a": "1@sda", "b": "2@sdb", "c": "3@sda+sdb", "d": "4@sdc", "unknown": ""}
     assert disk_groups(named) == {"a": "sda+sdb", "b": "sda+sdb", "c": "sda+sdb", "d": "sdc"}
+
+
+def test_a_virtual_disk_shares_a_name_with_what_the_last_release_calls_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(devices, "PROCESSORS", tmp_path / "cpuinfo")
+    devices.PROCESSORS.write_text("flags : hypervisor\n")
+    assert "vda" in devices._disks_below(tmp_path / "vda")

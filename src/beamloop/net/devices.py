@@ -64,16 +64,17 @@ def _disks_below(block: Path) -> set[str]:
     if (block / "partition").exists():
         return _disks_below(block.parent)
     below = {disk for part in block.glob("slaves/*") for disk in _disks_below(part)}
-    return below or {_disk_name(block)}
+    return below or _names_of(block)
 
 
-def _disk_name(block: Path) -> str:
+def _names_of(block: Path) -> set[str]:
     """All that a hypervisor or a RAID controller shows counts as one disk, as do the namespaces of an NVMe drive."""
+    own = re.sub(r"^(nvme\d+)n\d+$", r"\1", block.name)  # Release 0.5.0 gives only this one.
     if "hypervisor" in PROCESSORS.read_text().split():
-        return "behind the hypervisor"
+        return {own, "behind the hypervisor"}
     if hiding := HIDING_DRIVERS & {(it / "driver").resolve().name for it in block.parents}:
-        return f"behind {min(hiding)}"
-    return re.sub(r"^(nvme\d+)n\d+$", r"\1", block.name)
+        return {own, f"behind {min(hiding)}"}
+    return {own}
 
 
 def _mount(folder: Path) -> tuple[str, str]:
