@@ -1,6 +1,6 @@
 # N1401: cancelled trial makes its waiting turn
 
-**State.** Fixed.
+**State.** Open.
 
 **Rank.** 3
 
@@ -10,9 +10,12 @@
 
 **Cause.** A trial keeps its permit for the way back, and only the permit's end drops an unsent move.
 
-**Fix.** A cancelled trial whose turn has waited for 0.25 s withdraws its turn number 0. The agent then calls off an unsent turn, as at the permit's end, and still allows the last move. An agent of 0.5.0 only rejects that command.
-A plain stop from the runner was considered, and would also halt a turn that is running. Even so, the gateway may have begun the turn without an answer, so any rest between its start and its target counts as the trial's own.
+**Fix.** None yet. A stop from the runner was considered: if the move has just been sent, it would leave the knob midway, which the runner cannot tell from a turn by hand. The agent needs a request that drops a move only if it is unsent.
 
-**Test.** `tests/api/test_every_ending.py`: `trial-cancel-unsent` and `quick-cancel-unsent` were expected to fail, and a new test loses the gateway's answer. No real process was run.
+**Test.** `tests/api/test_every_ending.py`, whose cases `trial-cancel-unsent` and `quick-cancel-unsent` are expected to fail.
 
-**Cost.** If a hand turns the knob to such a place just then, the cancelled trial still goes back.
+**Cost.** None.
+
+**Tried, and undone.** Commit 7aa78fc7 called the waiting turn off. Since the gateway may have begun it, any rest between start and target then counted as the
+trial's own. A model that tested this turned the knob by hand in the outage, and the trial drove it back, which is worse. That case passes on real processes since the
+revert. The turn is also made after the client is lost. Left to try: call the turn off, and go back only if the knob is at its target.

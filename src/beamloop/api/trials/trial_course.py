@@ -7,7 +7,7 @@ from beamloop.config.instrument import KnobConfig, same_position
 from beamloop.control.instrument import Setting
 from beamloop.control.store import Store
 from beamloop.model.epochs import Epoch
-from beamloop.model.trials import MISSED, Kept, Trial, has_won, is_turn, trial_behind
+from beamloop.model.trials import MISSED, Kept, Trial, has_won, trial_behind
 
 
 class Course(AgentRecord):
@@ -42,13 +42,6 @@ class Course(AgentRecord):
         return self.head.move is not None and self._is_own(self.head.move.command.id)
 
     @property
-    def has_unsent_turn(self) -> bool:
-        """One that has not been called off."""
-        move = self.head.move
-        waits = move is not None and move.state == "accepted" and is_turn(move.command.id)
-        return waits and self.is_moving and not self.head.permit.ending
-
-    @property
     def may_move(self) -> bool:
         return self.head.permit.allows(self._id)
 
@@ -68,19 +61,12 @@ class Course(AgentRecord):
         if permit.trial_id != self._id or not self.epochs:
             return "Another trial has begun."
         expected = rested = self.epochs[0].setting
-        may_stay, turns = (
-            False,
-            [it.cause for it in self.epochs if self._is_own(it.cause) and is_turn(it.cause)],
-        )
-        called_off = turns[-1] if turns and permit.ending else None
+        may_stay = False
         for epoch in self.epochs[1:] if not permit.interruption else ():
             if epoch.kind == "transition" and self._is_own(epoch.cause):
                 expected = epoch.setting
-                may_stay = self._is_tune and is_turn(epoch.cause)
+                may_stay = self._is_tune and epoch.cause.rpartition("-")[2].isdecimal()  # Not its last move.
             elif epoch.kind == "steady":
-                # The gateway may have got that turn after all, and then its stop.
-                if epoch.cause == called_off and self._is_between(epoch.setting, rested, expected):
-                    expected = epoch.setting
                 is_right = self.is_at(epoch.setting, expected) or (
                     may_stay and self.is_at(epoch.setting, rested)
                 )
@@ -101,13 +87,6 @@ class Course(AgentRecord):
 
     def _is_own(self, cause: str) -> bool:
         return trial_behind(cause) == self._id
-
-    def _is_between(self, actual: Setting, start: Setting, goal: Setting) -> bool:
-        nearest = dict(start)
-        for name, first in start.items():
-            values = [it for it in (first, actual.get(name), goal.get(name)) if isinstance(it, int | float)]
-            nearest[name] = sorted(values)[1] if len(values) == 3 else first
-        return self.is_at(actual, nearest)
 
     def is_at(self, actual: Setting, setting: Setting) -> bool:
         knobs = self._knobs

@@ -26,7 +26,6 @@ from beamloop.model.trials import (
     BACK,
     END,
     MAX_MOVES_A_MINUTE,
-    NO_MORE_TURNS,
     TO_THE_WINNER,
     Ending,
     Side,
@@ -40,7 +39,6 @@ log = logging.getLogger(__name__)
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
 DEAF_AFTER_S = 1.0  # Without a read of the store. The client's signs of life pass through it.
-SENT_WITHIN_S = 0.25  # A turn that is unsent for longer waits for the gateway.
 ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
 CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take.
 STOP_AGAIN_WITHIN_S = 5.0  # It opens an epoch, which the report is to name.
@@ -279,7 +277,7 @@ class TrialRunner:
         return await self._services.steering.submit(command, f"a trial via {self._host.name}")
 
     async def at_rest(self) -> Epoch:
-        overdue_s, held_up_s = self._host.now() + self._longest_move_s, self._host.now() + SENT_WITHIN_S
+        overdue_s = self._host.now() + self._longest_move_s
         while True:
             await self._look()
             if here := self.course.resting:
@@ -287,13 +285,6 @@ class TrialRunner:
                 return here
             if self._request.tune:  # The agent halts its move once it gives the permit back.
                 self._heed_end_request()
-            elif (
-                self._host.now() > held_up_s
-                and self.course.has_unsent_turn
-                and self._store.end_request(self._request.id)
-            ):
-                with suppress(Unreachable):
-                    await self._submit(replace(self._command(NO_MORE_TURNS, {}), withdraw=True))
             if self.course.is_moving and self.course.is_live and self._host.now() < overdue_s:
                 self._busy_s = self._host.now()
             await asyncio.sleep(POLL_S)
