@@ -61,7 +61,8 @@ def test_disks_that_may_be_one_count_as_one(mounted, tmp_path, hidden_by):
         devices.PROCESSORS.write_text("flags : fpu hypervisor avx2\n")
     else:
         (tmp_path / "block" / "driver").symlink_to(tmp_path / "megaraid_sas")
-    assert len(disks_of(device_of(mounted("md0")))) == 1
+    one, other = (devices._disks_below(tmp_path / "block" / name) for name in ("sda", "sdb"))
+    assert one & other
 
 
 def test_a_file_system_in_memory_stands_for_itself(mounted, tmp_path):
