@@ -10,7 +10,7 @@
 
 **Cause.** The frame's offset is -1 once 7% of its pixels lie under -0.5. Taking that off added a photon and its noise to the rest.
 
-**Fix.** The finder takes off only a positive offset, which can only lower the noise. A negative one is treated as in 0.5.0. The stored pixels of the sound modules are still one photon too high, which is a bug of that release.
+**Fix.** The finder takes off only a positive offset, which can only lower the noise. A negative one is treated as in 0.5.0. For the stored pixels of the sound modules, see N1076.
 
 **Test.** `test_one_low_module_hides_no_hit_on_the_others` in `tests/science/test_drifted_pedestal.py`.
 

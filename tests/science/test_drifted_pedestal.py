@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from beamloop.ledger.counting.frame_classifier import may_be_dark
 from beamloop.science.calibration import Calibration
+from beamloop.science.geometry.layout import tiled_geometry
+from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
 from tests.science.frames import PHOTON_EV, add_spots, numbered, scattered, water
 from tests.science.test_lower_energy import FLAT, GEOMETRY, in_kev
@@ -30,3 +33,62 @@ def test_one_low_module_hides_no_hit_on_the_others():
     frames = [in_kev(rng, it, PHOTON_EV, -0.6 * (np.indices(mean.shape)[0] >= 192)) for it in patterns]
     reducer = Reducer(GEOMETRY, Calibration(0 * FLAT, FLAT, PHOTON_EV))
     assert reducer.reduce(1, frames, numbered(8, 1)).rows["n_peaks"].all()
+
+
+MODULES = tiled_geometry((128, 128), 0.4, 100, PHOTON_EV, (2, 2))
+
+
+def reduced(rng, photons, drifts):
+    """With these drifts of the four modules."""
+    flat = np.ones(MODULES.shape)
+    reducer = Reducer(MODULES, Calibration(1000 * flat, 3e5 / PHOTON_EV * flat, PHOTON_EV))
+    read = rng.normal(np.array(photons) + np.array(drifts)[MODULES.panel_map], 0.04)
+    return reducer.reduce(1, list(np.rint(1000 + 300 * read).astype("u2")), numbered(len(read), 1))
+
+
+@pytest.mark.parametrize("background", [0.01, 0.5])
+@pytest.mark.parametrize(
+    "drifts",
+    [(-0.6, 0, 0, 0), (0, -0.75, 0, 0), (0, 0, 0, -0.9), (-1, -1, 0, 0), (0.2, 1, 1, 1), (-2, -1, -1, -1)],
+)
+def test_a_low_module_changes_no_stored_pixel(background, drifts):
+    rng = np.random.default_rng(0)
+    photons = rng.poisson(
+        add_spots(water(MODULES, background, background), scattered(rng, MODULES.shape, 30), 200)
+    )
+    records = reduced(rng, [photons], drifts)
+    assert records.rows["offset"].item() == pytest.approx(max(drifts), abs=0.1)
+    assert np.array_equal(decompress(records.bulk, MODULES.shape), photons)
+
+
+@pytest.mark.parametrize("drift", [-0.6, -0.9, -1])
+def test_a_closed_shutter_is_dark_with_a_low_module(drift):
+    assert may_be_dark(
+        reduced(np.random.default_rng(0), [np.zeros(MODULES.shape)], (drift, 0, 0, 0)).rows
+    ).all()
+
+
+KEEPS_DRIFT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The pixels that are searched keep their module's own drift."
+)
+
+
+@pytest.mark.parametrize(
+    ("drift", "on_it"),
+    [
+        (-0.6, False),
+        (-0.9, False),
+        pytest.param(-0.9, True, marks=KEEPS_DRIFT),
+        pytest.param(0.6, False, marks=KEEPS_DRIFT),
+    ],
+)
+def test_a_module_s_drift_hides_no_weak_spots(drift, on_it):
+    rng, mean = np.random.default_rng(0), water(MODULES, 0.01, 0.02)
+    lit = (MODULES.panel_map == 0) == on_it
+    photons = [
+        rng.poisson(np.where(lit, add_spots(mean, scattered(rng, mean.shape, 30), 12), mean))
+        for _ in range(8)
+    ]
+    found, level = (int(reduced(rng, photons, (it, 0, 0, 0)).rows["n_found"].sum()) for it in (drift, 0))
+    assert level > 20
+    assert found == pytest.approx(level, rel=0.05)

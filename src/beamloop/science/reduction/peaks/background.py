@@ -66,8 +66,7 @@ def sample_conversion(conversion: Conversion, plan: Plan) -> Conversion:
 def estimate_background(frame: Raw, conversion: Conversion, plan: Plan, background: Background) -> None:
     """`conversion` is the sample's."""
     _gather(frame, conversion, plan, background.samples)
-    _clip(background.samples, background.sums)
-    _smooth(background)
+    fit_profile(background)
 
 
 @step()
@@ -75,6 +74,11 @@ def take_off_drift(background: Background, drift: float) -> None:
     """Left in, a pedestal's drift would pass for photons with a noise of their own, and hide weak spots."""
     for slot in range(0, len(background.samples), WIDTH):
         store(background.samples, slot, load(background.samples, slot) - np.float32(drift))
+    fit_profile(background)
+
+
+@step()
+def fit_profile(background: Background) -> None:
     _clip(background.samples, background.sums)
     _smooth(background)
 

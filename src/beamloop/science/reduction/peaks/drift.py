@@ -12,7 +12,7 @@ import numpy as np
 from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import WIDTH, filled, load, magnitude, rounded, total, where
 from beamloop.science.geometry import Geometry
-from beamloop.science.reduction.peaks.background import MOST_DRIFT, Background, pooled
+from beamloop.science.reduction.peaks.background import MOST_DRIFT, Background, fit_profile, pooled
 from beamloop.science.reduction.peaks.plan import Plan
 from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import DRIFT_PHOTONS
@@ -20,11 +20,16 @@ from beamloop.science.screening.screening import DRIFT_PHOTONS
 _SAMPLES, _SAMPLES_A_PANEL, _LEAST_SAMPLES = 4096, 384, 128
 _LEAST_DRIFT = 0.04
 _FEW_PHOTONS = 2.5  # Beyond these, an error in a panel's gain would shift the phase too.
+_SPILL = 0.07  # Noise puts up to this share of the pixels with no photon into the count below.
+_STEEP = (
+    0.4  # Light that leaves under `_SPILL` of the pixels empty leaves far fewer than this with one photon.
+)
 
 
 class PanelSamples(NamedTuple):
     slots: Array  # (panels, samples): places in the background's sample, or -1.
     photons: Array  # Room for one panel's.
+    panel: Array  # Of each place in the background's sample, or -1.
 
 
 def panel_samples(geometry: Geometry, plan: Plan) -> PanelSamples:
@@ -33,12 +38,12 @@ def panel_samples(geometry: Geometry, plan: Plan) -> PanelSamples:
     for number, own in enumerate(slots):
         first = np.flatnonzero(panel == number)[:_SAMPLES_A_PANEL]
         own[: len(first)] = first
-    return PanelSamples(slots, np.zeros(_SAMPLES_A_PANEL, np.float32))
+    return PanelSamples(slots, np.zeros(_SAMPLES_A_PANEL, np.float32), panel.astype(np.int32))
 
 
 @step()
-def pedestal_offset(background: Background) -> float:
-    """Of the whole frame."""
+def pedestal_offset(background: Background, panels: PanelSamples) -> float:
+    """That of most of the frame."""
     samples = background.samples[:_SAMPLES]
     fraction, count = _phase(samples, MOST_DRIFT)
     if not count:
@@ -47,25 +52,71 @@ def pedestal_offset(background: Background) -> float:
     _, _, variance = pooled(background.running, 0, len(background.mean))
     if variance > 2:
         return fraction
-    # Noise spills a few of them into the count below.
-    whole, spill = 0, 0.07 * count
+    whole, spill = 0, _SPILL * count
     while whole > -MOST_DRIFT and _count_below(samples, whole + fraction - 0.5) > spill:
         whole -= 1
     while whole < MOST_DRIFT and _count_below(samples, whole + fraction + 0.5) < spill:
+        whole += 1
+    # The lowest values may all be one module's.
+    while (
+        len(panels.slots) > 1
+        and whole < MOST_DRIFT
+        and _most_begin_above(background, panels, whole + fraction)
+    ):
         whole += 1
     return whole + fraction if abs(whole) < MOST_DRIFT else fraction
 
 
 @step()
 def find_panel_drifts(background: Background, offset: float, panels: PanelSamples, drifts: Array) -> bool:
-    """Fill in each panel's fraction of a photon on top of `offset`. True if any is worth a warning."""
-    drifted = False
-    for panel, slots in enumerate(panels.slots):
-        for i, slot in enumerate(slots):
-            panels.photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
-        drifts[panel], _ = _phase(panels.photons, _FEW_PHOTONS)
+    """Fill in each panel's drift on top of `offset`. True if any is worth a warning."""
+    drifted, photons = False, panels.photons
+    for panel in range(len(panels.slots)):
+        _gather_panel(background, panels, panel, offset)
+        drift, count = _phase(photons, _FEW_PHOTONS)
+        # Whole photons count only downwards, since a panel that begins higher may have more light.
+        while count and _count_below(photons, drift - 0.5) > max(
+            _SPILL * count, 3 * _SPILL * _count_below(photons, drift + 0.5)
+        ):
+            drift -= 1
+            if drift < -MOST_DRIFT:
+                drift = count = 0.0
+        drifts[panel] = drift
         drifted |= abs(drifts[panel]) > DRIFT_PHOTONS
     return drifted
+
+
+@step()
+def lift_low_panels(background: Background, panels: PanelSamples, drifts: Array) -> None:
+    """Left low, their samples would pass for noise in every ring that they share with sound panels.
+
+    The pixels that are searched keep their panel's drift, so lowering a high one's samples would give false peaks.
+    """
+    for slot, panel in enumerate(panels.panel):
+        if panel >= 0 and drifts[panel] < -DRIFT_PHOTONS:
+            background.samples[slot] -= drifts[panel]
+    fit_profile(background)
+
+
+@step()
+def _most_begin_above(background: Background, panels: PanelSamples, offset: float) -> bool:
+    """Whether most panels have no pixels at `offset`, and light cannot be the reason."""
+    votes, voters, photons = 0, 0, panels.photons
+    for panel in range(len(panels.slots)):
+        _gather_panel(background, panels, panel, offset)
+        count = _count_below(photons, np.inf)
+        if count >= _LEAST_SAMPLES:
+            above = _count_below(photons, 0.5) < _SPILL * count
+            votes += above and (offset < -0.5 or _count_below(photons, 1.5) > _STEEP * count)
+            voters += 1
+    # A tie goes to the smaller drift.
+    return votes > 0 and 2 * votes + (offset < -0.5) > voters
+
+
+@step()
+def _gather_panel(background: Background, panels: PanelSamples, panel: int, offset: float) -> None:
+    for i, slot in enumerate(panels.slots[panel]):
+        panels.photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
 
 
 @step()

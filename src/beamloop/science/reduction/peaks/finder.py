@@ -27,6 +27,7 @@ from beamloop.science.reduction.peaks.broad import Blocks, add_broad_spots, new_
 from beamloop.science.reduction.peaks.drift import (
     PanelSamples,
     find_panel_drifts,
+    lift_low_panels,
     panel_samples,
     pedestal_offset,
 )
@@ -173,13 +174,14 @@ def _find(
         estimate_background(frame, for_frame(sample, signal["photon_ev"], -np.inf, 0.0), plan, background)
         signal["flags"], signal["offset"] = 0, 0.0
         if len(conversion.pedestal):
-            signal["offset"] = pedestal_offset(background)
+            signal["offset"] = pedestal_offset(background, panels)
             if drifts.shape[1] > 1 and find_panel_drifts(
                 background, signal["offset"], panels, drifts[number]
             ):
                 signal["flags"] = RowFlag.MODULE_DRIFT.value
+                lift_low_panels(background, panels, drifts[number])
         signal["background"] = mean_photons(plan, background) - signal["offset"]
-        # One low module makes the whole frame's offset negative. Taking that off would add photons to the others.
+        # A low part of a lone panel makes the frame's offset negative. Taking that off would add photons to the rest.
         drift: Any = max(signal["offset"], np.float32(0))
         sound = for_frame(conversion, signal["photon_ev"], least_photons(background), drift)
         if drift:
