@@ -188,7 +188,7 @@ def _find(
             take_off_drift(background, drift)
         variances[number] = pooled(background.running, 0, len(background.mean))[2]
         signal["solvent"] = solvent_height(background)
-        signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
+        signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background, drifts[number])
         noise = uneven_noise(plan.bin_share, neighbours, background)
         # A background that is radial but very bright is scanned locally, and still measured against its rings.
         scan_noise = noise or saturated_noise(plan.bin_share, background, units_a_photon(frame, sound, rough))
