@@ -14,6 +14,8 @@
 
 **What is left.** The pixels that are searched keep their module's own drift. So weak spots are missed on a low module itself, and on the others beside a high one. Modules that the geometry declares as one panel have no vote, and behave as before; no test shows that.
 
-**Test.** The last three in `tests/science/test_drifted_pedestal.py`. Sixteen cases that failed before pass, and two are expected failures.
+**Failed attempts.** At first a low module was called dark, and one that was 0.6 high was lifted as if 0.4 low, which hid more spots than before.
+
+**Test.** The last four in `tests/science/test_drifted_pedestal.py`. Sixteen cases that failed before pass, and two are expected failures.
 
 **Cost.** One more pass over 384 samples of each panel, and a second fit of the background in a frame with a module's drift. Not timed.

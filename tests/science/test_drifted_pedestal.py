@@ -92,3 +92,9 @@ def test_a_module_s_drift_hides_no_weak_spots(drift, on_it):
     found, level = (int(reduced(rng, photons, (it, 0, 0, 0)).rows["n_found"].sum()) for it in (drift, 0))
     assert level > 20
     assert found == pytest.approx(level, rel=0.05)
+
+
+def test_a_high_module_is_not_taken_for_a_low_one():
+    rng = np.random.default_rng(0)
+    photons = rng.poisson(add_spots(water(MODULES, 0.5, 0.5), scattered(rng, MODULES.shape, 30), 200))
+    assert np.array_equal(decompress(reduced(rng, [photons], (0.6, 0, 0, 0)).bulk, MODULES.shape), photons)

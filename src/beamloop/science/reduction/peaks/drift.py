@@ -74,7 +74,11 @@ def find_panel_drifts(background: Background, offset: float, panels: PanelSample
     for panel in range(len(panels.slots)):
         _gather_panel(background, panels, panel, offset)
         drift, count = _phase(photons, _FEW_PHOTONS)
-        # Whole photons count only downwards, since a panel that begins higher may have more light.
+        if drift < -DRIFT_PHOTONS and _count_below(photons, drift + 0.5) < _SPILL * _count_below(
+            photons, drift + 1.5
+        ):
+            drift += 1  # No pixels lie that low: the panel is more than half a photon high.
+        # Further whole photons count only downwards, since a panel that begins higher may have more light.
         while count and _count_below(photons, drift - 0.5) > max(
             _SPILL * count, 3 * _SPILL * _count_below(photons, drift + 0.5)
         ):
