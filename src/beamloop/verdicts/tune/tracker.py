@@ -21,6 +21,7 @@ GUESSES = 6  # After so many moves of a search, most go to the widest gap.
 ENOUGH_CRYSTALS, LONGEST_LOOK_S = 25.0, 2.0  # A stay on a peak's flank ends at the first of these.
 SURE_SHARE, MOST_SURVEYS = 0.99, 6  # Refining ends at the first of these.
 AGREED_SHARE = 0.9  # Two fits agree if the later one expects this much at the earlier one's best place.
+AGREED_WIDTHS = 1.5  # Readings of a stopped jet make a fit too narrow, and so too sure.
 RECHECK_AFTER_S = 10.0  # Of readings since a search. Then a hold reads both flanks again.
 PATIENCE = 1.4  # A hold moves once it expects to have lost as much as so many moves cost.
 LEAST_STEP, LEAST_STEP_WITH_RING = 0.5, 0.13  # In widths. A shorter move would show nothing.
@@ -148,7 +149,8 @@ class Tracker:
                 self._visited = [self._place]
             elif self._held_s > RECHECK_AFTER_S and not self._visited:  # Both flanks have been read again.
                 self._refit = None
-                if refit.shares(self.peak.best()[None, :, 1])[0] < AGREED_SHARE:
+                is_too_narrow = (refit.widths > AGREED_WIDTHS * self.peak.widths).any()
+                if is_too_narrow or refit.shares(self.peak.best()[None, :, 1])[0] < AGREED_SHARE:
                     self.peak, self._visited = refit, [self._place]
             self._held_s += reading.seconds
 
