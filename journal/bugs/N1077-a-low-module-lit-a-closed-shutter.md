@@ -1,6 +1,6 @@
 # N1077: with a low module, a closed shutter was called worse
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** A model, on real processes.
 
@@ -11,3 +11,5 @@
 **Test.** `test_a_closed_shutter_is_dark_with_a_low_module` in `tests/science/test_drifted_pedestal.py`, which failed before.
 
 **Cost.** That of N1076.
+
+**What is left.** The finder also showed it with frames of floats that are 0.2 photon high. That case was neither fixed nor run again.

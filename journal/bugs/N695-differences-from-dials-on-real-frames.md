@@ -1,6 +1,6 @@
 # N695: differences from DIALS on real frames
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** A model that compared the two programs.
 
@@ -26,3 +26,5 @@ detector flags. The intensities are unchanged.
 
 **Cost.** An export for DIALS decodes eight hits of each file once more. A pixel that dies after those hits is still taken for saturated in
 the peaks of that file.
+
+**What is left.** A model that tested this fix showed on real processes that a pixel which dies after a file's first eight hits is still exported as saturated.

@@ -1,6 +1,6 @@
 # Bugs from N601 on
 
-All were found by models. An id without a link has had no attempt yet. [Known issues](../../docs/reference/known-issues.md) describes the open ones.
+All were found by models. An id without a link has no record yet. [Known issues](../../docs/reference/known-issues.md) describes the open ones.
 
 | Rank | Means |
 |---|---|
@@ -12,123 +12,123 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 
 | Id | Rank | State |
 |---|---|---|
-| N601 | L | open |
+| [N601](N601-second-disk-lost-before-repair.md) | L | beyond fixing |
 | [N602](N602-repair-left-out-archived-pixels.md) | 1 | fixed |
 | [N603](N603-results-counted-pixels-that-the-archive-lost.md) | 1 | fixed |
 | [N604](N604-both-copies-in-one-rack.md) | 1 | fixed |
-| N605 | L | open |
-| N606 | 3 | open |
-| [N607](N607-another-past-is-in-no-epoch.md) | 2 | open |
+| [N605](N605-nodes-wrongly-said-to-be-off.md) | L | beyond fixing |
+| [N606](N606-two-disks-that-are-one.md) | 3 | fixed |
+| [N607](N607-the-frames-of-another-past-were-in-no-epoch.md) | 2 | open |
 | [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | 2 | open |
-| [N609](N609-jump-of-the-energy-by-hand.md) | 1 | open |
+| [N609](N609-jump-of-the-energy-by-hand.md) | 1 | fixed |
 | [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | open |
 | [N611](N611-reused-buffer-outside-the-sample.md) | 2 | open |
 | N612 | S | open |
-| N613 | 2 | open |
+| [N613](N613-overloaded-lanes-save-less.md) | 2 | open |
 | N614 | S | open |
-| N615 | 2 | open |
+| [N615](N615-the-fault-matrix-failed-on-a-busy-host.md) | 2 | open |
 | [N616](N616-rows-waited-behind-pixels.md) | 2 | open |
-| [N617](N617-slow-disks-at-a-surges-start.md) | 2 | open |
+| [N617](N617-slow-disks-at-a-surges-start.md) | 2 | fixed |
 | N618 | S | open |
-| N619 | 3 | open |
+| [N619](N619-stale-when-lanes-share-a-machine.md) | 3 | open |
 | [N620](N620-blocks-were-stored-several-times.md) | 2 | open |
 | [N621](N621-shortage-gives-up-pixels-that-had-room.md) | 2 | open |
-| N622 | 3 | open |
-| N623 | 2 | open |
-| N624 | 3 | open |
+| [N622](N622-good-block-taken-for-deadly.md) | 3 | open |
+| [N623](N623-raw-frames-lost-in-rolling-restarts.md) | 2 | open |
+| [N624](N624-reducer-crash-ends-the-sender.md) | 3 | open |
 | [N625](N625-held-functions-owned-their-pixels.md) | 2 | fixed |
 | [N626](N626-counter-that-reads-high.md) | 1 | open |
-| N627 | 2 | open |
+| [N627](N627-undeclared-lags.md) | 2 | open |
 | [N628](N628-series-got-a-second-run.md) | 1 | fixed |
 | [N629](N629-forgotten-series-was-never-counted.md) | 1 | fixed |
 | [N630](N630-no-run-in-an-outage.md) | 1 | fixed |
 | [N631](N631-change-of-gateway-waited-for-claims.md) | 2 | fixed |
-| N632 | 2 | open |
+| [N632](N632-returning-rack-commits-nothing.md) | 2 | open |
 | [N633](N633-cut-off-rack-called-missing.md) | 1 | fixed |
 | [N634](N634-held-images-were-called-missing.md) | 2 | fixed |
-| N635 | L | open |
-| N636 | L | open |
-| N637 | L | open |
-| N638 | 3 | open |
-| N639 | 2 | open |
+| [N635](N635-lost-last-images-are-not-captured.md) | L | beyond fixing |
+| [N636](N636-series-that-nothing-witnessed.md) | L | beyond fixing |
+| [N637](N637-a-running-ratio-can-fall.md) | L | beyond fixing |
+| [N638](N638-stray-frames.md) | 3 | open |
+| [N639](N639-counter-that-falls-back.md) | 2 | open |
 | [N640](N640-runs-rested-on-wall-clocks.md) | 2 | open |
-| N641 | 3 | open |
-| N642 | 3 | open |
+| [N641](N641-an-old-experiments-backup-lowers-versions.md) | 3 | open |
+| [N642](N642-arming-during-a-load.md) | 3 | open |
 | N643 | S | open |
 | [N644](N644-client-turned-stale-late.md) | 2 | open |
 | [N645](N645-naming-a-dead-lane.md) | 3 | open |
-| N646 | 3 | open |
+| [N646](N646-overloaded-ledgers-swap-the-lease.md) | 3 | open |
 | N647 | S | open |
 | N648 | S | open |
-| N649 | 3 | open |
+| [N649](N649-times-are-inferred-from-the-counter.md) | 3 | open |
 | [N650](N650-trials-trusted-a-knob-that-seemed-calm.md) | 1 | fixed |
 | [N651](N651-trials-trust-a-declared-0.md) | 2 | open |
 | N652 | S | open |
-| N653 | L | open |
+| [N653](N653-a-trial-misses-a-slow-effect.md) | L | beyond fixing |
 | [N654](N654-move-undid-a-recent-turn.md) | 2 | beyond fixing |
-| N655 | L | open |
+| [N655](N655-a-move-fails-if-the-agent-is-lost-as-it-sends-it.md) | L | beyond fixing |
 | N656 | L | open |
-| N657 | L | open |
+| [N657](N657-epics-cannot-fence-a-lost-agent.md) | L | beyond fixing |
 | [N658](N658-stop-needed-the-store.md) | 1 | fixed |
-| N659 | L | open |
+| [N659](N659-commands-of-different-clients-have-no-order-of-issue.md) | L | beyond fixing |
 | [N660](N660-limits-just-after-a-jump.md) | 2 | open |
 | [N661](N661-hold-stayed-on-the-floor.md) | 2 | open |
 | N662 | S | open |
 | [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | open |
-| N664 | L | open |
-| N665 | L | open |
+| [N664](N664-long-upsets-are-learnt-late.md) | L | beyond fixing |
+| [N665](N665-a-step-during-a-move.md) | L | beyond fixing |
 | [N666](N666-the-table-of-false-verdicts-was-old.md) | 2 | open |
-| N667 | L | open |
+| [N667](N667-so-far-at-the-end-of-an-upset.md) | L | beyond fixing |
 | [N668](N668-a-move-that-stops-the-jet-has-no-verdict.md) | 1 | open |
-| N669 | 3 | open |
+| [N669](N669-a-hit-that-hangs-the-indexer.md) | 3 | open |
 | [N670](N670-an-overload-keeps-in-step-with-a-pattern.md) | 2 | open |
-| N671 | 2 | open |
+| [N671](N671-a-drill-missed-a-verdict-deadline.md) | 2 | open |
 | N672 | S | open |
 | N673 | S | open |
-| N674 | L | open |
-| N675 | L | open |
+| [N674](N674-no-verdict-on-a-flipping-jet.md) | L | beyond fixing |
+| [N675](N675-a-random-loss-hides-a-change.md) | L | beyond fixing |
 | [N676](N676-lost-frames-lengthened-the-wait.md) | 3 | fixed |
-| N677 | L | open |
-| N678 | 3 | open |
-| N679 | 3 | open |
-| N680 | L | open |
-| N681 | 3 | open |
+| [N677](N677-epochs-far-apart.md) | L | beyond fixing |
+| [N678](N678-stills-without-an-odd-index-are-not-indexed.md) | 3 | open |
+| [N679](N679-no-cell-is-found-for-rough-plates.md) | 3 | open |
+| [N680](N680-a-wrong-cell-or-centre-gives-some-false-lattices.md) | L | beyond fixing |
+| [N681](N681-nearly-symmetric-cells.md) | 3 | open |
 | [N682](N682-weak-plates-beside-salt-were-neither-hits-nor-indexed.md) | 2 | open |
-| N683 | 3 | open |
-| N684 | 3 | open |
-| N685 | 3 | open |
-| N686 | 3 | open |
+| [N683](N683-rare-salt-counted-as-hits.md) | 3 | fixed |
+| [N684](N684-ice-rings-at-a-shadow-give-false-peaks.md) | 3 | open |
+| [N685](N685-a-steady-crystal-of-single-pixels-is-taken-for-hot-pixels.md) | 3 | open |
+| [N686](N686-a-bright-mottled-background-makes-hits.md) | 3 | open |
 | [N687](N687-a-stopped-jet-behind-a-window-counts-as-blanks-after-a-start.md) | 2 | open |
-| N688 | 3 | open |
+| [N688](N688-hits-are-screened-only-once.md) | 3 | open |
 | [N689](N689-a-reused-indexing-version-kept-the-wrong-intensities.md) | 2 | fixed |
 | [N690](N690-a-failing-merge-stayed-working.md) | 2 | fixed |
 | [N691](N691-a-vertical-polarisation-could-not-be-given.md) | 1 | fixed |
 | [N692](N692-a-large-mtz-file-was-refused.md) | 2 | fixed |
 | [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | open |
-| [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | open |
+| [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | fixed |
 | [N695](N695-differences-from-dials-on-real-frames.md) | 2 | open |
-| N696 | 3 | open |
-| N697 | L | open |
+| [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | open |
+| [N697](N697-an-export-without-a-node-lacks-what-only-that-node-knows-of.md) | L | beyond fixing |
 | [N698](N698-the-scripts-had-not-been-run.md) | 2 | fixed |
 | N699 | S | open |
-| [N700](N700-duplicate-hid-a-lost-packet.md) | 2 | open |
+| [N700](N700-duplicate-hid-a-lost-packet.md) | 2 | beyond fixing |
 | [N701](N701-modules-of-different-shots.md) | 1 | open |
-| N702 | 3 | open |
-| N703 | L | open |
-| N704 | L | open |
-| N705 | 3 | open |
-| N706 | L | open |
-| N707 | 3 | open |
+| [N702](N702-dead-module-stops-verdicts.md) | 3 | open |
+| [N703](N703-dead-gateway-loses-its-buffer.md) | L | beyond fixing |
+| [N704](N704-backlog-from-the-first-image.md) | L | open |
+| [N705](N705-joining-gateway-took-drift-for-delay.md) | 3 | fixed |
+| [N706](N706-damaged-chunk-that-decodes.md) | L | beyond fixing |
+| [N707](N707-scales-and-masks-of-facilities.md) | 3 | open |
 | [N708](N708-the-centres-secret-can-make-up-records.md) | 2 | open |
-| N709 | 3 | open |
-| N710 | 3 | open |
+| [N709](N709-the-workers-secret-reads-any-archived-batch.md) | 3 | open |
+| [N710](N710-connections-within-a-site-are-not-encrypted.md) | 3 | open |
 | [N711](N711-local-users-on-loopback.md) | 2 | open |
-| N712 | 3 | open |
+| [N712](N712-whoever-writes-to-etcd-can-move-motors.md) | 3 | open |
 | [N713](N713-changing-data-kept-the-tokens.md) | 1 | fixed |
-| N714 | 3 | open |
+| [N714](N714-a-folder-without-both-stamps-passes-for-release-0-2.md) | 3 | open |
 | [N715](N715-a-missed-retire-kept-the-next-experiment-from-beginning.md) | 2 | fixed |
-| N716 | L | open |
-| N717 | 3 | open |
+| [N716](N716-an-empty-store-waits-for-every-edge-node.md) | L | beyond fixing |
+| [N717](N717-the-compiled-tls-loop-reads-a-private-pointer-of-cpython.md) | 3 | fixed |
 | [N718](N718-narrow-partner-test-passed-by-its-seed.md) | 2 | fixed |
 | N719 | 3 | open |
 | [N801](N801-export-chose-salvaged-rows.md) | 1 | fixed |
@@ -216,7 +216,7 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 | [N1004](N1004-missed-acquisition-lost-all-later-ones.md) | 1 | fixed |
 | [N1005](N1005-late-queue-counted-an-acquisition-again.md) | 1 | fixed |
 | [N1006](N1006-hiccup-split-an-acquisition.md) | 1 | fixed |
-| [N1007](N1007-restarted-gateway-forgot-its-doubts.md) | 1 | open |
+| [N1007](N1007-restarted-gateway-forgot-its-doubts.md) | 1 | fixed |
 | [N1008](N1008-upgrade-with-new-data-kept-the-tokens.md) | 1 | fixed |
 | [N1009](N1009-an-export-without-pixels-stripped-another-epoch.md) | 3 | fixed |
 | [N1010](N1010-acquisition-of-too-few-ports.md) | 2 | fixed |
@@ -224,7 +224,7 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 | [N1012](N1012-threshold-loaded-an-edited-mask.md) | 1 | fixed |
 | [N1013](N1013-deleted-mask-blocked-thresholds.md) | 2 | fixed |
 | [N1014](N1014-store-restart-counted-first-copies-as-two.md) | 1 | fixed |
-| N1015 | 3 | open |
+| [N1015](N1015-cut-off-standby-wasted-frames.md) | 3 | fixed |
 | [N1016](N1016-cut-off-racks-pixels-were-called-lost.md) | 2 | fixed |
 | [N1017](N1017-bluesky-began-a-tune-after-stop.md) | 1 | fixed |
 | [N1018](N1018-successor-rested-in-the-dark.md) | 1 | fixed |
@@ -240,23 +240,61 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 | [N1028](N1028-first-frames-of-a-forgotten-series.md) | 2 | fixed |
 | [N1029](N1029-format-rose-past-silent-nodes.md) | 2 | fixed |
 | [N1030](N1030-two-runs-in-a-half-upgraded-cluster.md) | 1 | fixed |
-| [N1031](N1031-mixed-builds-give-no-run-in-an-outage.md) | 2 | open |
-| [N1032](N1032-lost-pixels-counted-as-saved-again.md) | 2 | open |
+| [N1031](N1031-mixed-builds-give-no-run-in-an-outage.md) | 2 | fixed |
+| [N1032](N1032-lost-pixels-counted-as-saved-again.md) | 2 | fixed |
 | [N1033](N1033-pause-put-ports-a-round-apart.md) | 1 | fixed |
 | [N1034](N1034-pause-dropped-a-healthy-module.md) | 1 | fixed |
-| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | open |
-| [N1036](N1036-long-backlog-lost-hits-after-a-mask.md) | 1 | open |
-| [N1037](N1037-lone-module-hid-an-acquisition.md) | 2 | open |
+| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | fixed |
+| [N1036](N1036-long-backlog-lost-hits-after-a-mask.md) | 1 | fixed |
+| [N1037](N1037-lone-module-hid-an-acquisition.md) | 2 | fixed |
 | [N1038](N1038-one-stop-halted-later-moves-by-hand.md) | 2 | fixed |
 | [N1039](N1039-N1040-a-move-was-blamed-for-a-shutter-or-an-unwatched-jet.md) | 1 | fixed |
 | [N1040](N1039-N1040-a-move-was-blamed-for-a-shutter-or-an-unwatched-jet.md) | 2 | fixed |
 | [N1041](N1041-hold-goes-on-after-a-forgotten-stop.md) | 2 | open |
 | [N1042](N1042-stop-of-one-move-needs-the-active-agent.md) | 2 | open |
-| [N1043](N1043-a-flat-upset-misleads-a-trial.md) | 1 | open |
+| [N1043](N1043-a-flat-upset-misleads-a-trial.md) | 1 | fixed |
+| [N1044](N1044-a-large-disk-with-19-gb-free-stopped-every-merge.md) | 2 | fixed |
+| [N1045](N1045-found-series-listed-again.md) | ? | fixed |
+| [N1046](N1046-rack-loss-gave-two-runs.md) | ? | fixed |
+| [N1047](N1047-a-repair-beside-an-old-head-lowered-coverage.md) | ? | fixed |
+| [N1048](N1048-a-folder-that-was-copied-again-kept-the-last-teams-tokens.md) | 1 | fixed |
+| [N1049](N1049-forgotten-series-got-a-later-setting.md) | ? | fixed |
+| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | fixed |
+| [N1051](N1051-a-metric-of-photons-hid-the-hits-whose-pixels-came-late.md) | 2 | fixed |
+| [N1052](N1052-one-flat-basis-of-a-plug-in-stopped-every-export.md) | 2 | fixed |
+| [N1053](N1053-small-step-went-to-zero.md) | 1 | fixed |
+| [N1054](N1054-a-repeated-export-still-replaced-the-users-files.md) | 1 | fixed |
+| [N1055](N1055-an-earlier-experiment-lost-an-added-archive-node-that-had-moved.md) | 2 | fixed |
+| [N1056](N1056-the-export-of-a-backup-ignored-archive-nodes-that-were-added-since.md) | 2 | fixed |
+| [N1057](N1057-partition-gave-two-runs.md) | ? | fixed |
+| [N1058](N1058-writing-an-export-anew-forgot-nxmx-and-the-sensor.md) | 2 | fixed |
+| [N1059](N1059-a-tune-of-two-knobs-took-both-to-move-the-ring.md) | 1 | open |
+| [N1060](N1060-an-unreadable-archive-secret-counted-as-none.md) | 2 | fixed |
+| [N1061](N1061-figures-of-the-old-polarisation-were-called-current.md) | 3 | fixed |
+| [N1062](N1062-an-export-without-its-notes-overwrote-edits.md) | 1 | fixed |
+| [N1063](N1063-wall-clock-ended-a-doubt.md) | 1 | fixed |
+| [N1064](N1064-older-agent-told-no-doubts.md) | 1 | fixed |
+| [N1065](N1065-held-up-tail-got-a-second-run.md) | 1 | fixed |
+| [N1066](N1066-restarted-receiver-split-an-acquisition.md) | 2 | fixed |
+| [N1067](N1067-a-replaced-api-machine-took-the-last-teams-token.md) | 2 | fixed |
+| [N1068](N1068-another-past-was-not-exported-from-a-stopped-hutch.md) | 3 | fixed |
+| [N1069](N1069-one-low-module-hid-hits.md) | 1 | fixed |
+| [N1070](N1070-scale-near-one-unmasked-gaps.md) | 1 | fixed |
+| [N1071](N1071-a-drifted-pedestal-passed-for-beam.md) | 1 | fixed |
+| [N1072](N1072-a-stall-of-saving-passed-for-a-leap-of-the-counter.md) | 2 | fixed |
+| [N1074](N1074-stray-frames-passed-for-a-lag-of-the-counter.md) | 2 | open |
+| [N1075](N1075-an-upgrade-took-one-virtual-disk-for-two.md) | 1 | fixed |
+| [N1076](N1076-a-low-module-set-the-frames-offset.md) | 1 | open |
+| [N1077](N1077-a-low-module-lit-a-closed-shutter.md) | ? | open |
+| [N1078](N1078-a-hold-kept-a-fit-that-a-stopped-jet-had-made-too-narrow.md) | 2 | fixed |
 | [N1101](N1101-unread-hits-were-called-lost.md) | 2 | fixed |
 | [N1102](N1102-unaligned-bad-sectors-were-not-mended.md) | 3 | fixed |
 | [N1103](N1103-raw-path-took-no-sample.md) | 2 | fixed |
 | [N1104](N1104-on-reduced-came-twice.md) | 3 | fixed |
+| [N1202](N1202-forgotten-series-is-dated-late.md) | ? | open |
+| [N1251](N1251-an-absent-batch-lost-final-verdicts.md) | ? | fixed |
+| [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md) | ? | open |
+| [N1253](N1253-a-store-restart-waited-for-every-old-verdict.md) | ? | fixed |
 | [N1301](N1301-per-photon-calibration-was-rescaled.md) | 2 | fixed |
 | [N1302](N1302-wide-compressed-frames-overflowed.md) | 2 | fixed |
 | [N1401](N1401-cancelled-trial-makes-its-waiting-turn.md) | 3 | open |
@@ -266,6 +304,11 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 | [N1405](N1405-hung-api-ended-a-trial.md) | 3 | fixed |
 | [N1406](N1406-paused-bluesky-tune-returned-nothing.md) | 3 | fixed |
 | [N1407](N1407-cancel-needed-the-store.md) | 2 | fixed |
+| [N1408](N1408-kept-pixels-were-in-no-export.md) | 1 | fixed |
+| [N1409](N1409-pedestal-drift-hid-weak-hits.md) | 1 | fixed |
+| [N1410](N1410-missed-trigger-joined-two-acquisitions.md) | 2 | fixed |
+| [N1411](N1411-queue-of-a-restarted-module-counted-twice.md) | 2 | fixed |
+| [N1412](N1412-warning-of-a-reload-was-copied.md) | 3 | fixed |
 | [N1601](N1601-a-standby-on-the-same-machine-passed-for-a-spare.md) | 2 | fixed |
 | [N1602](N1602-a-slow-export-deleted-the-masters.md) | 2 | fixed |
 | [N1603](N1603-a-killed-export-left-a-stream-of-other-events.md) | 2 | fixed |
@@ -273,7 +316,8 @@ All were found by models. An id without a link has had no attempt yet. [Known is
 | [N1605](N1605-a-note-could-hold-control-characters.md) | 3 | fixed |
 | [N1606](N1606-one-error-ended-a-counters-own-assigning.md) | 2 | fixed |
 | [N1607](N1607-leave-out-ignored-after.md) | 3 | fixed |
-| [N1701](N1701-a-streak-with-ice-or-salt-in-the-same-frame-counted-as-a-hit.md) | 2 | open |
+| [N1701](N1701-a-streak-with-ice-or-salt-in-the-same-frame-counted-as-a-hit.md) | 2 | fixed |
 | [N1702](N1702-seventeen-aims-or-four-space-groups-starved-each-other.md) | 2 | fixed |
 | [N1703](N1703-growth-promised-a-resolution-for-noise.md) | 3 | fixed |
 | [N1704](N1704-a-weak-beginning-left-the-indexing-unresolved.md) | 3 | fixed |
+| [N1705](N1705-a-second-search-fitted-plates-to-a-wrong-cell.md) | 3 | fixed |
