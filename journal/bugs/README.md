@@ -254,11 +254,11 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1042](N1042-stop-of-one-move-needs-the-active-agent.md) | 2 | open |
 | [N1043](N1043-a-flat-upset-misleads-a-trial.md) | 1 | fixed |
 | [N1044](N1044-a-large-disk-with-19-gb-free-stopped-every-merge.md) | 2 | fixed |
-| [N1045](N1045-found-series-listed-again.md) | ? | fixed |
-| [N1046](N1046-rack-loss-gave-two-runs.md) | ? | fixed |
-| [N1047](N1047-a-repair-beside-an-old-head-lowered-coverage.md) | ? | fixed |
+| [N1045](N1045-found-series-listed-again.md) | 1 | fixed |
+| [N1046](N1046-rack-loss-gave-two-runs.md) | 1 | fixed |
+| [N1047](N1047-a-repair-beside-an-old-head-lowered-coverage.md) | 1 | fixed |
 | [N1048](N1048-a-folder-that-was-copied-again-kept-the-last-teams-tokens.md) | 1 | fixed |
-| [N1049](N1049-forgotten-series-got-a-later-setting.md) | ? | fixed |
+| [N1049](N1049-forgotten-series-got-a-later-setting.md) | 1 | fixed |
 | [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | fixed |
 | [N1051](N1051-a-metric-of-photons-hid-the-hits-whose-pixels-came-late.md) | 2 | fixed |
 | [N1052](N1052-one-flat-basis-of-a-plug-in-stopped-every-export.md) | 2 | fixed |
@@ -266,7 +266,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1054](N1054-a-repeated-export-still-replaced-the-users-files.md) | 1 | fixed |
 | [N1055](N1055-an-earlier-experiment-lost-an-added-archive-node-that-had-moved.md) | 2 | fixed |
 | [N1056](N1056-the-export-of-a-backup-ignored-archive-nodes-that-were-added-since.md) | 2 | fixed |
-| [N1057](N1057-partition-gave-two-runs.md) | ? | fixed |
+| [N1057](N1057-partition-gave-two-runs.md) | 1 | fixed |
 | [N1058](N1058-writing-an-export-anew-forgot-nxmx-and-the-sensor.md) | 2 | fixed |
 | [N1059](N1059-a-tune-of-two-knobs-took-both-to-move-the-ring.md) | 1 | open |
 | [N1060](N1060-an-unreadable-archive-secret-counted-as-none.md) | 2 | fixed |
@@ -285,16 +285,16 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1074](N1074-stray-frames-passed-for-a-lag-of-the-counter.md) | 2 | open |
 | [N1075](N1075-an-upgrade-took-one-virtual-disk-for-two.md) | 1 | fixed |
 | [N1076](N1076-a-low-module-set-the-frames-offset.md) | 1 | open |
-| [N1077](N1077-a-low-module-lit-a-closed-shutter.md) | ? | open |
+| [N1077](N1077-a-low-module-lit-a-closed-shutter.md) | 1 | open |
 | [N1078](N1078-a-hold-kept-a-fit-that-a-stopped-jet-had-made-too-narrow.md) | 2 | fixed |
 | [N1101](N1101-unread-hits-were-called-lost.md) | 2 | fixed |
 | [N1102](N1102-unaligned-bad-sectors-were-not-mended.md) | 3 | fixed |
 | [N1103](N1103-raw-path-took-no-sample.md) | 2 | fixed |
 | [N1104](N1104-on-reduced-came-twice.md) | 3 | fixed |
-| [N1202](N1202-forgotten-series-is-dated-late.md) | ? | open |
-| [N1251](N1251-an-absent-batch-lost-final-verdicts.md) | ? | fixed |
-| [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md) | ? | open |
-| [N1253](N1253-a-store-restart-waited-for-every-old-verdict.md) | ? | fixed |
+| [N1202](N1202-forgotten-series-is-dated-late.md) | 3 | open |
+| [N1251](N1251-an-absent-batch-lost-final-verdicts.md) | 2 | fixed |
+| [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md) | 3 | open |
+| [N1253](N1253-a-store-restart-waited-for-every-old-verdict.md) | 3 | fixed |
 | [N1301](N1301-per-photon-calibration-was-rescaled.md) | 2 | fixed |
 | [N1302](N1302-wide-compressed-frames-overflowed.md) | 2 | fixed |
 | [N1401](N1401-cancelled-trial-makes-its-waiting-turn.md) | 3 | open |
