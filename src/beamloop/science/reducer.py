@@ -36,6 +36,7 @@ from beamloop.science.reduction.hot_pixels import HotPixels
 from beamloop.science.reduction.lower_energy import lowest_energies
 from beamloop.science.reduction.masks import geometry_mask, read_mask
 from beamloop.science.reduction.peaks.finder import PeakFinder, within_limit
+from beamloop.science.reduction.peaks.light import note_light
 from beamloop.science.reduction.peaks.measure import Shape
 from beamloop.science.reduction.peaks.seams import wide_pixels
 from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, as_raw
@@ -220,16 +221,17 @@ class Reducer:
             ] ^= INCOMPLETE
         dtype = _dtype_of(images)
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
-        found, drifts, variances = self._finder.find(raw, dtype, rows)
+        found, drifts, lights = self._finder.find(raw, dtype, rows)
         details, kept = self._judge(run, found, raw, conversion, rows)
         if keep_pixels:
             kept = np.arange(len(rows))
         elif self._knob_energies:  # In an outage, a turn by hand is not heard of in time.
-            lowest_ev = lowest_energies(rows["photon_ev"], rows["background"], variances)
+            lowest_ev = lowest_energies(rows["photon_ev"], rows["background"], lights["variance"])
             doubted = np.flatnonzero((stored_ev < 0) & (lowest_ev > 0) & (rows["n_peaks"] == 0))
             kept = np.union1d(kept, self._possible_hits(images, lowest_ev, doubted))
         blobs = self._compressor().compress_each(raw, self._converter.conversion(dtype), rows, drifts, kept)
         rows["photon_ev"] = stored_ev
+        note_light(rows, lights)  # Last, since the steps above need the level of the pixels.
         _seal(rows, details)
         return rows, details, blobs
 

@@ -32,6 +32,7 @@ from beamloop.science.reduction.peaks.drift import (
     pedestal_offset,
 )
 from beamloop.science.reduction.peaks.evenness import neighbours_in_sample, uneven_noise
+from beamloop.science.reduction.peaks.light import LIGHT, LightRoom, measure_light, new_light_room
 from beamloop.science.reduction.peaks.local_measure import Surroundings, measure_locally, new_surroundings
 from beamloop.science.reduction.peaks.local_scan import (
     Boxes,
@@ -68,10 +69,12 @@ class _Workspace(NamedTuple):
     tops: Scan  # Candidates that may lie on a broad spot.
     blocks: Blocks
     panels: PanelSamples
+    light: LightRoom
 
 
 def _new_workspace(geometry: Geometry, plan: Plan) -> _Workspace:
     scan, sieve = new_scan(plan)
+    panels = panel_samples(geometry, plan)
     return _Workspace(
         new_background(len(plan.bin_share)),
         scan,
@@ -83,7 +86,8 @@ def _new_workspace(geometry: Geometry, plan: Plan) -> _Workspace:
         new_surroundings(plan),
         new_scan(plan)[0],
         new_blocks(),
-        panel_samples(geometry, plan),
+        panels,
+        new_light_room(panels.panel),
     )
 
 
@@ -115,14 +119,13 @@ class PeakFinder:
     def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> tuple[Table, Array, Array]:
         """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent.
 
-        With it come the pedestal drifts of each frame's panels, on top of its row's `offset`, and the variance of
-        each frame's background.
+        With it come the pedestal drifts of each frame's panels, on top of its row's `offset`, and each frame's LIGHT.
         """
         if (work := getattr(self._thread, "work", None)) is None:
             work = self._thread.work = _new_workspace(self._geometry, self._plan)
         conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
         parts, done, drifts = [], 0, np.zeros((len(rows), len(self._geometry.panels)), np.float32)
-        variances = np.zeros(len(rows), np.float32)
+        lights = np.zeros(len(rows), LIGHT)
         while done < len(rows):
             done, n_found = _find(
                 frames,
@@ -135,10 +138,10 @@ class PeakFinder:
                 work,
                 rows,
                 drifts,
-                variances,
+                lights,
             )
             parts.append(work.found[:n_found].copy())
-        return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts, variances
+        return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts, lights
 
 
 def within_limit(found: Table, *doubts: Array) -> Array | slice:
@@ -162,10 +165,10 @@ def _find(
     work: _Workspace,
     rows: Array,
     drifts: Array,
-    variances: Array,
+    lights: Table,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
-    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, panels = work
+    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, panels, room = work
     count, scan_sigmas, (n_rows, n_columns) = 0, sigmas - _SCAN_MARGIN_SIGMAS, plan.bins.shape
     for number in range(first, len(rows)):
         if count + 2 * len(scan.place) > len(found):
@@ -186,8 +189,9 @@ def _find(
         sound = for_frame(conversion, signal["photon_ev"], least_photons(background), drift)
         if drift:
             take_off_drift(background, drift)
-        variances[number] = pooled(background.running, 0, len(background.mean))[2]
+        lights[number]["variance"] = pooled(background.running, 0, len(background.mean))[2]
         signal["solvent"] = solvent_height(background)
+        measure_light(background, signal, room, lights[number])
         signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background, drifts[number])
         noise = uneven_noise(plan.bin_share, neighbours, background)
         # A background that is radial but very bright is scanned locally, and still measured against its rings.

@@ -1,0 +1,77 @@
+"""A closed shutter is dark for the live view, a tune and a verdict alike, whatever the pedestal. Faint light is not."""
+
+import numpy as np
+import pytest
+
+from beamloop.ledger.counting.frame_classifier import may_be_dark
+from beamloop.ledger.counting.recent_rings import RecentRings
+from beamloop.ledger.queries.live_words import diagnose
+from beamloop.science.geometry.layout import tiled_geometry
+from beamloop.science.reducer import Reducer
+from tests.science.frames import PHOTON_EV, numbered, water
+from tests.science.test_drifted_pedestal import MODULES, reduced
+
+PANELS = tiled_geometry((256, 256), 0.4, 100, PHOTON_EV, (2, 2))
+JET, AIR = water(PANELS, 0.1, 1.0), 4 / (1 + (PANELS.radius_mm() / 20) ** 2)
+
+
+def after_a_jet(photons, read):
+    """The records of 30 frames with so many photons, which follow a running jet."""
+    rng, reducer = np.random.default_rng(0), Reducer(PANELS)
+    frames = [read(rng, rng.poisson(it, PANELS.shape)) for it in [JET] * 20 + [photons] * 32]
+    reducer.reduce(1, frames[:22], numbered(22, 0))
+    return reducer.reduce(1, frames[22:], numbered(30, 22))
+
+
+def floats(drifts=0.0, noise=0.03):
+    offset = np.broadcast_to(drifts, 4)[PANELS.panel_map]
+    return lambda rng, photons: rng.normal(photons + offset, noise).astype("f4")
+
+
+def counts(rng, photons):
+    return photons.astype("u2")
+
+
+def is_dark(records):
+    """For the live view, and for a tune."""
+    rows, rings = records.rows, RecentRings(100)
+    rows["monitor"] = np.nan
+    rings.note(records)
+    return diagnose(rows, rows, 15, 0.1, sees_ring=True)[0] == "dark", rings.of(1, 0, 100).dark
+
+
+@pytest.mark.parametrize("noise", [0.03, 0.2])
+@pytest.mark.parametrize("drifts", [-0.2, 0, 0.01, 0.2, 3, (0.9, 0, 0, 0), (0.2, 0.4, -0.1, 0.3)])
+def test_a_closed_shutter_is_dark_on_floats_whatever_their_pedestal(drifts, noise):
+    records = after_a_jet(0, floats(drifts, noise))
+    assert may_be_dark(records.rows).all()
+    assert is_dark(records) == (True, True)
+
+
+@pytest.mark.parametrize("drifts", [(0.02,) * 4, (0.3,) * 4, (0.1, 0, 0, 0), (0.9, 0, 0, 0)])
+def test_a_closed_shutter_is_dark_under_a_calibration_that_has_drifted(drifts):
+    assert is_dark(reduced(np.random.default_rng(0), [np.zeros(MODULES.shape)] * 10, drifts)) == (True, True)
+
+
+@pytest.mark.parametrize("read", [counts, floats(), floats(0.2), floats(0.05, 0.2)])
+def test_faint_scatter_from_the_air_shows_beam(read):
+    records = after_a_jet(0.03 * AIR, read)
+    assert not may_be_dark(records.rows).any()
+    assert is_dark(records) == (False, False)
+
+
+@pytest.mark.parametrize("read", [counts, floats(), floats(0, 0.2)])
+@pytest.mark.parametrize("photons", [0.02, 0.2, 0.9, 30])
+def test_even_light_keeps_its_background(photons, read):
+    assert after_a_jet(photons, read).rows["background"].mean() == pytest.approx(photons, rel=0.1)
+
+
+def test_a_ring_is_light_on_a_detector_that_blurs_its_photons():
+    records = after_a_jet(0, lambda rng, _: rng.normal(1 + JET / 2, 0.1).astype("f4"))
+    assert (records.rows["solvent"] > 0.3).all()
+
+
+@pytest.mark.parametrize("drifts", [0.25, (0.35, 0, 0, 0)])
+def test_noise_that_a_sender_rounds_to_photons_does_not_show_beam(drifts):
+    records = after_a_jet(0, lambda *it: np.rint(floats(drifts, 0.15)(*it)).clip(0).astype("u2"))
+    assert may_be_dark(records.rows).all()
