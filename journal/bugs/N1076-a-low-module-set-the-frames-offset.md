@@ -1,6 +1,6 @@
 # N1076: one low module set the whole frame's offset, and hid weak hits
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 1
 
@@ -10,12 +10,13 @@
 
 **Cause.** The offset's whole photons came from the lowest 7% of the sample. The low module also widened the variance of every ring.
 
-**Fix.** The whole photons are those of most panels. A lower panel's own drift includes whole photons, and is taken off the background's sample. The case now loses none of 273 hits on real processes, and the sound modules' stored pixels are right.
+**Fix.** The whole photons are those of most modules. Each module's own drift, up or down, is taken off the background's sample, the pixels that are searched and the stored ones, by one function. The sieve's limits follow it.
+A count that over half of a module's pixels share is taken for no photon, since photon noise gives any other to at most 37%.
+A lone or very large panel is divided at its masked gaps and into chips (`science/reduction/modules.py`). A drift that differs within a module is N1320.
 
-**What is left.** The pixels that are searched keep their module's own drift. So weak spots are missed on a low module itself, and on the others beside a high one. Modules that the geometry declares as one panel have no vote, and behave as before; no test shows that.
+**Failed attempts.** At first a low module was called dark, and one that was 0.6 high was lifted as if 0.4 low. Correcting only the sample left weak spots hidden on a low module, and beside a high one.
 
-**Failed attempts.** At first a low module was called dark, and one that was 0.6 high was lifted as if 0.4 low, which hid more spots than before.
+**Test.** `tests/science/test_drifted_pedestal.py`. Of its cases with drifts from -3.2 to 3.2 photons and with one panel, 27 failed before the last step. The tester's script passes on real processes, also with one panel, where the sound modules' stored pixels had been a photon too high. No real drifted frames were tried.
 
-**Test.** The last four in `tests/science/test_drifted_pedestal.py`. Sixteen cases that failed before pass, and two are expected failures.
-
-**Cost.** One more pass over 384 samples of each panel, and a second fit of the background in a frame with a module's drift. Not timed.
+**Cost.** A few passes over 384 samples of each module. Where modules differ, the background is fitted again and each marked sum is added up exactly.
+On a busy machine, the search of 4 megapixels took 0.2 ms for a blank and 0.35 for a hit without drift, as before. With it, it takes 0.3 and 0.55 to 0.85. A module 0.4 photons high took 1.1 to 2.4 before.

@@ -68,20 +68,8 @@ def test_a_closed_shutter_is_dark_with_a_low_module(drift):
     ).all()
 
 
-KEEPS_DRIFT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The pixels that are searched keep their module's own drift."
-)
-
-
-@pytest.mark.parametrize(
-    ("drift", "on_it"),
-    [
-        (-0.6, False),
-        (-0.9, False),
-        pytest.param(-0.9, True, marks=KEEPS_DRIFT),
-        pytest.param(0.6, False, marks=KEEPS_DRIFT),
-    ],
-)
+@pytest.mark.parametrize("on_it", [False, True])
+@pytest.mark.parametrize("drift", [-3.2, -0.9, -0.6, -0.12, 0.12, 0.3, 0.6, 1, 3.2])
 def test_a_module_s_drift_hides_no_weak_spots(drift, on_it):
     rng, mean = np.random.default_rng(0), water(MODULES, 0.01, 0.02)
     lit = (MODULES.panel_map == 0) == on_it
@@ -98,3 +86,37 @@ def test_a_high_module_is_not_taken_for_a_low_one():
     rng = np.random.default_rng(0)
     photons = rng.poisson(add_spots(water(MODULES, 0.5, 0.5), scattered(rng, MODULES.shape, 30), 200))
     assert np.array_equal(decompress(reduced(rng, [photons], (0.6, 0, 0, 0)).bulk, MODULES.shape), photons)
+
+
+@pytest.mark.parametrize("background", [0.01, 0.3])
+@pytest.mark.parametrize("drift", [-0.6, 0.4, 0.9])
+@pytest.mark.parametrize(("rows", "gap"), [(64, 0), (70, 5)], ids=["stacked", "assembled"])
+def test_modules_that_are_declared_as_one_panel_have_their_own_drifts(rows, gap, drift, background):
+    rng, geometry = np.random.default_rng(0), tiled_geometry((4 * rows, 256), 0.4, 100, PHOTON_EV, (1, 1))
+    flat, row = np.ones(geometry.shape), np.indices(geometry.shape)[0]
+    mean, gaps = water(geometry, background, background), row % rows < gap
+    patterns = [add_spots(mean, scattered(rng, mean.shape, 40), 7 + 34 * background**0.5) for _ in range(8)]
+    photons = rng.poisson([it for pattern in patterns for it in (mean, pattern)])
+    read = rng.normal(photons, 0.04)
+    level, drifted = (
+        Reducer(geometry, Calibration(1000 * flat, 3e5 / PHOTON_EV * flat, PHOTON_EV), gaps).reduce_each(
+            1, np.rint(1000 + 300 * (read + it * (row < rows))).astype("u2"), numbered(16, 1)
+        )
+        for it in (0, drift)
+    )
+    assert [bool(it.rows["n_peaks"].item()) for it in drifted] == [False, True] * 8
+    found, due = (sum(it.rows["n_found"].item() for it in each) for each in (drifted, level))
+    assert found == pytest.approx(due, rel=0.03)
+    assert np.array_equal(decompress(drifted[1].bulk, geometry.shape)[~gaps], photons[1][~gaps])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drift is measured only for a whole module.")
+def test_the_drift_of_a_part_of_a_module_hides_no_weak_spots():
+    rng, mean, flat = np.random.default_rng(0), water(MODULES, 0.01, 0.02), np.ones(MODULES.shape)
+    reducer = Reducer(MODULES, Calibration(0 * flat, 1000 / PHOTON_EV * flat, PHOTON_EV))
+    read = rng.normal(
+        rng.poisson([add_spots(mean, scattered(rng, mean.shape, 30), 12) for _ in range(8)]), 0.04
+    )
+    part = np.indices(mean.shape)[0] < 45
+    found, level = (sum(map(len, reducer.find_peaks(read + it * part))) for it in (0.9, 0))
+    assert found == pytest.approx(level, rel=0.05)

@@ -18,13 +18,13 @@ from beamloop.errors import Corrupt
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.coding import symbols, tiles
 from beamloop.science.coding.counts import MASKED as MASKED
-from beamloop.science.coding.counts import Band, Drift, count_photons, new_band
+from beamloop.science.coding.counts import Band, count_photons, new_band
 from beamloop.science.coding.rans import SIDE
 from beamloop.science.coding.symbols import Unpacked, depth_for, pack_band, symbol_bytes
 from beamloop.science.coding.tables import plain_bits, sampling_error_bits
 from beamloop.science.coding.tiles import Encoder, begin, encode_band, finish
 from beamloop.science.compile.jit import kernel
-from beamloop.science.reduction.photons import Array, Conversion, Raw, for_frame, frame_of
+from beamloop.science.reduction.photons import Array, Conversion, Drift, Raw, for_frame, frame_of
 from beamloop.science.reduction.quantised_calibration import Rough
 
 _START = struct.Struct("<BxxxI")  # Of either format: its number, and the pixels.
@@ -46,9 +46,9 @@ class _Workspace(NamedTuple):
 class Compressor:
     """Holds buffers, so each thread needs its own. A blob depends on its frame alone, not on the processor."""
 
-    def __init__(self, panel_map: Array, rough: Rough) -> None:
-        self._shape = shape = panel_map.shape
-        self._panel_map, self._rough = panel_map.ravel(), rough
+    def __init__(self, module_map: Array, rough: Rough) -> None:
+        self._shape = shape = module_map.shape
+        self._module_map, self._rough = module_map.ravel(), rough
         band_rows = max(_BAND_PIXELS // (SIDE * max(shape[1], SIDE)), 1) * SIDE
         self._work = _Workspace(
             new_band(band_rows * shape[1]),
@@ -70,10 +70,13 @@ class Compressor:
     ) -> list[bytes]:
         """The blobs of the frames at these places, whose rows get their `pixel_bytes`.
 
-        Each row's `offset`, and its panels' `drifts` if it is flagged so, are taken from its pixels before they are
+        Each row's `offset`, and its modules' `drifts` if it is flagged so, are taken from its pixels before they are
         rounded.
         """
-        source, in_tiles = (frames, conversion, rows, drifts), self._panel_map.size >= _LEAST_PIXELS_FOR_TILES
+        source, in_tiles = (
+            (frames, conversion, rows, drifts),
+            self._module_map.size >= _LEAST_PIXELS_FOR_TILES,
+        )
         blobs, doubted = self._blobs(source, numbers, in_tiles)
         if doubted:
             for place, other in zip(doubted, self._blobs(source, numbers[doubted], False)[0], strict=True):
@@ -91,12 +94,12 @@ class Compressor:
         """
         blobs, doubted, work = list[bytes](), list[int](), self._work
         data, layout = work.data.data, np.empty((len(numbers), 7), np.int64)
-        nearly_empty = _NEARLY_EMPTY_BITS * self._panel_map.size / 8
+        nearly_empty = _NEARLY_EMPTY_BITS * self._module_map.size / 8
         zstd = self._for_lists if in_tiles else self._for_symbols
         while len(blobs) < len(numbers):
             left = numbers[len(blobs) :]
             count = _code_frames(
-                *source, self._rough, self._panel_map, self._shape, left, in_tiles, work, layout
+                *source, self._rough, self._module_map, self._shape, left, in_tiles, work, layout
             )
             parts = layout[:count].tolist()
             views: Any = [data[middle:stop] for _, middle, stop, *_ in parts]
@@ -109,7 +112,7 @@ class Compressor:
                         doubted.append(len(blobs))
                 else:
                     blob = (
-                        symbols.HEADER.pack(symbols.VERSION, sizes[0], self._panel_map.size, sizes[1]) + body
+                        symbols.HEADER.pack(symbols.VERSION, sizes[0], self._module_map.size, sizes[1]) + body
                     )
                 blobs.append(blob)
         return blobs, doubted
@@ -172,7 +175,7 @@ def _code_frames(
     rows: Table,
     drifts: Array,
     rough: Rough,
-    panel_map: Array,
+    module_map: Array,
     shape: tuple[int, int],
     numbers: Array,
     in_tiles: bool,
@@ -190,18 +193,16 @@ def _code_frames(
             return place
         row, frame, parts = rows[numbers[place]], frame_of(frames, numbers[place]), layout[place]
         on_the_ring = row["background"] + row["solvent"]
-        depth, own = (
-            depth_for(row["background"], on_the_ring),
-            for_frame(conversion, row["photon_ev"], -np.inf, 0.0),
-        )
+        depth = depth_for(row["background"], on_the_ring)
         n_drifts = drifts.shape[1] if row["flags"] & RowFlag.MODULE_DRIFT.value else 0
-        drift = Drift(row["offset"], drifts[numbers[place], :n_drifts], panel_map)
-        at, n_escapes, least_bits = start + (0 if in_tiles else symbol_bytes(len(panel_map), depth)), 0, 0.0
+        drift = Drift(row["offset"], drifts[numbers[place], :n_drifts], module_map)
+        own = for_frame(conversion, row["photon_ev"], -np.inf, drift)
+        at, n_escapes, least_bits = start + (0 if in_tiles else symbol_bytes(len(module_map), depth)), 0, 0.0
         begin(encoder)
         for top in range(0, n_rows, band_rows):
             height = min(band_rows, n_rows - top)
             first, stop = top * n_columns, (top + height) * n_columns
-            count_photons(frame, own, rough, drift, on_the_ring, first, stop, band)
+            count_photons(frame, own, rough, on_the_ring, first, stop, band)
             if in_tiles:
                 upcoming = frame.words, rough.pedestal, rough.gain
                 at = encode_band(encoder, band, height, n_columns, data, at, upcoming, stop, 64 // depth)
@@ -213,7 +214,7 @@ def _code_frames(
                 at = start + size
         if in_tiles:
             parts[1], parts[2] = finish(encoder, data, at, parts[4:])
-            least_bits -= 2 * sampling_error_bits(least_bits, len(panel_map))
+            least_bits -= 2 * sampling_error_bits(least_bits, len(module_map))
         else:
             for byte in range(4 * n_escapes):
                 data[at + byte] = encoder.escapes[byte >> 2] >> 8 * (byte & 3)

@@ -35,6 +35,7 @@ from beamloop.science.reduction.history import Artefacts
 from beamloop.science.reduction.hot_pixels import HotPixels
 from beamloop.science.reduction.lower_energy import lowest_energies
 from beamloop.science.reduction.masks import geometry_mask, read_mask
+from beamloop.science.reduction.modules import module_map
 from beamloop.science.reduction.peaks.finder import PeakFinder, within_limit
 from beamloop.science.reduction.peaks.light import note_light
 from beamloop.science.reduction.peaks.measure import Shape
@@ -78,7 +79,8 @@ class Reducer:
         self.files_digest = _digest(geometry, calibration, bad, self.saturation, Thresholds())
         wide = wide_pixels(geometry) & ~bad
         searched = Converter(geometry, calibration, bad | wide, saturation) if wide.any() else self._converter
-        self._finder = PeakFinder(geometry, searched, self.thresholds.false_peaks)
+        self._modules = module_map(geometry, self._converter.usable) if calibration else geometry.panel_map
+        self._finder = PeakFinder(geometry, searched, self._modules, self.thresholds.false_peaks)
         is_raw = calibration is not None and calibration.stages == 3
         self._packets = needed_packets(self._converter.usable & is_raw)
         self._thread = threading.local()
@@ -282,7 +284,7 @@ class Reducer:
 
     def _compressor(self) -> Compressor:
         if not hasattr(self._thread, "compressor"):
-            self._thread.compressor = Compressor(self.geometry.panel_map, self._converter.rough)
+            self._thread.compressor = Compressor(self._modules, self._converter.rough)
         compressor: Compressor = self._thread.compressor
         return compressor
 

@@ -14,9 +14,7 @@ from beamloop.science.compile.simd import (
     aligned_zeros,
     as_words,
     bits,
-    filled,
     larger,
-    load_clipped,
     load_words,
     magnitude,
     multiply_high,
@@ -64,20 +62,11 @@ def new_band(n_pixels: int) -> Band:
     )
 
 
-class Drift(NamedTuple):
-    """Of one frame's pedestal, in photons."""
-
-    offset: float
-    by_panel: Array  # On top of that. Empty if the panels agree.
-    panel_map: Array  # Flattened.
-
-
 @step()
 def count_photons(
     frame: Raw,
     conversion: Conversion,
     rough: Rough,
-    drift: Drift,
     background: float,
     start: int,
     stop: int,
@@ -87,7 +76,7 @@ def count_photons(
 
     Counts come from the rough constants wherever the exact ones are sure to round to the same.
     """
-    n_pixels, offset = conversion.scale.shape[1], drift.offset
+    n_pixels, offset = conversion.scale.shape[1], float(conversion.drift.offset)
     most = int(min(_MOST_ROUGH, 2 * abs(background) + 16))
     origin, step, one = int(rough.pedestal_origin), int(rough.pedestal_step), 1 << FRACTION_BITS
     # Beyond these values, a word less any pedestal would overflow when it is shifted.
@@ -101,7 +90,7 @@ def count_photons(
     will_do = (
         len(frame.words) and rough.whole and rough.shift >= 0 and span >= 0 and not len(conversion.bad_values)
     )
-    usual = conversion.factor == 1 and not len(drift.by_panel)
+    usual = conversion.factor == 1 and not len(conversion.drift.by_module)
     rough_until = n_pixels & -WORDS if will_do and usual and 8 * doubt < one else 0
     codes, large, unsure_at = band
     pedestals, gains, shift, gain_step, gain_origin = (
@@ -129,8 +118,8 @@ def count_photons(
         for pixel in range(rough_end, end, WORDS):
             unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
         for pixel in unsure_at[:n_unsure]:
-            low = _exact(frame, conversion, drift, pixel, large, pixel - start)
-            high = _exact(frame, conversion, drift, pixel + WIDTH, large, pixel + WIDTH - start)
+            low = _exact(frame, conversion, pixel, large, pixel - start)
+            high = _exact(frame, conversion, pixel + WIDTH, large, pixel + WIDTH - start)
             store(codes, pixel - start, as_words(low, high))
 
 
@@ -141,27 +130,10 @@ def count_at(band: Band, place: int) -> int:
 
 
 @step(forceinline=True)
-def _exact(frame: Raw, conversion: Conversion, drift: Drift, pixel: int, large: Array, place: int) -> Lanes:
-    photons = to_photons(raw_lanes(frame, pixel), conversion, pixel) - drift.offset
-    if len(drift.by_panel):
-        photons -= _panel_drifts(drift, pixel)
-    counts = rounded(photons)
+def _exact(frame: Raw, conversion: Conversion, pixel: int, large: Array, place: int) -> Lanes:
+    counts = rounded(to_photons(raw_lanes(frame, pixel), conversion, pixel))
     counts = where(places() < conversion.scale.shape[1] - pixel, counts, 0)
     is_large = magnitude(counts) > MOST_CODED
     if bits(is_large):
         store(large, place, where(counts > 2.0**30, 2.0**30, larger(counts, -(2.0**30))))
     return where(is_large, LARGE_CODE, where(counts == counts, counts, MASKED_CODE))
-
-
-@step(forceinline=True)
-def _panel_drifts(drift: Drift, pixel: int) -> Lanes:
-    if pixel < len(drift.panel_map):
-        panel = drift.panel_map[pixel]
-        if panel >= 0 and not bits(load_clipped(drift.panel_map, pixel) != panel):
-            return filled(drift.by_panel[panel])
-    drifts, before = filled(0), -1
-    for place in range(min(WIDTH, len(drift.panel_map) - pixel)):
-        panel = drift.panel_map[pixel + place]
-        if panel != before:
-            drifts, before = where(places() >= place, drift.by_panel[panel], drifts), panel
-    return drifts

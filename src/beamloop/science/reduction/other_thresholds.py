@@ -26,7 +26,7 @@ class OtherThresholds:
         )
         geometry = replace(geometry, panels=panels).without_maps()
         converter = Converter(geometry, None, geometry.bad_pixels() | wide_pixels(geometry))
-        self._finder = PeakFinder(geometry, converter, 1.0)
+        self._finder = PeakFinder(geometry, converter, geometry.panel_map, 1.0)
         self._places = deque[npt.NDArray[np.int64]](maxlen=_FRAMES_REMEMBERED)
 
     def count(self, photons: npt.NDArray[np.int32], choices: list[float]) -> dict[tuple[float, bool], int]:

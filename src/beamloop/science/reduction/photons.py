@@ -15,7 +15,7 @@ from numba.extending import intrinsic
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import WIDTH, Lanes, bits, load_clipped, prefetch, where
+from beamloop.science.compile.simd import WIDTH, Lanes, bits, filled, load_clipped, places, prefetch, where
 from beamloop.science.energies import SAME_GAIN
 from beamloop.science.formats.planes import Planes, bring
 from beamloop.science.geometry import Geometry
@@ -40,6 +40,17 @@ class Raw(NamedTuple):
     planes: Array  # Empty, or the store of one frame, of which those arrays hold only what was brought there.
 
 
+class Drift(NamedTuple):
+    """Of one frame's pedestal, in photons."""
+
+    offset: np.float32
+    by_module: Array  # On top of that. Empty if the modules agree.
+    module_map: Array  # Flattened.
+
+
+_NO_DRIFT = Drift(np.float32(0), np.empty(0, np.float32), np.empty(0, np.int16))
+
+
 class Conversion(NamedTuple):
     pedestal: Array  # (stages, pixels). No stages: there is no pedestal.
     scale: Array  # (1 or 3, pixels), photons for each ADU. NaN masks a pixel.
@@ -49,7 +60,7 @@ class Conversion(NamedTuple):
     photon_ev: np.float32  # At which `scale` holds. NaN: at any.
     factor: np.float32  # From `scale` to the photons of one frame's own energy.
     least_photons: np.float32  # A pixel under this is taken for a faulty one.
-    drift: np.float32  # Of one frame's pedestal, in photons. It is taken off last.
+    drift: Drift  # It is taken off last.
 
 
 def as_raw(frames: Array) -> Raw:
@@ -165,7 +176,12 @@ class Converter:
             self.pedestal,
             self.scale,
             flags,
-            *np.array([lowest, highest, self._photon_ev, 1, -np.inf, 0], np.float32),
+            np.float32(lowest),
+            np.float32(highest),
+            np.float32(self._photon_ev),
+            factor=np.float32(1),
+            least_photons=np.float32(-np.inf),
+            drift=_NO_DRIFT,
         )
 
 
@@ -214,11 +230,28 @@ def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
                 place = stage * conversion.scale.shape[1] + pixel
                 photons = where(in_stage, _in_stage(raw - first, conversion, place), photons)
     photons *= conversion.factor
-    return where(photons < conversion.least_photons, np.nan, photons - conversion.drift)
+    photons = where(photons < conversion.least_photons, np.nan, photons - conversion.drift.offset)
+    if len(conversion.drift.by_module):
+        photons -= _module_drifts(conversion.drift, pixel)
+    return photons
+
+
+@step()
+def _module_drifts(drift: Drift, pixel: int) -> Lanes:
+    if 0 <= pixel < len(drift.module_map):
+        module = drift.module_map[pixel]
+        if module >= 0 and not bits(load_clipped(drift.module_map, pixel) != module):
+            return filled(drift.by_module[module])
+    drifts, before = filled(0), -1
+    for place in range(max(-pixel, 0), min(WIDTH, len(drift.module_map) - pixel)):
+        module = drift.module_map[pixel + place]
+        if module != before:
+            drifts, before = where(places() >= place, drift.by_module[module], drifts), module
+    return drifts
 
 
 @step(forceinline=True)
-def for_frame(conversion: Conversion, own_ev: float, least_photons: float, drift: float) -> Conversion:
+def for_frame(conversion: Conversion, own_ev: float, least_photons: float, drift: Drift) -> Conversion:
     """For a frame of this photon energy, which may be unknown."""
     pedestal, scale, bad_values, lowest, highest, photon_ev, _, _, _ = conversion
     differs = own_ev > 0 and abs(photon_ev / own_ev - 1) > SAME_GAIN
@@ -232,7 +265,7 @@ def for_frame(conversion: Conversion, own_ev: float, least_photons: float, drift
         photon_ev,
         factor,
         np.float32(least_photons),
-        np.float32(drift),
+        drift,
     )
 
 

@@ -204,19 +204,17 @@ def solvent_height(background: Background) -> float:
 
 
 @step()
-def count_dark_panels(
-    frame: Raw, conversion: Conversion, plan: Plan, background: Background, drifts: Array
-) -> int:
+def count_dark_panels(frame: Raw, conversion: Conversion, plan: Plan, background: Background) -> int:
     """Panels with a block that gives only flags, or next to nothing where the background says it should."""
     n_dark, last_dark = 0, -1
     for block in range(len(plan.probes)):
         seen = expected = filled(0)
-        any_valid, low = 0, min(drifts[plan.probe_panel[block]], np.float32(0))
+        any_valid = 0
         for probe in range(plan.probes.shape[1]):
             pixel = plan.probes[block, probe]
             photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
             any_valid |= bits(photons == photons)
-            seen += where(photons == photons, photons - low, 0)
+            seen += where(photons == photons, photons, 0)
             expected += where(photons == photons, background.mean[plan.probe_bins[block, probe]], 0)
         dark = not any_valid or (total(expected) > 25 and total(seen) < 0.1 * total(expected))
         if dark and plan.probe_panel[block] != last_dark:

@@ -11,43 +11,43 @@ import numpy as np
 
 from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import WIDTH, filled, load, magnitude, rounded, total, where
-from beamloop.science.geometry import Geometry
 from beamloop.science.reduction.peaks.background import MOST_DRIFT, Background, fit_profile, pooled
-from beamloop.science.reduction.peaks.plan import Plan
+from beamloop.science.reduction.peaks.plan import Plan, of_slots
 from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import DRIFT_PHOTONS
 
-_SAMPLES, _SAMPLES_A_PANEL, _LEAST_SAMPLES = 4096, 384, 128
+_SAMPLES, _SAMPLES_A_MODULE, _LEAST_SAMPLES = 4096, 384, 128
 _LEAST_DRIFT = 0.04
-_FEW_PHOTONS = 2.5  # Beyond these, an error in a panel's gain would shift the phase too.
+_FEW_PHOTONS = 2.5  # Beyond these, an error in a module's gain would shift the phase too.
 _SPILL = 0.07  # Noise puts up to this share of the pixels with no photon into the count below.
 _STEEP = (
     0.4  # Light that leaves under `_SPILL` of the pixels empty leaves far fewer than this with one photon.
 )
 
 
-class PanelSamples(NamedTuple):
-    slots: Array  # (panels, samples): places in the background's sample, or -1.
-    photons: Array  # Room for one panel's.
-    panel: Array  # Of each place in the background's sample, or -1.
+class ModuleSamples(NamedTuple):
+    slots: Array  # (modules, samples): places in the background's sample, or -1.
+    photons: Array  # Room for one module's.
+    module: Array  # Of each place in the background's sample, or -1.
 
 
-def panel_samples(geometry: Geometry, plan: Plan) -> PanelSamples:
-    panel = np.where(plan.slot_pixel >= 0, geometry.panel_map.ravel()[plan.slot_pixel], -1)
-    slots = np.full((len(geometry.panels), _SAMPLES_A_PANEL), -1, np.int32)
+def module_samples(plan: Plan, n_modules: int) -> ModuleSamples:
+    module = of_slots(plan.module_map, plan)
+    slots = np.full((n_modules, _SAMPLES_A_MODULE), -1, np.int32)
     for number, own in enumerate(slots):
-        first = np.flatnonzero(panel == number)[:_SAMPLES_A_PANEL]
+        first = np.flatnonzero(module == number)[:_SAMPLES_A_MODULE]
         own[: len(first)] = first
-    return PanelSamples(slots, np.zeros(_SAMPLES_A_PANEL, np.float32), panel.astype(np.int32))
+    return ModuleSamples(slots, np.zeros(_SAMPLES_A_MODULE, np.float32), module)
 
 
 @step()
-def pedestal_offset(background: Background, panels: PanelSamples) -> float:
+def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
     """That of most of the frame."""
     samples = background.samples[:_SAMPLES]
-    fraction, count = _phase(samples, MOST_DRIFT)
+    fraction, count, _ = _phase(samples, MOST_DRIFT)
     if not count:
         return 0.0
+    fraction = fraction if abs(fraction) > _LEAST_DRIFT else 0.0
     # Only on a faint background are there sure to be pixels with no photon.
     _, _, variance = pooled(background.running, 0, len(background.mean))
     if variance > 2:
@@ -59,55 +59,79 @@ def pedestal_offset(background: Background, panels: PanelSamples) -> float:
         whole += 1
     # The lowest values may all be one module's.
     while (
-        len(panels.slots) > 1
+        len(modules.slots) > 1
         and whole < MOST_DRIFT
-        and _most_begin_above(background, panels, whole + fraction)
+        and _most_begin_above(background, modules, whole + fraction)
     ):
         whole += 1
     return whole + fraction if abs(whole) < MOST_DRIFT else fraction
 
 
 @step()
-def find_panel_drifts(background: Background, offset: float, panels: PanelSamples, drifts: Array) -> bool:
-    """Fill in each panel's drift on top of `offset`. True if any is worth a warning."""
-    drifted, photons = False, panels.photons
-    for panel in range(len(panels.slots)):
-        _gather_panel(background, panels, panel, offset)
-        drift, count = _phase(photons, _FEW_PHOTONS)
-        if drift < -DRIFT_PHOTONS and _count_below(photons, drift + 0.5) < _SPILL * _count_below(
-            photons, drift + 1.5
-        ):
-            drift += 1  # No pixels lie that low: the panel is more than half a photon high.
-        # Further whole photons count only downwards, since a panel that begins higher may have more light.
-        while count and _count_below(photons, drift - 0.5) > max(
-            _SPILL * count, 3 * _SPILL * _count_below(photons, drift + 0.5)
-        ):
-            drift -= 1
-            if drift < -MOST_DRIFT:
-                drift = count = 0.0
-        drifts[panel] = drift
-        drifted |= abs(drifts[panel]) > DRIFT_PHOTONS
-    return drifted
+def level_modules(background: Background, offset: float, modules: ModuleSamples, drifts: Array) -> float:
+    """Fill in each module's drift on top of `offset`, take it off the sample, and return the largest one's size.
 
-
-@step()
-def lift_low_panels(background: Background, panels: PanelSamples, drifts: Array) -> None:
-    """Left low, their samples would pass for noise in every ring that they share with sound panels.
-
-    The pixels that are searched keep their panel's drift, so lowering a high one's samples would give false peaks.
+    Left in, it would pass for noise in every ring that the module shares. Zero if the modules may all agree.
     """
-    for slot, panel in enumerate(panels.panel):
-        if panel >= 0 and drifts[panel] < -DRIFT_PHOTONS:
-            background.samples[slot] -= drifts[panel]
-    fit_profile(background)
+    largest = 0.0
+    for module in range(len(drifts)):
+        _gather_module(background, modules, module, offset)
+        drift, doubt = _drift_by_majority(modules.photons)
+        if not doubt:
+            drift, doubt = _drift_by_lowest(modules.photons)
+        drifts[module] = drift
+        if abs(drift) > max(doubt, _LEAST_DRIFT):
+            largest = max(largest, abs(drift))
+    if largest:
+        for slot, module in enumerate(modules.module):
+            if module >= 0:
+                background.samples[slot] -= drifts[module]
+        fit_profile(background)
+    return largest
 
 
 @step()
-def _most_begin_above(background: Background, panels: PanelSamples, offset: float) -> bool:
-    """Whether most panels have no pixels at `offset`, and light cannot be the reason."""
-    votes, voters, photons = 0, 0, panels.photons
-    for panel in range(len(panels.slots)):
-        _gather_panel(background, panels, panel, offset)
+def _drift_by_majority(photons: Array) -> tuple[float, float]:
+    """With its doubt, or zeros. Most pixels can have the same number of photons only if that is none."""
+    drift, count, doubt = _phase(photons, MOST_DRIFT)
+    half = _count_below(photons, np.inf) / 2
+    if count <= half:
+        return 0.0, 0.0
+    while _count_below(photons, drift - 0.5) > half:
+        drift -= 1
+    while _count_below(photons, drift + 0.5) < half:
+        drift += 1
+    lower = _count_below(photons, drift - 0.5)
+    alike = _count_below(photons, drift + 0.5) - lower
+    # A wrong gain crowds two counts into one, but it leaves the pixels without a photon below them.
+    is_empty = alike > half and (drift < 0.5 or lower < _SPILL * alike)
+    return (drift, doubt) if is_empty else (0.0, 0.0)
+
+
+@step()
+def _drift_by_lowest(photons: Array) -> tuple[float, float]:
+    """With its doubt, or zeros. It is for a module with more light."""
+    drift, count, doubt = _phase(photons, _FEW_PHOTONS)
+    if drift < -DRIFT_PHOTONS and _count_below(photons, drift + 0.5) < _SPILL * _count_below(
+        photons, drift + 1.5
+    ):
+        drift += 1  # No pixels lie that low: the module is more than half a photon high.
+    # Further whole photons count only downwards, since a module that begins higher may have more light.
+    while count and _count_below(photons, drift - 0.5) > max(
+        _SPILL * count, 3 * _SPILL * _count_below(photons, drift + 0.5)
+    ):
+        drift -= 1
+        if drift < -MOST_DRIFT:
+            return 0.0, 0.0
+    return drift, doubt
+
+
+@step()
+def _most_begin_above(background: Background, modules: ModuleSamples, offset: float) -> bool:
+    """Whether most modules have no pixels at `offset`, and light cannot be the reason."""
+    votes, voters, photons = 0, 0, modules.photons
+    for module in range(len(modules.slots)):
+        _gather_module(background, modules, module, offset)
         count = _count_below(photons, np.inf)
         if count >= _LEAST_SAMPLES:
             above = _count_below(photons, 0.5) < _SPILL * count
@@ -118,14 +142,17 @@ def _most_begin_above(background: Background, panels: PanelSamples, offset: floa
 
 
 @step()
-def _gather_panel(background: Background, panels: PanelSamples, panel: int, offset: float) -> None:
-    for i, slot in enumerate(panels.slots[panel]):
-        panels.photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
+def _gather_module(background: Background, modules: ModuleSamples, module: int, offset: float) -> None:
+    for i, slot in enumerate(modules.slots[module]):
+        modules.photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
 
 
 @step()
-def _phase(samples: Array, most_photons: float) -> tuple[float, float]:
-    """The fraction of a photon at which the values gather, and how many show it. Zeros if they do not."""
+def _phase(samples: Array, most_photons: float) -> tuple[float, float, float]:
+    """The fraction of a photon at which the values gather, how many show it, and five times its standard error.
+
+    Zeros if they do not gather.
+    """
     counts = cosine = sine = filled(0)
     for slot in range(0, len(samples), WIDTH):
         photons = load(samples, slot)
@@ -137,9 +164,9 @@ def _phase(samples: Array, most_photons: float) -> tuple[float, float]:
     count, length = total(counts) + 0.0, math.hypot(total(cosine), total(sine))
     # The second bound is six times what chance gives.
     if count < _LEAST_SAMPLES or length < max(0.15 * count, 3.5 * math.sqrt(count)):
-        return 0.0, 0.0
+        return 0.0, 0.0, 0.0
     fraction = math.atan2(total(sine), total(cosine)) / (2 * math.pi)
-    return fraction if abs(fraction) > _LEAST_DRIFT else 0.0, count
+    return fraction, count, 5 * math.sqrt(count / 3) / (2 * math.pi * length)
 
 
 @step()

@@ -25,10 +25,9 @@ from beamloop.science.reduction.peaks.background import (
 )
 from beamloop.science.reduction.peaks.broad import Blocks, add_broad_spots, new_blocks
 from beamloop.science.reduction.peaks.drift import (
-    PanelSamples,
-    find_panel_drifts,
-    lift_low_panels,
-    panel_samples,
+    ModuleSamples,
+    level_modules,
+    module_samples,
     pedestal_offset,
 )
 from beamloop.science.reduction.peaks.evenness import neighbours_in_sample, uneven_noise
@@ -41,12 +40,13 @@ from beamloop.science.reduction.peaks.local_scan import (
     new_boxes,
 )
 from beamloop.science.reduction.peaks.measure import Patch, Shape, measure, new_patch, prefetch_patch
-from beamloop.science.reduction.peaks.plan import Plan, make_plan
+from beamloop.science.reduction.peaks.plan import Plan, make_plan, of_slots
 from beamloop.science.reduction.peaks.saturated import join_saturated
 from beamloop.science.reduction.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
 from beamloop.science.reduction.peaks.sieve import Sieve, units_a_photon
-from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, for_frame, frame_of
+from beamloop.science.reduction.photons import Array, Conversion, Converter, Drift, Raw, for_frame, frame_of
 from beamloop.science.reduction.quantised_calibration import Rough
+from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
 
@@ -68,13 +68,12 @@ class _Workspace(NamedTuple):
     surroundings: Surroundings
     tops: Scan  # Candidates that may lie on a broad spot.
     blocks: Blocks
-    panels: PanelSamples
+    modules: ModuleSamples
     light: LightRoom
 
 
-def _new_workspace(geometry: Geometry, plan: Plan) -> _Workspace:
+def _new_workspace(geometry: Geometry, plan: Plan, n_modules: int) -> _Workspace:
     scan, sieve = new_scan(plan)
-    panels = panel_samples(geometry, plan)
     return _Workspace(
         new_background(len(plan.bin_share)),
         scan,
@@ -86,16 +85,16 @@ def _new_workspace(geometry: Geometry, plan: Plan) -> _Workspace:
         new_surroundings(plan),
         new_scan(plan)[0],
         new_blocks(),
-        panels,
-        new_light_room(panels.panel),
+        module_samples(plan, n_modules),
+        new_light_room(of_slots(geometry.panel_map, plan)),
     )
 
 
 class PeakFinder:
-    def __init__(self, geometry: Geometry, converter: Converter, false_peaks: float) -> None:
-        """`false_peaks`: how many peaks photon noise may give in a frame, on average."""
-        self._geometry, self._converter = geometry, converter
-        self._plan = make_plan(geometry, converter)
+    def __init__(self, geometry: Geometry, converter: Converter, modules: Array, false_peaks: float) -> None:
+        """`modules`: each pixel's. `false_peaks`: how many peaks photon noise may give in a frame, on average."""
+        self._geometry, self._converter, self._n_modules = geometry, converter, int(modules.max()) + 1
+        self._plan = make_plan(geometry, converter, modules)
         self._sigmas = self._sigmas_for(false_peaks)
         self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
         self._thread = threading.local()
@@ -119,12 +118,12 @@ class PeakFinder:
     def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> tuple[Table, Array, Array]:
         """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent.
 
-        With it come the pedestal drifts of each frame's panels, on top of its row's `offset`, and each frame's LIGHT.
+        With it come the pedestal drifts of each frame's modules, on top of its row's `offset`, and each frame's LIGHT.
         """
         if (work := getattr(self._thread, "work", None)) is None:
-            work = self._thread.work = _new_workspace(self._geometry, self._plan)
+            work = self._thread.work = _new_workspace(self._geometry, self._plan, self._n_modules)
         conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
-        parts, done, drifts = [], 0, np.zeros((len(rows), len(self._geometry.panels)), np.float32)
+        parts, done, drifts = [], 0, np.zeros((len(rows), self._n_modules), np.float32)
         lights = np.zeros(len(rows), LIGHT)
         while done < len(rows):
             done, n_found = _find(
@@ -168,31 +167,32 @@ def _find(
     lights: Table,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
-    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, panels, room = work
+    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, modules, room = work
     count, scan_sigmas, (n_rows, n_columns) = 0, sigmas - _SCAN_MARGIN_SIGMAS, plan.bins.shape
     for number in range(first, len(rows)):
         if count + 2 * len(scan.place) > len(found):
             return number, count
         frame, signal, begin = frame_of(frames, number), rows[number], count
-        estimate_background(frame, for_frame(sample, signal["photon_ev"], -np.inf, 0.0), plan, background)
-        signal["flags"], signal["offset"] = 0, 0.0
+        estimate_background(
+            frame, for_frame(sample, signal["photon_ev"], -np.inf, sample.drift), plan, background
+        )
+        signal["offset"] = apart = 0.0
         if len(conversion.pedestal):
-            signal["offset"] = pedestal_offset(background, panels)
-            if drifts.shape[1] > 1 and find_panel_drifts(
-                background, signal["offset"], panels, drifts[number]
-            ):
-                signal["flags"] = RowFlag.MODULE_DRIFT.value
-                lift_low_panels(background, panels, drifts[number])
+            signal["offset"] = pedestal_offset(background, modules)
+            if drifts.shape[1] > 1:
+                apart = level_modules(background, signal["offset"], modules, drifts[number])
+        signal["flags"] = RowFlag.MODULE_DRIFT.value * (apart > DRIFT_PHOTONS)
         signal["background"] = mean_photons(plan, background) - signal["offset"]
-        # A low part of a lone panel makes the frame's offset negative. Taking that off would add photons to the rest.
-        drift: Any = max(signal["offset"], np.float32(0))
+        # A low part of a lone module makes the frame's offset negative. Taking that off would add photons to the rest.
+        offset: Any = max(signal["offset"], np.float32(0))
+        drift = Drift(offset, drifts[number, : drifts.shape[1] if apart else 0], plan.module_map)
         sound = for_frame(conversion, signal["photon_ev"], least_photons(background), drift)
-        if drift:
-            take_off_drift(background, drift)
+        if offset:
+            take_off_drift(background, offset)
         lights[number]["variance"] = pooled(background.running, 0, len(background.mean))[2]
         signal["solvent"] = solvent_height(background)
         measure_light(background, signal, room, lights[number])
-        signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background, drifts[number])
+        signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
         noise = uneven_noise(plan.bin_share, neighbours, background)
         # A background that is radial but very bright is scanned locally, and still measured against its rings.
         scan_noise = noise or saturated_noise(plan.bin_share, background, units_a_photon(frame, sound, rough))

@@ -36,13 +36,15 @@ class Plan(NamedTuple):
     cell_run: Array
     levels: int  # Values of k.
     cell_gain: Array  # (rows / GAIN_ROWS, cells): ADU a photon, relative to the median pixel's.
+    cell_module: Array  # Like `cell_run`: the module of all the pixels in its sums, or -1.
+    module_map: Array  # Flattened.
     code_start: Array  # For each row, where the first row with the same rough pedestals begins.
     probes: Array  # (blocks, probes): the first pixels of short runs, by which a dark module shows.
     probe_bins: Array
     probe_panel: Array
 
 
-def make_plan(geometry: Geometry, converter: Converter) -> Plan:
+def make_plan(geometry: Geometry, converter: Converter, modules: Array) -> Plan:
     usable, radius_mm = converter.usable, geometry.radius_mm()
     inner_mm, outer_mm = radius_mm.min(where=usable, initial=radius_mm.max()), radius_mm.max()
     width_mm = max(1000 / max(panel.pixels_per_m for panel in geometry.panels), outer_mm / (_MAX_BINS - 1))
@@ -70,11 +72,18 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
         cell_run=shared(cell_run),
         levels=levels,
         cell_gain=_cell_gain(converter),
+        cell_module=_cell_modules(modules, usable, band_rows, cell_run.shape),
+        module_map=modules.ravel(),
         code_start=_code_starts(converter.rough.pedestal, *usable.shape),
         probes=probes,
         probe_bins=bins.ravel()[probes + WIDTH // 2],
         probe_panel=probe_panel,
     )
+
+
+def of_slots(parts: Array, plan: Plan) -> Array:
+    """From the number of each pixel's panel or module, that of each slot of the sample, or -1."""
+    return np.where(plan.slot_pixel >= 0, parts.ravel()[plan.slot_pixel], -1).astype(np.int32)
 
 
 def _code_starts(codes: Array, rows: int, columns: int) -> Array:
@@ -127,6 +136,22 @@ def _cell_runs(bins: Array, usable: Array, band_rows: int, n_bins: int) -> tuple
     first = np.clip((low + high + 1 - (1 << level)) // 2, 0, n_bins - 1)
     runs[:, : len(cells)] = np.where(low <= high, 1 + level * n_bins + first, 0)
     return runs, int(level.max()) + 1
+
+
+@kernel()
+def _cell_modules(modules: Array, usable: Array, band_rows: int, shape: tuple[int, ...]) -> Array:
+    cells = np.full(shape, -1, np.int16)
+    for band, cell in np.ndindex(shape):
+        low, high = 1 << 15, -1
+        for row in range(max(band * band_rows - 2, 0), min((band + 1) * band_rows, usable.shape[0])):
+            for column in range(
+                max(cell * CELL_COLUMNS - 2, 0), min((cell + 1) * CELL_COLUMNS, usable.shape[1])
+            ):
+                if usable[row, column]:
+                    low, high = min(low, modules[row, column]), max(high, modules[row, column])
+        if low == high:
+            cells[band, cell] = low
+    return cells
 
 
 def _probes(geometry: Geometry, usable: Array) -> tuple[Array, Array]:

@@ -1,6 +1,7 @@
 """Lists the places where a 3 x 3 sum stands out from the radial background. `measure` decides which are peaks.
 
-The sieve marks sums that may be over the threshold. Its rough sums will do here too, unless they have saturated.
+The sieve marks sums that may be over the threshold. Its rough sums will do here too, unless they have saturated
+or the modules have drifted apart.
 """
 
 from typing import NamedTuple
@@ -86,7 +87,7 @@ def find_candidates(
     """How many candidates are now in `scan`. Where there are too many to hold, the threshold rises."""
     units = np.float32(units_a_photon(frame, conversion, rough))
     while True:
-        _set_thresholds(background, sigmas, conversion.drift, scan.thresholds)
+        _set_thresholds(background, sigmas, conversion.drift.offset, scan.thresholds)
         count = 0
         for band in range(len(plan.cell_run)):
             if count + plan.band_rows * plan.bins.shape[1] > len(scan.place):
@@ -149,7 +150,7 @@ def _list_marked(
                 gains[np.uint64(column // CELL_COLUMNS)],
                 np.float32(sieve.sums[np.uint64(mark * WORDS + lane)]),
             )
-            if height > HIGHEST_LIMIT:
+            if height > HIGHEST_LIMIT or len(conversion.drift.by_module):
                 pixel = row * columns + column
                 if pixel + 1 >= exact_from + WIDTH:
                     exact_from = pixel - 1
@@ -170,7 +171,7 @@ def _add_up(frame: Raw, conversion: Conversion, first: int, columns: int, sums: 
     down = filled(0)
     for pixel in range(first - columns, first + 2 * columns, columns):
         photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
-        down += where(photons == photons, photons + conversion.drift, 0)
+        down += where(photons == photons, photons + conversion.drift.offset, 0)
     pairs = down + shifted(down, down)
     store(sums, 0, down + shifted(pairs, pairs))
 

@@ -40,6 +40,7 @@ from beamloop.science.reduction.peaks.plan import CELL_COLUMNS, GAIN_ROWS, Plan
 from beamloop.science.reduction.photons import (
     Array,
     Conversion,
+    Drift,
     Raw,
     prefetch_constants,
     raw_lanes,
@@ -102,7 +103,7 @@ def sift_band(
 ) -> int:
     """How many marks are now in `sieve`. Reading a row ends the sums that are centred on the one before."""
     units = units_a_photon(frame, conversion, rough)
-    _set_limits(plan, thresholds, band, np.float32(units), sieve)
+    _set_limits(plan, thresholds, conversion.drift, band, np.float32(units), sieve)
     rows, columns = plan.bins.shape
     count, in_words = 0, _in_words(frame, conversion, rough)
     # Values over this have switched gain, or are too high for 15 bits.
@@ -129,11 +130,19 @@ def sift_band(
 
 
 @step(forceinline=True)
-def _set_limits(plan: Plan, thresholds: Array, band: int, units: np.float32, sieve: Sieve) -> None:
+def _set_limits(
+    plan: Plan, thresholds: Array, drift: Drift, band: int, units: np.float32, sieve: Sieve
+) -> None:
     runs, gains = plan.cell_run[band], plan.cell_gain[band * plan.band_rows // GAIN_ROWS]
     highest = np.float32(HIGHEST_LIMIT)
     for cell in range(len(runs)):  # On its own, since it would keep the next loop from being vectorised.
         sieve.thresholds[cell] = thresholds[runs[cell]]
+    if len(drift.by_module):
+        lowest = drift.by_module[0]
+        for own in drift.by_module:
+            lowest = min(lowest, own)
+        for cell, module in enumerate(plan.cell_module[band]):
+            sieve.thresholds[cell] += np.float32(9) * (drift.by_module[module] if module >= 0 else lowest)
     for cell in range(len(runs)):
         limit = min(max(sieve.thresholds[cell] * gains[cell] * units, -highest), highest)
         sieve.cells[2 * cell] = sieve.cells[2 * cell + 1] = np.uint16(np.int32(limit)) * np.uint32(

@@ -1,0 +1,16 @@
+# N1320: a drift that differs within a module hides weak spots
+
+**State.** Open.
+
+**Rank.** 2
+
+**Found by.** The model that fixed N1076, on synthetic frames.
+
+**How it showed.** With a third of one of four modules 0.6 photons high, 14 of 240 weak spots on a background of 0.01 were found, against about 180. At 0.3 photons a pixel it was 183 against 231, and from 1.5 on there was little loss.
+
+**Cause.** A drift is measured for a whole module. What is left passes for noise.
+
+**Tried.** Dividing a lone panel into chips ends it where the border is a chip's. With a border inside the chips it did not help: 63 and 86 spots were found, against 86 and 101 undivided.
+Declared panels are not divided, since far chips of a large detector would have too few samples to show any drift.
+
+**Test.** `test_the_drift_of_a_part_of_a_module_hides_no_weak_spots` in `tests/science/test_drifted_pedestal.py`, expected to fail. No real process was run.
