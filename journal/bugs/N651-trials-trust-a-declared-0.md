@@ -27,4 +27,15 @@ A simpler cure was tried on the present rule: `KnobMemory.trial_wait_s` loses it
 But it failed 15 of the first 40 tests of `tests/api/test_trial_runner.py`, and cannot meet `test_a_change_of_a_fifth_takes_seconds`, which allows 14 s. No cure can, since for that long a slow dip
 gives the frames of a change. So it waits for a decision to give up those times, in the tests, the audit and the tutorial.
 
+A cure that would leave calm trials quick was calculated too: drop the trust once the trial's own stays fade. Where the coin keeps a setting for two stays, the second is compared with the first.
+Each cell is the share of 200 quick trials between equal settings that are misled all the same, if every one that loses the trust ends well.
+
+| The bar takes the trust from | None, as today | 10% of calm trials | 50% |
+|---|---|---|---|
+| Halved, back over 1 s | 100% | 18% | 7% |
+| Down 20%, back over 2 s | 99% | 78% | 44% |
+| Down 30%, back over 30 s | 100% | 83% | 50% |
+
+For the last two that is little better than a coin, so it was not built. The demo, the audit and the API's tests all declare 0 for the jet's own knob, and rely on its times.
+
 **Test.** The expected failure `tests/verdicts/test_quick_trials.py::test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change`.

@@ -22,3 +22,6 @@ so no rule that calls a twofold change within seconds can avoid that. The expect
 **Cost.** A twofold change by an undeclared knob takes about 5 s all shift long, where it took 2 s from the eleventh move on. `upset_s = 1.2` gives the 2 s. The quick statement does not wait.
 
 **What failed.** Earlier rules trusted a knob after five moves (9% false), or let the fears fade (10%).
+A probation was tried too, in virtual time: a knob's first move, or its first three, fear an upset of 18 s. A halving of 12 s then got no verdict, but a twofold change took 23 s,
+and the same halving at the first move after the probation was called after 5 s as before. With today's rule, that halving and a lasting one had equal verdicts, field for field, at each of the first 12 seconds.
+So whatever calls the one within 12 s calls the other.

@@ -63,11 +63,6 @@ def test_a_trial_sees_an_effect_that_comes_only_after_two_minutes():
     assert run_trial(Alternation, replace(row, jet=late, upsets_at=(True,)), 7, 1).right
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Such a hit counts as not indexed, though it may have a lattice.",
-)
 def test_hits_that_hang_the_indexer_make_no_verdict():
     finished(review := calm_review(), 0, 0.1, seconds=10)
     hand = Hand(review, 1, 1_000_000)

@@ -44,6 +44,8 @@ def tag_ratios(own: Table, other: Table) -> dict[str, Estimate]:
     ratios = {metric: ratio for metric, ratio in found.items() if ratio}
     if "hit_rate" in ratios:
         ratios["hit_rate"] = ratios["hit_rate"].reaching(_hidden(other), _hidden(own))
+    if "index_rate" in ratios:
+        ratios["index_rate"] = ratios["index_rate"].reaching(_given_up(other), _given_up(own))
     if {"hit_rate", "index_rate"} <= ratios.keys():
         ratios["yield"] = ratios["hit_rate"].times(ratios["index_rate"])
     if own["screened"]["hits"].any() or other["screened"]["hits"].any():
@@ -102,6 +104,11 @@ def _hidden(tallies: Table) -> float:
         return 0.0
     counts, _ = hit_counts(tallies, 0.0)
     return hit_rate(tallies, counts, np.ones(len(tallies)), _NO_WANDER)[0].above.scattered
+
+
+def _given_up(tallies: Table) -> float:
+    """How far the log of a tag's indexing rate would rise, if all its hits that were given up had lattices."""
+    return math.log1p(int(tallies["given_up"].sum()) / (int(tallies["indexed"].sum()) + 0.5))
 
 
 def _rate_ratio(

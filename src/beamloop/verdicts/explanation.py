@@ -125,6 +125,8 @@ def _known(limits: Interval) -> str:
 
 def _waiting_helps(question: Question) -> bool:
     ratio, later = question.ratios["yield"], question.later.start
+    if _giving_up_hides(question):
+        return False
     outcomes = question.ratios.get("index_rate")
     if outcomes and max(outcomes.below.unknown, outcomes.above.unknown) > math.sqrt(ratio.variance):
         return True  # Hits are still being indexed.
@@ -155,6 +157,11 @@ def _loss_hides(ratio: Estimate) -> bool:
     return max(ratio.below.scattered, ratio.above.scattered) > 2 * math.sqrt(ratio.variance)
 
 
+def _giving_up_hides(question: Question) -> bool:
+    share = max(question.earlier.end.given_up, question.later.start.given_up)
+    return -math.log1p(-share) > math.sqrt(question.ratios["yield"].variance)
+
+
 def _cause(question: Question) -> str:
     ratio, earlier, later = question.ratios["yield"], question.earlier.end, question.later.start
     before, after = (each.estimates["yield"].variance for each in (earlier, later))
@@ -164,6 +171,8 @@ def _cause(question: Question) -> str:
                 f"the {which} setting was left after {stay.seconds:.1f} s, while its move may still have upset the "
                 f"jet. Stay for at least {stay.wait_s:.1f} s."
             )
+    if _giving_up_hides(question):
+        return "hits that hung or killed the indexer, or were lost, may have lattices. `beamloop reindex` tries again."
     if _loss_hides(ratio):
         return "frames went missing that could have been the hits. Find the cause, then make the move again."
     if (whole := question.earlier.mean).estimates["hit_rate"].none_seen:

@@ -26,9 +26,9 @@ from beamloop.model.entries import ENTRY, Fact, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.counts.outcomes import SCREENED, SENT
+from beamloop.verdicts.counts.outcomes import GIVEN_UP, SCREENED, SENT
 from beamloop.verdicts.counts.tag_tally import count_tag
-from beamloop.verdicts.counts.tally import TALLY, count_slice, resolution_code, with_screened
+from beamloop.verdicts.counts.tally import GIVING_UP, TALLY, count_slice, resolution_code, with_screened
 
 # Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
 MAX_SENT = 100_000
@@ -429,6 +429,8 @@ def _note_answers(sent: Table, front: int, entries: Table, tickets: Integers) ->
             place["status"], place["resolution"] = entry["status"], resolution_code(entry["resolution_a"])
             if entry["status"] == 0 and not are_candidates(entry):  # Not any more, so nothing waits for it.
                 place["status"], place["usable"] = _FAILED, 0
+            elif entry["status"] != 0 and entry["reason"] in GIVING_UP:
+                place["status"] = GIVEN_UP
             unanswered += place["status"] == 0
     return unanswered
 

@@ -11,7 +11,7 @@ from beamloop.ledger.judging.hash_order import highest_answered, order_keys
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status, Table
 from beamloop.model.trials import ScreenedCounts, Stay
-from beamloop.verdicts.counts.tally import missing_shares, screened_weight
+from beamloop.verdicts.counts.tally import GIVING_UP, missing_shares, screened_weight
 
 
 def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], bool]) -> Stay:
@@ -23,6 +23,7 @@ def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], b
     no_jet = entries["marks"] & Mark.NO_JET.value != 0
     sampled = np.concatenate([np.zeros(0, bool), *(_sampled(run, *it, is_pending) for it in slices.items())])
     answered, indexed = entries["status"] != Status.NONE, entries["status"] == Status.INDEXED
+    answered &= ~np.isin(entries["reason"], GIVING_UP)
     of_hits, of_screened = (
         [int(np.count_nonzero(kind & it)) for it in (kind, sampled, answered, indexed)]
         for kind in (hit, screened)

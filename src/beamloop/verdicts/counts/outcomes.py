@@ -3,7 +3,7 @@
 Failures may take far longer than successes, or the reverse, so what has finished is not a fair sample. What was
 *sent* is. So every estimate rests on a prefix of the order of sending, and its unanswered hits count as failures for
 the lower limit and as successes for the upper one. Each limit takes the prefix that serves it best: the test allows
-for looking often.
+for looking often. A hit that was given up, as for hanging the indexer, is a success for the upper limit too.
 """
 
 import math
@@ -26,6 +26,7 @@ from beamloop.verdicts.mixture import Errors, Floats
 # added for a frame that screening took for salt or ice.
 SCREENED = 128
 SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "u1"), ("resolution", "<u2")], align=True)
+GIVEN_UP = 255  # A `status` in place of `Status.FAILED`.
 
 MIN_PREFIX = 40  # A shorter one would be chosen only for a lucky run of quick outcomes.
 MIN_CRYSTALS = 8  # Fewer have no median worth showing.
@@ -39,7 +40,7 @@ FORGETTING_HITS = (
 )
 
 _INDEXED, _NONE = Status.INDEXED.value, Status.NONE.value
-_WEIGHT, _UNANSWERED, _SAMPLED, _SUCCESSES = range(4)  # The rows of a prefix's counts.
+_WEIGHT, _UNANSWERED, _SAMPLED, _SUCCESSES, _GIVEN_UP = range(5)  # The rows of a prefix's counts.
 
 
 class Prefix(NamedTuple):
@@ -49,6 +50,7 @@ class Prefix(NamedTuple):
     stands_for: Floats  # For each slice: the hits that its whole sample stands for.
     indexed: float
     unanswered: float
+    given_up: float
     trials: float  # The number of independent hits that would tell as much.
     slices: float  # The number of slices of equal weight that would.
 
@@ -74,7 +76,7 @@ def agreement_of(tallies: Table, earlier: float) -> float:
     A crystal that crosses the beam slowly need not give a run of hits, but it gives a run of outcomes. So does a step
     of the indexing rate, so only many runs count.
     """
-    _, _, answered, indexed = _columns(tallies)
+    _, _, answered, indexed, _ = _columns(tallies)
     agreeing, by_chance = _agreeing(answered, indexed)
     chance = max((agreeing + hits * earlier) / (by_chance + hits) for hits in (EARLIER_HITS, FORGETTING_HITS))
     return min(float(chance), 0.999) if chance > LEAST_AGREEMENT else 0.0
@@ -137,7 +139,7 @@ class Outcomes:
         own = sent["usable"] > SCREENED if screened else (sent["usable"] > 0) & (sent["usable"] < SCREENED)
         self._tallies, self._sent, self._dispersion = tallies, sent.compress(own), dispersion
         self._counts = _columns(tallies)
-        self.hits, _, answered, indexed = self._counts.sum(axis=1).tolist()
+        self.hits, _, answered, indexed, _ = self._counts.sum(axis=1).tolist()
         self.has_answers = bool(answered or self._sent["status"].any())
         self.rate_guess = (indexed + 0.5) / (answered + 1)
         # Frames of one crystal share an outcome, which matters if the sample is dense enough to take several.
@@ -150,9 +152,15 @@ class Outcomes:
     def has_crystals(self) -> bool:
         return bool(self._prefixes[self._lengths[1]][_SUCCESSES].any())
 
+    @property
+    def given_up_share(self) -> float:
+        """Of the hits that may have a lattice. It is under 1."""
+        counts = self._prefixes[self._lengths[1]].sum(axis=1)
+        return float(counts[_GIVEN_UP] / (counts[_GIVEN_UP] + counts[_SUCCESSES] + 1))
+
     def index_counts(self) -> Counts:
         # What has finished in a slice that is still open says little about its rate.
-        _, unanswered, answered, indexed = self._counts
+        _, unanswered, answered, indexed, _ = self._counts
         settled = unanswered == 0
         return Counts(indexed * settled, answered * settled, self.sample_dispersion)
 
@@ -163,7 +171,7 @@ class Outcomes:
     def index_rate(self, factors: Floats, hidden_hits: float, errors_of: ErrorsOf) -> Estimate:
         by_length = {length: self._weighted(length, factors) for length in self._prefixes}
         lower, middle, upper = (by_length[length] for length in self._lengths)
-        least, most = lower.indexed, min(upper.indexed + upper.unanswered, 1.0)
+        least, most = lower.indexed, min(upper.indexed + upper.unanswered + upper.given_up, 1.0)
         log_least, log_most = log_share(least, lower.trials), log_share(most, upper.trials)
         centre = log_share(middle.indexed + self.rate_guess * middle.unanswered, middle.trials)
         centre = min(max(centre, log_least), log_most)
@@ -178,7 +186,8 @@ class Outcomes:
             math.log1p(hidden_hits * math.expm1(-log_most)),
         )
         narrowest = lower if lower.slices <= upper.slices else upper
-        return Estimate(centre, below, above, errors_of(narrowest.stands_for), most == 0)
+        none_seen = upper.indexed + upper.unanswered == 0
+        return Estimate(centre, below, above, errors_of(narrowest.stands_for), none_seen)
 
     def crystals(self, factors: Floats) -> Crystals:
         """The resolutions of its crystals, with weights that add up to 1, or to zero if it has none."""
@@ -204,7 +213,9 @@ class Outcomes:
         crystals = total**2 / max(squares, 1e-300) / self.sample_dispersion
         if crystals < MIN_CRYSTALS:
             return None
-        unknown = 0.5 * (prefix.unanswered / prefix.indexed + (others.unknown if others else 0.0))
+        unknown = 0.5 * (
+            (prefix.unanswered + prefix.given_up) / prefix.indexed + (others.unknown if others else 0.0)
+        )
         counting = counting_limit(0.5, crystals, upper=True) - 0.5
         scattered = 0.5 * hidden_hits / (1 - hidden_hits) / prefix.indexed
         errors = errors_of(prefix.stands_for)
@@ -237,12 +248,12 @@ class Outcomes:
 
 @kernel(nogil=False)
 def _columns(tallies: Table) -> Floats:
-    """The hits of each slice, and the unanswered, the answered and the indexed ones of its sample."""
-    counts = np.empty((4, len(tallies)))
+    """The hits of each slice, and the unanswered, the answered, the indexed and the given-up ones of its sample."""
+    counts = np.empty((5, len(tallies)))
     for index in range(len(tallies)):
         it = tallies[index]
         counts[0, index], counts[1, index] = it["hits"], it["unanswered"]
-        counts[2, index], counts[3, index] = it["answered"], it["indexed"]
+        counts[2, index], counts[3, index], counts[4, index] = it["answered"], it["indexed"], it["given_up"]
     return counts
 
 
@@ -256,6 +267,7 @@ def _prefix(counts: Floats, sent: Table) -> Floats:
         prefix[_SAMPLED, index] += 1
         prefix[_UNANSWERED, index] += status == _NONE
         prefix[_SUCCESSES, index] += status == _INDEXED
+        prefix[_GIVEN_UP, index] += status == GIVEN_UP
     weights, sampled = prefix[_WEIGHT], prefix[_SAMPLED]
     for index in range(len(weights)):
         weights[index] = max(weights[index] / sampled[index], 1.0) if sampled[index] else 0.0
@@ -269,15 +281,23 @@ def _prefix(counts: Floats, sent: Table) -> Floats:
 @kernel(nogil=False)
 def _weighted(
     prefix: Floats, factors: Floats, dispersion: float
-) -> tuple[Floats, Floats, float, float, float, float]:
+) -> tuple[Floats, Floats, float, float, float, float, float]:
     """The fields of a `Prefix`."""
     weights, sampled = prefix[_WEIGHT] * factors, prefix[_SAMPLED]
     stands_for, density = weights * sampled, sampled.sum() / (prefix[_WEIGHT] * sampled).sum()
     total = stands_for.sum()
     indexed, unanswered = (weights * prefix[_SUCCESSES]).sum(), (weights * prefix[_UNANSWERED]).sum()
     trials = total**2 / (weights * stands_for).sum() / (1 + (dispersion - 1) * density)
-    slices = effective_count(stands_for)
-    return weights, stands_for, min(indexed / total, 1.0), min(unanswered / total, 1.0), trials, slices
+    slices, given_up = effective_count(stands_for), (weights * prefix[_GIVEN_UP]).sum() / total
+    return (
+        weights,
+        stands_for,
+        min(indexed / total, 1.0),
+        min(unanswered / total, 1.0),
+        given_up,
+        trials,
+        slices,
+    )
 
 
 @kernel(nogil=False)

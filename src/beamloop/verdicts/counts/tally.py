@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.model.entries import Fact, Mark
-from beamloop.model.records import Status, Table
+from beamloop.model.entries import REASON_LOST, Fact, Mark
+from beamloop.model.records import Reason, Status, Table
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.counts.strata import ANSWERED, FRAMES, HITS, INDEXED, STRATA, strata_of
 
@@ -24,7 +24,9 @@ LONGEST_PERIOD = 128  # Of a pattern of loss, in frames. Dealing frames to lanes
 def _sample_fields(kept_resolutions: int) -> list[Any]:
     return [
         ("hits", "<i4"),
-        ("unanswered", "<i4"),  # Of the hits in the sample.
+        ("unanswered", "<u2"),  # Of the hits in the sample.
+        # Of the answered. Release 0.5.0 reads both fields as one, and so counts such a slice again.
+        ("given_up", "<u2"),
         ("answered", "<i4"),
         ("indexed", "<i4"),
         ("measured", "<i4"),  # Indexed, with a resolution.
@@ -57,6 +59,7 @@ CODE_ORIGIN = float(np.log(0.5))
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
 _INDEXED, _TO_RECHECK = Status.INDEXED.value, Fact.TO_RECHECK.value
+GIVING_UP = Reason.HUNG.value, Reason.CRASHED.value, REASON_LOST  # A hit that failed so may have a lattice.
 
 
 def with_screened(tallies: Table, field: str) -> Table:
@@ -122,18 +125,19 @@ def _count_sample(
     """Write the `_sample_fields` of the `chosen` frames."""
     rows = np.flatnonzero(chosen)
     codes = np.zeros(len(rows), np.uint16)
-    answered = indexed = measured = total = unanswered = 0
+    answered = indexed = measured = total = unanswered = given_up = 0
     for row in rows:
         if sampled[row]:
             status, code = entries[row]["status"], resolution_code(entries[row]["resolution_a"])
             unanswered += status == 0
             answered += status != 0
+            given_up += status != 0 and entries[row]["reason"] in GIVING_UP
             indexed += status == _INDEXED
             if status == _INDEXED and code:
                 codes[measured] = code
                 measured += 1
                 total += code
-    tally["hits"], tally["unanswered"] = len(rows), unanswered
+    tally["hits"], tally["unanswered"], tally["given_up"] = len(rows), unanswered, given_up
     tally["answered"], tally["indexed"], tally["measured"] = answered, indexed, measured
     tally["log_resolution"] = CODE_ORIGIN + CODE_STEP * total / max(measured, 1)
     kept = min(measured, len(tally["resolutions"]))

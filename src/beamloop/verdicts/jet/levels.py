@@ -86,6 +86,9 @@ class Levels:
     ends_at_step: bool = False
     dropouts: Dropouts = field(default_factory=Dropouts)  # The estimates leave them out.
     recovered: Recovered = field(default_factory=Recovered)  # Its yield takes them in.
+    given_up: float = (
+        0.0  # The share of its yield that may be lacking, since hits hung or killed the indexer.
+    )
 
     def screening_factor(self) -> Estimate:
         """By how much the crystals in screened frames would raise its hit rate."""
@@ -210,7 +213,16 @@ class Stretch:
                 estimates["hit_rate"]
             )  # No more hits can have been indexed.
         seconds = np.count_nonzero(frames) * self.slice_s
-        return Levels(estimates, delivery, tuple(mixes), spread, n_frames, seconds, recovered=recovered)
+        return Levels(
+            estimates,
+            delivery,
+            tuple(mixes),
+            spread,
+            n_frames,
+            seconds,
+            recovered=recovered,
+            given_up=outcomes.given_up_share,
+        )
 
     def _recovered(
         self, noise: Noise, weighting: "_Mean | _AtMove", jet_factors: Floats, log_factor: float
