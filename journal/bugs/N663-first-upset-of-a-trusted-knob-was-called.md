@@ -25,3 +25,4 @@ so no rule that calls a twofold change within seconds can avoid that. The expect
 A probation was tried too, in virtual time: a knob's first move, or its first three, fear an upset of 18 s. A halving of 12 s then got no verdict, but a twofold change took 23 s,
 and the same halving at the first move after the probation was called after 5 s as before. With today's rule, that halving and a lasting one had equal verdicts, field for field, at each of the first 12 seconds.
 So whatever calls the one within 12 s calls the other.
+Withdrawing the call once the level has gone back was not built. It would still have been made, and `test_a_step_of_the_jet_is_news_and_leaves_the_verdict_alone` asks that a real change's call stands on just such frames.
