@@ -129,6 +129,12 @@ class Hutch:
         await self.store.commit({}, {"lease/ledger": holder} | map_writes(self.epochs, None))
         self.world.heal(cuts)
 
+    async def until_answering(self, names):
+        """A node that has just been started does not listen yet."""
+        async with asyncio.timeout(5):
+            while not all(map((await self.log.holdings(timeout_s=0.1)).get, names)):
+                await asyncio.sleep(0.01)
+
     def active(self):
         return self.seen.head.ledger.split(":")[0]
 
@@ -246,10 +252,14 @@ class Hutch:
 
     async def _watch(self):
         async with aclosing(self.store.watch(PREFIX)) as updates:
-            async for heard in updates:
-                # A repair takes the head away.
-                entries = {key: it for key, it in heard.entries.items() if (key, it) != (HEAD_KEY, None)}
-                after, update = Published(), Update(entries, heard.whole)
+            written_to = None  # The process of the store in which a commit was last seen.
+            async for update in updates:
+                if not update.whole:
+                    is_first, written_to = written_to is not (store := self.world.hosts.get("store0")), store
+                    # Only the repair of a store that has restarted takes the head away, before all else.
+                    if is_first and update.entries == {HEAD_KEY: None}:
+                        continue
+                after = Published()
                 for key, value in update.entries.items():
                     after.apply(key, value)
                 # What a rolled-back store still holds is no new commit, and the API does not show it.

@@ -320,6 +320,7 @@ def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives_that_is_as_goo
         hutch.world.wipe("edge1")
         for name in EDGES[1:]:
             hutch.world.start(name)
+        await hutch.until_answering(EDGES[1:])
         await hutch.log.save(frame_records(range(100, 150), hit=hit))
         await asyncio.sleep(0.5)
         hutch.world.wipe("edge0")
