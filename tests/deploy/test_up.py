@@ -1,6 +1,7 @@
 """What `beamloop up` and an orderly stop do with the nodes of a machine."""
 
 import asyncio
+import os
 import signal
 import subprocess
 import sys
@@ -8,11 +9,13 @@ import sys
 import pytest
 
 from beamloop.control.epoch_map import PREFIX, EpochMap
-from beamloop.deploy.finishing import let_agent_finish, let_ledger_finish
+from beamloop.deploy.finishing import close_to_lanes, let_agent_finish, let_ledger_finish
+from beamloop.storage.client import LogClient
 from tests.api.support import make_result, writes_for
 from tests.control.bench import Bench
 from tests.ledger.hutch import Hutch
 from tests.releases.test_opening import RELEASES, folder  # noqa: F401
+from tests.storage.site import Site
 
 WITHOUT_NAMES_AFTER_THE_START = """
 from beamloop.cli.main import main
@@ -81,3 +84,21 @@ def test_an_orderly_stop_waits_for_a_slow_ledger_and_not_for_a_dead_one(publishe
         assert least_s <= host.now() - began_s < most_s
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("are_its_own", [True, False])
+def test_the_edge_nodes_of_a_machine_that_stops_save_no_more_frames_but_serve_the_agent(are_its_own):
+    site = Site()
+
+    async def story():
+        await site.start()
+        await site.beam(0.5)
+        await site.flush()
+        before, host = set(site.offered_at), site.world.host("supervisor")
+        await close_to_lanes(host, dict.fromkeys(site.edges, os.getpid() if are_its_own else os.getppid()))
+        await site.beam(1)
+        await asyncio.sleep(1)
+        assert site.times_stored().keys() == (before if are_its_own else site.offered_at.keys())
+        assert all((await LogClient(host, site.edges).holdings()).values())
+
+    site.world.run(story())

@@ -4,20 +4,32 @@ Each ends when nothing has come of it for a while, since the nodes that it waits
 """
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing, closing, suppress
 
-from beamloop.config.cluster import Cluster
+from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import PREFIX, WATERMARK_KEY, EpochMap
 from beamloop.control.store import open_store
+from beamloop.edge.protocol import CloseToLanes
 from beamloop.errors import BeamloopError
 from beamloop.ledger.publishing.published import HEAD_KEY, Published
+from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
 PATIENCE_S = 15.0  # For each of the two waits, on a machine that is slow but works.
 _SILENCE_S = 3.0
 _LAST_COMMIT_S = 0.3  # That of an agent which has just ended may still be on its way.
 _POLL_S = 0.05
+
+
+async def close_to_lanes(host: Host, process_ids: Mapping[Node, int]) -> None:
+    """The agent needs these edge nodes to the last, but a frame that they saved after it would get no epoch."""
+
+    async def close(node: Node) -> None:
+        with closing(Caller(host, node.address)) as caller, suppress(BeamloopError):
+            await caller.call(CloseToLanes(process_ids[node]), Done, timeout_s=_SILENCE_S)
+
+    await asyncio.gather(*map(close, process_ids))
 
 
 async def let_agent_finish(host: Host, cluster: Cluster) -> None:

@@ -59,8 +59,15 @@ class Supervisor:
         postpone_forced_exit(patience_s + GATEWAY_PATIENCE_S * (GATEWAY in self.processes))
         try:
             await self.stop(GATEWAY)  # First, while the edge nodes can still save what it holds.
-            if agents := [node.name for node in self.cluster.nodes("agent") if node.name in self.processes]:
+            here = [
+                it for it in self.members.known.applied_to(self.cluster).node if it.name in self.processes
+            ]
+            edges = {it: self.processes[it.name].pid for it in here if it.role == "edge"}
+            agents = [it.name for it in here if it.role == "agent"]
+            await finishing.close_to_lanes(self._host, edges)
+            if agents or edges:
                 await finishing.let_agent_finish(self._host, self.cluster)
+            if agents:
                 await asyncio.gather(*map(self.stop, agents))
                 await finishing.let_ledger_finish(self._host, self.cluster)
             stores = {node.name for node in self.cluster.nodes("store")}  # Last: leases are given up there.

@@ -11,6 +11,7 @@ That holds too for one whose save has begun.
 
 import asyncio
 import logging
+import os
 import threading
 from collections import defaultdict
 from collections.abc import Iterator
@@ -38,6 +39,7 @@ from beamloop.edge.protocol import (
     AskSetup,
     AskSetupFile,
     BlockAnswers,
+    CloseToLanes,
     LaneState,
 )
 from beamloop.edge.reduce_block import Reduces
@@ -47,10 +49,10 @@ from beamloop.edge.settings.in_force import AskInForce
 from beamloop.edge.settings.reduction import LiveReducer
 from beamloop.edge.settings.setup_transfer import SetupServer
 from beamloop.edge.settings.setups import SetupSaver, require_storable
-from beamloop.errors import BeamloopError, Corrupt, InputError
+from beamloop.errors import BeamloopError, Corrupt, InputError, Refused
 from beamloop.model.records import Kind, Records
 from beamloop.net import compiled
-from beamloop.net.calls import expect
+from beamloop.net.calls import Done, expect
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
 from beamloop.net.large_packets import LargePacketWatch
@@ -131,6 +133,7 @@ class Edge:
         self._wide_at = host.now()  # When second copies last did not have to wait for the network.
         self._crossing_beats = 0  # Since then.
         self.listening = False
+        self.closing = asyncio.Event()
 
     @property
     def trouble(self) -> str:
@@ -190,6 +193,12 @@ class Edge:
             self._senders.remove(sender)
             self._followers.hear(sender, None)
             self._ring.hear(sender, None)
+
+    async def close_to_lanes(self, request: CloseToLanes, _: memoryview) -> Done:
+        if request.process_id != os.getpid():
+            raise Refused("Another process runs this node.")
+        self.closing.set()
+        return Done()
 
     async def save_forever(self) -> NoReturn:
         async with asyncio.TaskGroup() as saves:
@@ -411,6 +420,7 @@ async def run(
     )
     edge = Edge(host, storage, live, cluster)
     answer_health(storage.router, lambda: edge.health(live.alarms() + paths.alarms()))
+    storage.router.call(CloseToLanes, edge.close_to_lanes)
     storage.router.call(LoadReduction, live.answer)
     storage.router.call(AskInForce, live.in_force.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)
@@ -433,7 +443,9 @@ async def run(
             tasks.create_task(edge.beat_forever())
             tasks.create_task(edge.return_late_forever())
             tasks.create_task(edge.copies.run())
-            await edge.save_forever()
+            tasks.create_task(edge.save_forever())
+            await edge.closing.wait()
+        edge.listening = False
 
 
 def _load_reducer(cluster: Cluster) -> Reduces:

@@ -164,6 +164,12 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     generation_age_s: float = 0.0  # For so long the node has known the generation of its `news`.
 
 
+class CloseToLanes(Message, frozen=True):
+    """From a supervisor that is about to end this process, to its first port. The node goes on serving its log."""
+
+    process_id: int
+
+
 class AskSetup(Message, frozen=True):
     """This request and the next go to the node's first port."""
 
