@@ -465,10 +465,7 @@ def test_a_sound_counter_with_a_generous_lag_keeps_its_epoch_while_nothing_is_sa
     bench.run(story)
 
 
-MANY_STRAYS = pytest.mark.xfail(strict=True, reason="Only the newest saved frame is looked at.")
-
-
-@pytest.mark.parametrize("every_s", [4, pytest.param(0.5, marks=MANY_STRAYS)])
+@pytest.mark.parametrize("every_s", [4, 0.5])
 def test_stray_frames_ahead_of_a_sound_counter_show_no_lag(every_s):
     bench = Bench()
 
@@ -479,6 +476,43 @@ def test_stray_frames_ahead_of_a_sound_counter_show_no_lag(every_s):
             await asyncio.sleep(every_s)
             await log.save(frame_records(np.array([bench.map.watermark.captured + 5 * RATE_HZ]), hit=False))
         assert "counter_lag_s" not in " ".join(bench.map.current.warnings)
+
+    bench.run(story)
+
+
+def test_a_stray_frame_does_not_vouch_for_a_counter_that_gains():
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(5)
+        log = LogClient(bench.world.host("stray"), bench.cluster.nodes("edge"))
+        await log.save(frame_records(np.array([bench.map.watermark.captured + 5 * RATE_HZ]), hit=False))
+        await gain(bench, for_s=2)
+        await bench.change(set={"jet_um": 5.0})
+
+    bench.run(story)
+
+
+async def gain(bench, for_s):
+    for _ in range(round(for_s / 0.05)):
+        bench.offset += round(0.08 * 0.05 * RATE_HZ)
+        await asyncio.sleep(0.05)
+
+
+def test_the_pace_of_the_series_before_checks_a_counter_until_a_frame_is_saved():
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(3)
+        bench.world.kill("lane")
+        bench.instrument.restart()
+        await bench.until(lambda: bench.map.current.run == 2)
+        await gain(bench, for_s=3)
+        await bench.change(set={"jet_um": 5.0})
 
     bench.run(story)
 
@@ -498,7 +532,6 @@ def test_saved_frames_show_a_counters_undeclared_lag(lag_s):
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N639: the watermark follows an unproven step.")
 def test_a_knob_can_be_moved_after_a_long_glitch():
     bench = Leaping()
     bench.check = lambda: None
@@ -509,6 +542,46 @@ def test_a_knob_can_be_moved_after_a_long_glitch():
         bench.offset = 0
         await asyncio.sleep(3)
         assert (await bench.send(set={"jet_um": 5.0})).status == "accepted"
+
+    bench.run(story)
+
+
+def test_moves_after_a_long_glitch_put_no_frame_under_a_wrong_setting():
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.offset = 30 * RATE_HZ
+        await asyncio.sleep(2)
+        bench.offset = 0
+        await asyncio.sleep(3)
+        await bench.change(set={"jet_um": 5.0})
+        bench.world.kill(await bench.active_agent())
+        await asyncio.sleep(3)
+        await bench.change(set={"jet_um": 6.0})
+        bench.offset = -bench.instrument.series()[0].captured  # Back into the first steady epoch.
+        await asyncio.sleep(0.3)
+        assert "fallen back" in (await bench.send(set={"jet_um": 7.0})).reason
+        bench.offset = 0
+        start_timed_lane(bench)
+        await asyncio.sleep(30)
+        assert (bench.map.current.kind, bench.map.current.setting["jet_um"]) == ("steady", 6.0)
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The watermark has followed an unproven step.")
+def test_frames_after_a_long_glitch_count_under_a_setting():
+    bench = Leaping()
+
+    async def story():
+        bench.offset = 10**9
+        await asyncio.sleep(2)
+        bench.offset = 0
+        start_timed_lane(bench)
+        await asyncio.sleep(5)
+        assert bench.map.locate(1, bench.instrument.series()[0].captured - RATE_HZ).kind == "steady"
 
     bench.run(story)
 

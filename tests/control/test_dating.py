@@ -222,3 +222,19 @@ def test_a_series_that_begins_and_ends_while_the_agent_is_away_has_its_clock_tim
         assert abs(unix_s - armings[-1].began - 1) <= MAX_ERROR_S
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_the_transition_of_a_silent_gateway_is_dated_from_its_last_answer(fault):
+    bench = Bench(agents=1)
+
+    async def story():
+        await asyncio.sleep(1)
+        getattr(bench.world, fault)("instrument")
+        await bench.until(lambda: bench.map.current.kind == "transition")
+        unix_s = bench.world.host("client").unix_time() - bench.world.now()
+        assert bench.map.current.frame_times[0][1] - unix_s == pytest.approx(
+            bench.times(bench.map.current)[0], abs=0.1
+        )
+
+    bench.run(story)

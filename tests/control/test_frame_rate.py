@@ -340,3 +340,17 @@ def test_a_faster_detector_is_measured_although_its_count_waits_for_slow_lanes(f
         assert rates == [("steady", pytest.approx(factor * RATE_HZ, rel=0.02))]
 
     bench.run(story)
+
+
+def test_the_wait_for_each_run_does_not_make_short_series_look_faster():
+    bench = Bench()
+
+    async def story():
+        for node in bench.cluster.nodes("edge"):
+            bench.world.disks[node.name].sync_s = 0.05
+        for _ in range(30):
+            bench.instrument.restart()
+            await asyncio.sleep(0.25)
+        assert {it.rate_hz for it in bench.map.epochs} == {None}
+
+    bench.run(story)

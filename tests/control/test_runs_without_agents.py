@@ -411,15 +411,18 @@ def test_a_counter_that_is_upgraded_in_an_outage_uses_no_run_of_its_permit_again
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202: it is dated by when it is found.")
-def test_a_forgotten_series_has_its_true_clock_time():
+LATE_TRIGGER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is dated by its arming.")
+
+
+@pytest.mark.parametrize("armed_for_s", [1, pytest.param(6, marks=LATE_TRIGGER)])
+def test_a_forgotten_series_has_its_true_clock_time(armed_for_s):
     bench = Bench()
     bench.check = lambda: None  # Nobody saw the last counts.
 
     async def story():
         lane = bench.world.host("lane")
         await take_away(bench, AWAY[1])
-        await arm(bench, each_s=1)
+        await arm(bench, each_s=armed_for_s)
         run, taken_s = bench.instrument.armings[-1].run, lane.unix_time()
         await LogClient(lane, bench.cluster.nodes("edge")).save(frame_records(np.arange(10), run))
         await lose_counter(bench)

@@ -173,6 +173,7 @@ class Sequencer:
         self._clearance.see(None, Span(now, now))
         if self.steady and now - self._read_at > BLIND_S:
             self.interrupt("hand", "readback: The knobs do not answer.")
+            self.timeline.backdate(self.counting.unread_s(now))
             self.write(now)
         if not self.steady:
             self._check_distance({}, now)
@@ -198,7 +199,7 @@ class Sequencer:
                 self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
-        halted = FALLEN.partition(": ")[2] * self.counting.leaps.has_fallen(now)
+        halted = FALLEN.partition(": ")[2] * self.counting.bars_moves(self.catalogue.epochs, now)
         turn = Turn(
             self.timeline.epoch, self.head.move, after_decided, still, changes, halted, self._separate_stops
         )

@@ -106,6 +106,14 @@ class Timeline:
         )
         self.epoch = self._unwritten[number] = self._headers.opened(placed, self.epoch)
 
+    def backdate(self, unread_s: float) -> None:
+        """The epoch that has just begun was dated by a count that is so old."""
+        if (epoch := self.epoch) and len(epoch.frame_times) == 1:
+            times = min(
+                epoch.frame_times, self.dating.starting_at(self.frame, self.counts.captured, unread_s)
+            )
+            self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, frame_times=times)
+
     def enter_run(self, run: int, first_frame: int, *, end_seen: bool) -> None:
         """The open epoch takes the rest of its run. `begin` must follow before the next write."""
         self.advance(self.counts.captured)

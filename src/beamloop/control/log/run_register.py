@@ -30,6 +30,7 @@ from beamloop.storage.copies import enough_answered, require_name
 FILE = "runs"
 COPIES = 2
 SERIES_KEPT = 64  # The newest. The agent remembers as many.
+TIMES_KEPT = 1024
 TIMEOUT_S = 2.0
 PATIENCE_S = 0.1  # For more answers than are needed, from nodes that answered the last time.
 _TRIES = 8
@@ -51,6 +52,7 @@ class KnownRun(Message, frozen=True):
     has_floor: bool
     runs: dict[str, int]
     is_valid: bool = False  # It has been told so of `run`.
+    entered_unix_s: dict[int, float] = {}  # By run.
 
 
 class TellClaim(Message, frozen=True):
@@ -73,11 +75,14 @@ class NoRegister(Unreachable):
 class _Entries(msgspec.Struct, frozen=True):
     highest: int = 0
     runs: dict[str, int] = {}  # By series, oldest first.
+    entered_unix_s: dict[int, float] = {}  # By run. Not of those that this node was told of afterwards.
 
     def with_runs(self, more: dict[str, int], without: int = 0) -> "_Entries":
         kept = {name: run for name, run in self.runs.items() if run != without}
         runs = sorted((more | kept).items(), key=lambda it: (it[1], it[0]))
-        return _Entries(max([self.highest, *more.values()]), dict(runs[-SERIES_KEPT:]))
+        newest = dict(runs[-SERIES_KEPT:])
+        times = {run: self.entered_unix_s[run] for run in newest.values() if run in self.entered_unix_s}
+        return _Entries(max([self.highest, *more.values()]), newest, times)
 
 
 class RunReplica:
@@ -114,6 +119,7 @@ class RunReplica:
                 and not chosen_run(request, self._valid)
             ):
                 entries, run = entries.with_runs({request.id: request.enter}, without=run), request.enter
+                entries.entered_unix_s[run] = self._host.unix_time()
             if (entries := entries.with_runs(request.runs)) != self._entries:
                 await self._host.offload(self._host.disk.replace, FILE, encode_line(entries) + b"\n")
                 self._entries = entries
@@ -130,6 +136,7 @@ class RunReplica:
                 self._floor is not None,
                 entries.runs,
                 0 < run == chosen_run(request, self._valid),
+                entries.entered_unix_s,
             )
 
     def _load(self) -> _Entries:
@@ -144,6 +151,7 @@ class RunRegister:
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         self.highest = 0  # Of the runs that it has heard of.
         self.highest_entered = 0  # Of those that were entered for a series, and not only left out.
+        self.entered_unix_s: dict[int, float] = {}  # When each of the newest was.
         members = host.membership.members
         self._nodes = ByNode(members, edges, lambda node: node)
         self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
@@ -235,6 +243,9 @@ class RunRegister:
                 return
             answers[node.name], self.highest = known, max(self.highest, known.highest)
             self.highest_entered = max([self.highest_entered, *known.runs.values()])
+            self.entered_unix_s = dict(
+                sorted((known.entered_unix_s | self.entered_unix_s).items())[-TIMES_KEPT:]
+            )
             self._silent.discard(node.name)
 
         callers = dict(self._callers)

@@ -104,6 +104,20 @@ class Counting:
     def counter_trouble(self) -> str | None:
         return self.leaps.trouble
 
+    def bars_moves(self, epochs: Sequence[Epoch], now: float) -> bool:
+        """Whether the counter has fallen back to numbers that have a setting, or may yet."""
+        if not self.leaps.has_fallen(now):
+            return False
+        run, watermark = self._timeline.run, self._timeline.frame
+        return not self._epochs.steady or any(
+            (watermark if it.end_frame is None else it.end_frame) > max(it.first_frame, self.leaps.reading)
+            for it in epochs
+            if it.run == run and it.kind == "steady"
+        )
+
+    def unread_s(self, now: float) -> float:
+        return now - self._counted_at
+
     def on_frame_saved(self, frame: int, now: float) -> None:
         self.leaps.note_saved(frame, now)
 
@@ -174,6 +188,8 @@ class Counting:
             return
         after = min((it for it in epochs if it.run >= series.run), key=lambda it: it.place).at_version(0)
         end_frame = after.first_frame if after.run == series.run else series.captured
+        dating, age = self._timeline.dating, series.frame_age
+        times = dating.starting_at(series.first_frame, series.captured, age[1]) if age else ()
         late = Epoch(
             0,
             "transition",
@@ -184,6 +200,8 @@ class Counting:
             after.reduction,
             after.cell,
             "late",
+            series.warnings,
+            frame_times=times,
             open_ended=after.run != series.run,
             setup=after.setup,
             distance_unknown=True,
@@ -222,7 +240,7 @@ class Counting:
     def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
         """Counted frames that no saved one bears out get a transition, so that they are reported as missing."""
         rests = self.gains.counter_rose_at < now
-        if self.gains.newest != self._trail_of:
+        if self.gains.newest not in (-1, self._trail_of):
             self._usual_trail_s, self._trail_of = self.unvouched_s(now), self.gains.newest
         if (
             self.unvouched_s(now)
@@ -308,7 +326,7 @@ class Counting:
         if self._is_live:
             series = self._with_hidden_lag(series, span)
         if series.captured > counts.captured:
-            self.gains.note_rise(self.times.uncounted_after, span.received)
+            self.gains.note_rise(series.captured, self.times.uncounted_after, span.received)
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
@@ -368,7 +386,7 @@ class Counting:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self.leaps.begin_run()
-        self.gains = Gains()
+        self.gains = Gains(self.gains.pace_hz)
         if (
             epoch is not None
             and (series.remembered or not count_final)

@@ -40,6 +40,7 @@ WAIT_S = 0.5  # If a search takes longer, the next series is counted meanwhile.
 SEARCH_EVERY_S = 1.0
 NEWEST_GAPS = 4  # These are searched every time, and the older ones in turn.
 _BATCHES_A_WRITER = 4  # In one fetch.
+DATED_BY_ARMING = "series: No counter remembers this series, so its clock times count from when it was armed."
 
 _Place = tuple[int, int]  # A run, and a frame's number.
 
@@ -88,8 +89,8 @@ class ForgottenSeries:
                 async with asyncio.timeout(WAIT_S):
                     await self._searched.wait()
         whole = list(listed)
-        for run, series in sorted(self._found.items()):
-            known = [*map(run_of, whole)]
+        for run in sorted(self._found):
+            series, known = self._dated(self._found[run]), [*map(run_of, whole)]
             if timeline.run < run < end_run and run not in known:
                 whole.insert(max((n + 1 for n, it in enumerate(known) if 0 < it < run), default=0), series)
             elif (
@@ -133,7 +134,15 @@ class ForgottenSeries:
                 continue
             alarm(None)
             for series in found:
-                sequencer.counting.on_late_series(series, epochs, self._host.now())
+                sequencer.counting.on_late_series(self._dated(series), epochs, self._host.now())
+
+    def _dated(self, series: Series) -> Series:
+        """As if its frames had come without a pause from when it got its run."""
+        if (entered_s := self._register.entered_unix_s.get(series.run or 0)) is None:
+            return series
+        lasted_s = (series.captured - series.first_frame) / self._sequencer.timeline.dating.rate.hz
+        age_s = max(self._host.unix_time() - entered_s - lasted_s, 0.0)
+        return replace(series, frame_age=(series.captured - 1, age_s), warnings=(DATED_BY_ARMING,))
 
     async def _search(self, gaps: Sequence[Gap]) -> list[Series]:
         """The series that have saved frames in these gaps, as far as the edge nodes answer."""

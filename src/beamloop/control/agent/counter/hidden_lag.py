@@ -1,12 +1,9 @@
 """Measures by how much a counter lags beyond what it declares, by frames that are saved before it counts them. Pure."""
 
-import math
 from collections import deque
 from statistics import median
 
 SAMPLES = 5  # Their median counts, so that a stray frame proves nothing.
-# Behind a counter that lags, every look finds a newer frame. Behind a stray, none does for a while.
-FOUND_EVERY_S = 1.2
 LAGS = (
     "counter: Frames are saved before the counter has counted them, so it lags by at least {:.2f} s more than "
     "`counter_lag_s` says. Raise that."
@@ -19,15 +16,14 @@ class HiddenLag:
         self._uncounted: tuple[int, int, float] | None = (
             None  # A saved frame's run and number, and when it was found.
         )
-        self._waited_s, self._found_at = 0.0, -math.inf
+        self._waited_s = 0.0
 
     @property
     def least_s(self) -> float:
         return median(self._samples)
 
     def note_saved(self, run: int, frame: int, now: float) -> None:
-        follows, self._found_at = now < self._found_at + FOUND_EVERY_S, now
-        if follows and (self._uncounted is None or self._uncounted[0] != run):
+        if self._uncounted is None or self._uncounted[0] != run:
             self._uncounted, self._waited_s = (run, frame, now), 0.0
 
     def note_count(self, run: int, captured: int, as_of: float) -> None:

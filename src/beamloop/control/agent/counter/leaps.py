@@ -17,7 +17,7 @@ BEYOND_RANGE = (
 )
 FALLEN = (
     "counter: The detector's counter has fallen back, so the frames that come now already have their epoch. "
-    "Nothing can be moved until it has caught up. Arm the detector again."
+    "Moves may be rejected until it has caught up. Arm the detector again."
 )
 AHEAD = (
     "The frame counter is far ahead of the frames that are being saved, so only those are counted. "
@@ -62,7 +62,8 @@ class Leaps:
         self._saved = 0  # One more than the number of the newest frame that was saved during the doubt.
         self._saved_at = self._unproven_rose_at = -math.inf
         self._calm_at = self._leapt_at = self._rose_at = -math.inf
-        self._below_since, self._reading = math.inf, 0
+        self._below_since = math.inf
+        self.reading = 0  # The latest that was compared with the watermark.
 
     @property
     def doubting(self) -> bool:
@@ -169,9 +170,9 @@ class Leaps:
             self._below_since = math.inf
         elif self._below_since == math.inf:
             self._below_since, self._rose_at = now, -math.inf
-        elif reading > self._reading:
+        elif reading > self.reading:
             self._rose_at = now
-        self._reading = reading
+        self.reading = reading
 
     def has_fallen(self, now: float) -> bool:
         """Whether frames are being taken under numbers that the watermark has passed."""

@@ -9,6 +9,7 @@ from typing import NoReturn
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.counter.counting import Counting
 from beamloop.control.agent.counter.leaps import MAX_FRAME
+from beamloop.control.agent.counter.strays import Strays
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epics.counter import ImageCount
 from beamloop.errors import BeamloopError
@@ -34,13 +35,16 @@ TIMEOUT_S = 1.0
 
 async def keep_asking(host: Host, cluster: Cluster, sequencer: Sequencer, images: ImageCount) -> NoReturn:
     edges = ByNode(host.membership.members, cluster.nodes("edge"), lambda node: node)
-    if not sequencer.counting.has_looked:
-        await asyncio.gather(*(_look_once(host, sequencer, node) for node in edges.values()))
-        sequencer.counting.has_looked = True
-    await edges.run_each(partial(_keep_asking_node, host, sequencer, images))
+    with closing(Strays(host, cluster.nodes("edge"))) as strays:
+        if not sequencer.counting.has_looked:
+            await asyncio.gather(*(_look_once(host, sequencer, strays, node) for node in edges.values()))
+            sequencer.counting.has_looked = True
+        await edges.run_each(partial(_keep_asking_node, host, sequencer, strays, images))
 
 
-async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount, node: Node) -> NoReturn:
+async def _keep_asking_node(
+    host: Host, sequencer: Sequencer, strays: Strays, images: ImageCount, node: Node
+) -> NoReturn:
     with closing(Caller(host, node.address)) as caller:
         compared_at = host.now()
         while True:
@@ -48,7 +52,7 @@ async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount
                 sequencer.counting, host.now()
             ):
                 with suppress(BeamloopError):
-                    await _compare(host, sequencer, caller)
+                    await _compare(host, sequencer, strays, caller)
                 compared_at = host.now()
             if doubted := sequencer.counting.doubted_from:
                 with suppress(BeamloopError):
@@ -71,19 +75,28 @@ def _compare_every_s(counting: Counting, now: float) -> float:
     return ASK_SLOWLY_EVERY_S if counting.gains.newest < 0 else COMPARE_EVERY_S
 
 
-async def _look_once(host: Host, sequencer: Sequencer, node: Node) -> None:
+async def _look_once(host: Host, sequencer: Sequencer, strays: Strays, node: Node) -> None:
     with closing(Caller(host, node.address)) as caller, suppress(BeamloopError, TimeoutError):
         async with asyncio.timeout(FIRST_LOOK_S):
-            await _compare(host, sequencer, caller)
+            await _compare(host, sequencer, strays, caller)
 
 
-async def _compare(host: Host, sequencer: Sequencer, caller: Caller) -> None:
+async def _compare(host: Host, sequencer: Sequencer, strays: Strays, caller: Caller) -> None:
     gains, timeline, run = sequencer.counting.gains, sequencer.timeline, sequencer.timeline.run
     made_up_from = min(timeline.counts.captured + math.ceil(MADE_UP_S * timeline.dating.rate.hz), MAX_FRAME)
-    frame, time_s = await _newest_frame(caller, run, gains.newest + 1, made_up_from)
+    frame, time_s = await _newest_frame(caller, run, max(gains.newest, strays.highest(run)) + 1, made_up_from)
+    found_at, count = host.now(), timeline.counts.captured
+    if run != timeline.run:
+        return
+    uncounted_s = found_at - sequencer.counting.times.uncounted_after + TRAILS_S
+    if frame > count + uncounted_s * timeline.dating.rate.hz and await strays.includes(run, frame, count):
+        frame = -1
+    if frame < 0 and gains.newest < min(strays.highest(run), count - 1):
+        frame, time_s = await _newest_frame(caller, run, gains.newest + 1, count)
+        found_at = host.now()
     if frame > gains.newest:
-        sequencer.counting.hidden_lag.note_saved(run, frame, host.now())
-        gains.note_saved(frame, time_s, host.now())
+        sequencer.counting.hidden_lag.note_saved(run, frame, found_at)
+        gains.note_saved(frame, time_s, found_at)
 
 
 async def _newest_frame(
