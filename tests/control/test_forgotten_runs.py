@@ -276,6 +276,23 @@ def test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again
     assert term > forgotten
 
 
+def test_nor_does_such_a_backup_that_is_put_back_a_day_later(monkeypatch):
+    site, unix_time, days = Site(), VirtualHost.unix_time, [0]
+    monkeypatch.setattr(VirtualHost, "unix_time", lambda host: unix_time(host) + days[-1] * 86_400)
+
+    async def story():
+        await site.take_a_run()
+        days.append(100)
+        await term_after_a_start_from(site, backup_of(site))
+        backup = backup_of(site)
+        forgotten, _ = await terms_before_and_after_putting_back(site)
+        days.append(101)
+        return forgotten, await term_after_a_start_from(site, backup)
+
+    forgotten, term = site.world.run(story())
+    assert term > forgotten
+
+
 @pytest.mark.parametrize("store_restarts", [False, True])
 def test_a_newer_backup_that_is_put_back_after_an_older_one_uses_no_term_again(store_restarts):
     site = Site()

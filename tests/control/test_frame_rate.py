@@ -342,15 +342,12 @@ def test_a_faster_detector_is_measured_although_its_count_waits_for_slow_lanes(f
     bench.run(story)
 
 
-def test_the_wait_for_each_run_does_not_make_short_series_look_faster():
-    bench = Bench()
-
-    async def story():
-        for node in bench.cluster.nodes("edge"):
-            bench.world.disks[node.name].sync_s = 0.05
-        for _ in range(30):
-            bench.instrument.restart()
-            await asyncio.sleep(0.25)
-        assert {it.rate_hz for it in bench.map.epochs} == {None}
-
-    bench.run(story)
+def test_a_starved_agents_few_readings_give_no_rate_by_chance():
+    for seed in range(300):
+        random, rate, time = Random(seed), FrameRate(200), 0.0
+        while time < 3:
+            time += 0.025 + random.expovariate(1 / 0.08)
+            captured = int(200 * time)
+            time += random.expovariate(1 / 0.08)
+            rate.note(1, captured, time)
+            assert rate.hz == pytest.approx(200, rel=0.05), seed

@@ -34,7 +34,9 @@ _TERMS_SKIPPED = 10_000
 _ESTABLISHED_BEATS = 30
 _PATIENT_FOR_S = 60.0
 _TERMS_A_SECOND = 1000  # More than any past uses, on average.
-_HIGHEST_LEAP = 8 * 10**9  # The versions of results follow from terms, and must stay exact in a browser.
+_YOUNG_FOR_S = 8e6  # Three months. At the later pace, the terms that are left last for nearly three years.
+_LATER_TERMS_A_SECOND = 10
+_HIGHEST_LEAP = 89 * 10**8  # The versions of results follow from terms, and must stay exact in a browser.
 _COMMITS_TO_TAKE_OVER = 2  # At least: one takes the lease, and one confirms it.
 _COMMITS_TIMED = 3
 _RELEASE_WITHIN_S = 0.5
@@ -65,7 +67,9 @@ def next_floor(entries: Mapping[str, bytes], known_term: int, age_s: float = 0.0
     """
     terms = [holder_in(entries[key]).term for key in _leases_in(entries)]
     highest = max(known_term, int(entries.get(FLOOR_KEY, 0)), *terms)
-    return max(highest and highest + _TERMS_SKIPPED, min(int(age_s * _TERMS_A_SECOND), _HIGHEST_LEAP))
+    young_s = min(age_s, _YOUNG_FOR_S)
+    by_age = int(young_s * _TERMS_A_SECOND + (age_s - young_s) * _LATER_TERMS_A_SECOND)
+    return max(highest and highest + _TERMS_SKIPPED, min(by_age, _HIGHEST_LEAP))
 
 
 def ending_all(entries: Mapping[str, bytes], floor: int) -> Writes:
