@@ -18,4 +18,4 @@ too short.
 **Test.** `tests/control/test_counter_glitches.py`, `test_saved_frames_show_a_counters_undeclared_lag`, seen failing without the fix.
 `test_a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting` saves no frame, and is an expected failure. Not run on real processes.
 
-**Cost.** A sender that keeps making up numbers a few seconds ahead of the counter lengthens transitions and ages results by as much.
+**Cost.** A sender that makes up the numbers of a fifth of all batches, a few seconds ahead of the counter, lengthens transitions and ages results by as much.

@@ -16,3 +16,6 @@ archive one was considered and not built: opening the store without a rack would
 
 **Test.** `tests/control/test_dead_racks.py` has the expected failure. Two new tests there show the ways out: counting goes on once the dead rack is
 retired, and at once with three racks.
+
+**Attempt that failed.** Letting any two nodes keep a watermark made the expected failure pass. But a rack then committed alone although the other may open
+the store without it, which is the forgotten commit above, and an agent that reached one of three racks kept its lease (N806). Three tests failed, and it was undone.

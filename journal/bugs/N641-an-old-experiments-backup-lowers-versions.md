@@ -9,7 +9,12 @@ or a restart of the store seconds before.
 
 **Cause.** Versions follow from terms. Terms leap with the experiment's age, but no further than keeps a version exact in a browser.
 
-**Fix.** None was tried anew. N246 records that slower terms failed. An id of each cold start in every result, on which viewers begin afresh, would cure it.
-That changes the agent, the results and every client, and viewers that follow the manual of 0.5.0 would not heed it.
+**Fix.** In part. After three months, terms stood still, so any restore could lower versions. They now go on at 10 a second, for nearly three more years.
 
-**Test.** `tests/control/test_forgotten_runs.py`, `test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again`, is an expected failure.
+**What is left.** Each restart of the store skips 10,000 terms, which that pace needs 17 minutes to make up. A restore within that time still lowers versions, as does
+a backup of 0.2.2. An id of each cold start in every result would cure it, but viewers that follow the manual of 0.5.0 would not heed it.
+
+**Test.** `tests/control/test_forgotten_runs.py`: `test_nor_does_such_a_backup_that_is_put_back_a_day_later` fails without the fix.
+`test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again` is an expected failure. Both are in virtual time.
+
+**Cost.** None.

@@ -8,6 +8,8 @@
 
 **Cause.** Clients take the next steady epoch after a command for the one with its setting.
 
-**Fix.** None was attempted. Opening the new run with the old setting would give clients of 0.5.0 a wrong epoch.
+**Attempt that failed.** The new run was opened with the old setting while the load went on. Under 0.3 s of frames then went to transitions. But the next steady
+epoch after the command had the old setting. The manual tells every client to wait for just that epoch, and `Client.follow` does. That trades a lesser loss
+for a wrong answer, so it was undone.
 
 **Test.** `tests/control/test_slow_changes.py`, `test_a_new_series_does_not_send_a_whole_load_to_a_transition`, an expected failure.

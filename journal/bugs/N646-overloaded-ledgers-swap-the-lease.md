@@ -9,7 +9,9 @@ results turned final at only 8 a second.
 
 **Cause.** A standby has less to do, so it looks fitter whenever the 30 s of patience in `control/handover.py` have run out. The slow `final` is untraced.
 
-**Fix.** None was tried anew. [An earlier comparison](../quick-takeovers.md) found staying put no better, and a longer patience would keep a leader that is
+**Attempts that failed.** A holder remembered for ten minutes that both ledgers had been slow, and meanwhile stayed while its counts were fresh. With the leader
+given a turn every 0.1 s, that made five swaps in 75 s instead of six. Staying until they were 3 s old left the test below at five. Both were undone.
+[An earlier comparison](../quick-takeovers.md) found staying put no better, and a longer patience would keep a leader that is
 slow for a cause of its own.
 
 **Test.** `tests/ledger/test_handover.py`, `test_the_lease_stays_at_rest_while_leading_slows_every_ledger`, is an expected failure: five swaps in 50 s.

@@ -9,6 +9,11 @@ of rate after its first hour or a change of agent.
 
 **Cause.** `frame_rate.py`, `epoch_rate.py` and `train_gaps.py` in `control/agent/counter/` have only the rises of the counter to go by.
 
-**Fix.** Not attempted. Times from the rows' `time_s` would replace most of those three, but only where frames are saved and `time_s` is a clock.
+**Fix.** In part. Single frames that come at even intervals are no pauses, however far apart, so rates under 0.5 Hz are measured.
 
-**Test.** `tests/control/test_slow_frame_rates.py` has an expected failure for a rate of 0.3 Hz.
+**What is left.** The rest. Times from the rows' `time_s` would replace most of those three files, but only where frames are saved and `time_s` is a clock.
+
+**Test.** `tests/control/test_slow_frame_rates.py`. The rate of 0.3 Hz was an expected failure, and passes. A change of rate within a series is one now.
+Not run on real processes.
+
+**Cost.** Single test shots at even intervals are taken for the frame rate.

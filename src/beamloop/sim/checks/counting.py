@@ -174,6 +174,8 @@ def _premature(record: Record) -> Iterator[str]:
             yield f"{said} had another {changed[0]} than at the end"
         # A counter may lead the end of an exposure, or the readout of a pulse train, by a little.
         existing = np.searchsorted(times[epoch], line["t"] + 0.1, "right") + record.skipped(final[epoch])
+        if result["kind"] == "transition":  # It takes the numbers that a counter has gained.
+            existing += sum(frames for t, until_t, frames in record.gains if t <= line["t"] < until_t)
         if (captured := result["edge"]["coverage"]["captured"]) > existing:
             yield f"{said} claimed {captured} captured frames of {existing}"
 

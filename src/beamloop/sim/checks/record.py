@@ -38,6 +38,8 @@ class Record:
     )  # Results of any epoch, beyond those that viewers followed.
     ends_seen: bool = False  # The counter said `ended` of every run before it listed the next.
     leaps: list[tuple[int, int, int]] = field(default_factory=list)  # Run, first and end of numbers left out.
+    # From when until when the counter's highest reading was ahead of the detector, and by how many frames at most.
+    gains: list[tuple[float, float, int]] = field(default_factory=list)
     cell_withheld: bool = False  # The cluster was started without a cell.
     tunes: list[Json] = field(default_factory=list)
     moves: list[Json] = field(default_factory=list)  # Also those by hand.

@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import math
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 
@@ -15,11 +16,13 @@ from beamloop.edge.lane import Lane
 from beamloop.edge.protocol import ROWS_AHEAD_AFTER_S
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import Router
+from beamloop.net.host import Host
 from beamloop.sim import scenario
 from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.standins import pixels_for, reducer_for_lane
 from beamloop.sim.virtual import World
 
+GATEWAY = "gateway"
 TICK_S = 0.025
 START: Setting = {"jet_um": 0.0, "dilution": 4.0}
 TRUTH = np.dtype(
@@ -132,7 +135,12 @@ class Detector:
         cluster: Cluster,
         traffic: scenario.Traffic,
         rows_after_s: float = ROWS_AHEAD_AFTER_S,
+        *,
+        separate_gateway: bool = False,
     ) -> None:
+        self.gateway = GATEWAY if separate_gateway else "detector"  # The host that serves counter and knobs.
+        self.counted_too_many = 0
+        self.forgotten_series = 0
         self.knobs = Knobs(world, cluster)
         self.began = asyncio.Event()
         self.dead_lanes: set[int] = set()  # The blocks that are dealt to them are never sent.
@@ -158,16 +166,28 @@ class Detector:
         ]
 
     async def run(self) -> None:
-        router = Router()
-        serve_counter(router, self._series, self._assign, self._cluster.nodes("edge"))
-        serve_knobs(router, self.knobs)
-        async with self._host.listen(self._cluster.instrument.counter, router), asyncio.TaskGroup() as tasks:
+        if is_separate := self.gateway == GATEWAY:
+            self._world.start(GATEWAY, self._run_gateway)
+        async with nullcontext() if is_separate else self._serving(self._host), asyncio.TaskGroup() as tasks:
             for lane in self._lanes:
                 tasks.create_task(lane.run())
             while True:
                 await asyncio.sleep(TICK_S)
                 for arming in self._armings:
                     self._read_out(arming)
+
+    async def _run_gateway(self, host: Host) -> None:
+        async with self._serving(host):
+            await asyncio.Future()
+
+    def _serving(self, host: Host) -> AbstractAsyncContextManager[None]:
+        router = Router()
+        serve_counter(router, self._series, self._assign, self._cluster.nodes("edge"))
+        serve_knobs(router, self.knobs)
+        return host.listen(self._cluster.instrument.counter, router)
+
+    def forget_ended_series(self) -> None:
+        self.forgotten_series = len(self._armings) - 1
 
     def stop(self) -> None:
         self._armings[-1].ended_t = self._world.now()
@@ -213,8 +233,9 @@ class Detector:
         for place, arming in enumerate(self._armings):
             ended = arming.ended_t <= t or arming is not self._armings[-1]
             captured = arming.count_after(self._captured(arming, math.inf if ended else t))
+            captured += 0 if ended else self.counted_too_many
             series.append(Series(str(place), 0, captured, arming.run, ended))
-        return series
+        return series[self.forgotten_series :]
 
     def _assign(self, series: str, run: int) -> None:
         arming = self._armings[int(series)]

@@ -10,6 +10,7 @@ from beamloop.control import lease
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
 from beamloop.sim.checks.record import Json
+from beamloop.sim.seeded.beamline import GATEWAY
 from beamloop.sim.virtual import World
 
 SHARE_OF_SEEDS = 0.3
@@ -19,17 +20,19 @@ RELIEVED_WITHIN_S = 3.0
 class Blindness:
     """Cuts a leader's paths. It draws from a generator of its own, so that a seed keeps its other faults."""
 
-    def __init__(self, world: World, cluster: Cluster, log: list[Json]) -> None:
+    def __init__(self, world: World, cluster: Cluster, log: list[Json], gateway: str) -> None:
         """`cluster` has every node that the run may add. Each fault is appended to `log`."""
         self.breaches: list[str] = []
         self._world, self._cluster, self._log = world, cluster, log
         self._random = Random(f"blindness {world.seed}")
         self._is_drawn = self._random.random() < SHARE_OF_SEEDS
         paths: list[tuple[Role, list[str]]] = [
-            ("agent", ["detector"]),
+            ("agent", [gateway]),
             ("agent", [node.name for node in cluster.nodes("edge")]),
             ("ledger", [node.name for node in cluster.node if node.role in REMOTE_ROLES]),
         ]
+        if gateway == GATEWAY:  # One edge node is too few to commit on.
+            paths.append(("agent", [node.name for node in cluster.nodes("edge")][1:]))
         self._role, self._peers = self._random.choice(paths)
 
     async def amid_other_faults(self, within_s: float) -> None:

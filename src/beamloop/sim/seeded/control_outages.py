@@ -19,7 +19,7 @@ from beamloop.storage.copies import failure_domains
 SHARE_OF_SEEDS = 0.3  # And every seed that has a rack to spare.
 STEP_S = 1.5
 FRESH_WITHIN_S = 3.0
-_AWAY: tuple[tuple[Role, ...], ...] = (("store",), ("store",), ("agent",), ("store", "agent"))
+AWAY: tuple[tuple[Role, ...], ...] = (("store",), ("store",), ("agent",), ("store", "agent"))
 
 
 class ControlOutages:
@@ -29,7 +29,7 @@ class ControlOutages:
         self.breaches: list[str] = []
         self._world, self._cluster, self._detector, self._faults = world, cluster, detector, faults
         self._random = Random(f"control outages {world.seed}")
-        self._roles = self._random.choice(_AWAY)
+        self._roles = self._random.choice(AWAY)
         self._is_drawn = self._random.random() < SHARE_OF_SEEDS or bool(self._spare_racks())
 
     async def amid_other_faults(self, within_s: float) -> None:

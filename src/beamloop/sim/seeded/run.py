@@ -34,6 +34,7 @@ from beamloop.sim.seeded.changes import CHANGES_FROM, Changes
 from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.control_outages import ControlOutages
 from beamloop.sim.seeded.faults import ROWS_FROM, Faults, Focus
+from beamloop.sim.seeded.gateways import GATEWAY_SEEDS, GatewayFaults
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
@@ -129,7 +130,9 @@ class _Run:
         world.link.remote = {node.name for node in changes.everyone.node if node.role in REMOTE_ROLES}
         # With no delay, the rows of nearly every block go ahead of its pixels.
         rows_after_s = 0.0 if seed >= ROWS_FROM and seed % 3 == 0 else ROWS_AHEAD_AFTER_S
-        self._detector = Detector(world, cluster, self._traffic, rows_after_s)
+        self._detector = Detector(
+            world, cluster, self._traffic, rows_after_s, separate_gateway=seed in GATEWAY_SEEDS
+        )
         self._clients = Clients(world, cluster)
         self._historian = Historian(world, self._clients.feeds)
         self._faults = Faults(world, changes.everyone, focus)
@@ -137,9 +140,10 @@ class _Run:
         self._geometries = Geometries(world, changes.everyone)
         self._sources = BadSources(world, cluster, self._detector)
         self._stranger = Stranger(world, cluster)
-        self._blindness = Blindness(world, changes.everyone, self._faults.log)
+        self._blindness = Blindness(world, changes.everyone, self._faults.log, self._detector.gateway)
         self._outages = Outages(world, cluster, self._detector, self._program, self._faults.log)
         self._control_outages = ControlOutages(world, cluster, self._detector, self._faults)
+        self._gateway = GatewayFaults(world, cluster, self._detector, self._faults)
         self._machines = MachineDeaths(world, cluster, self._detector, self._faults)
         self._upgrades = Upgrades(world, cluster, self._faults)
         self._stuck: list[str] = []
@@ -157,7 +161,8 @@ class _Run:
             self._faults.log,
             final,
             self._historian.lines,
-            ends_seen=True,
+            ends_seen=not detector.forgotten_series,
+            gains=self._gateway.gains,
             leaps=detector.leaps(),
             cell_withheld=self._cluster.indexing.cell is None,
         )
@@ -238,6 +243,7 @@ class _Run:
                 trouble.create_task(self._blindness.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._outages.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._control_outages.amid_other_faults(TROUBLE_S))
+                trouble.create_task(self._gateway.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._machines.amid_other_faults(TROUBLE_S))
                 trouble.create_task(self._upgrades.amid_other_faults(TROUBLE_S))
                 for client in ("operator", "script"):
@@ -246,6 +252,7 @@ class _Run:
             self._stuck.append("a command was never decided")
         await self._within(RECOVERY_S, "results stayed stale", self._fresh)
         if not self._stuck:
+            await self._gateway.alone()
             await self._blindness.alone(self._fresh)
             await self._outages.alone(self._changes.keepers())
         if not self._stuck and world.seed < CHANGES_FROM:  # It goes by the nodes of the cluster file.
