@@ -1,4 +1,4 @@
-"""The gateway restarts, forgets or pauses while the store or the agents are away, series are short, or its counter gains."""
+"""The gateway restarts, forgets or pauses in an outage, amid short series. Later its counter gains."""
 
 import asyncio
 from contextlib import AsyncExitStack
