@@ -97,12 +97,12 @@ def test_pixels_get_a_first_copy_while_only_one_disk_has_room(threads, roomy):
     assert site.copies(Kind.FRAMES) == dict.fromkeys(range(4200), 2)
 
 
-@pytest.mark.xfail(strict=True, reason="A node that reaches no other takes no frames.")
-def test_pixels_get_a_first_copy_while_only_one_node_runs():
+@BOTH_LANES
+def test_pixels_get_a_first_copy_while_only_one_node_runs(threads):
     site, later = OneLane(edges=2), range(4000, 4040)
 
     async def story():
-        await site.begin(1)
+        await site.begin(threads)
         site.world.kill("edge0")
         await asyncio.sleep(2)
         await site.send(later)
@@ -110,6 +110,28 @@ def test_pixels_get_a_first_copy_while_only_one_node_runs():
 
     site.world.run(story())
     assert site.copies(Kind.FRAMES).keys() >= set(later)
+
+
+@BOTH_LANES
+@pytest.mark.parametrize("between_s", [0, 2])
+def test_restarts_of_both_nodes_in_turn_cost_no_frame_though_each_outlasts_the_window(threads, between_s):
+    site = OneLane(edges=2)
+
+    async def story():
+        await site.begin(threads)
+        for name, first in ("edge0", 4000), ("edge1", 4400):
+            site.world.kill(name)
+            await site.send(range(first, first + 400), 1)
+            site.world.start(name)
+            await asyncio.sleep(between_s)
+        await site.flush()
+        await asyncio.sleep(3)
+
+    site.world.run(story())
+    copies = site.copies(Kind.FRAMES)
+    assert min(copies[frame] for frame in range(4800)) >= 2
+    if between_s or threads:  # Otherwise the node that owed the answers has gone, and the pixels with their window.
+        assert not site.lost
 
 
 @BOTH_LANES

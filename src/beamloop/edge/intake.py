@@ -38,6 +38,7 @@ class ReducedBlock(Message, frozen=True):
     )
     changed: bool = False  # It failed its checksum.
     may_return: bool = False
+    may_keep: bool = False
     generation: int | None = (
         None  # Of the settings that this node knew when it reduced them. None: the lane did that.
     )
@@ -83,6 +84,7 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
             overloaded=block.overloaded,
             generation=generation,
             may_return=isinstance(block, FrameBlock) and block.may_return,
+            may_keep=isinstance(block, FrameBlock) and block.may_keep,
         )
     )
 

@@ -99,7 +99,7 @@ class Lane:
         """Lane `number` prefers the edge node at that place. It keeps pixels for `window_s`, and pixels and
         records up to `max_bytes`. It reduces on `threads`, by default as many as that node has, and never more than
         it has cores; with 0 it sends raw frames.
-        `on_reduced` is told when a block's pixels are needed no more, since the lane holds its record. Without
+        `on_reduced` is told when a block's pixels are needed no more, since its record is held. Without
         it, a lane whose memory is full may free a record, and call the block's function again within `window_s`.
         Rows go ahead of their pixels once a record has been unsaved for `rows_after_s`.
         `build` stands in for what makes the real reducer.
@@ -115,6 +115,7 @@ class Lane:
         self._on_saved, self._on_lost, self._on_reduced = on_saved, on_lost, on_reduced
         self._outbox = Outbox(window_s, max_bytes)
         self._held, self._pace = self._outbox.held, (0.0, 0)
+        self._held.on_pixels_released = self._tell_reduced
         self._rows = RowsAhead(host, self._outbox, self._nodes, self._number, rows_after_s)
         self._losses = Losses(self._number, self._outbox, self._nodes)
         self._threads = min(home.threads if threads is None else threads, host.cores)
@@ -211,7 +212,7 @@ class Lane:
         self._hand_out()
 
     def release(self) -> bool:
-        """Free the memory of a record that a node has synced once. Returns False if there is none."""
+        """Free the memory of a block that a node has synced once. Returns False if there is none."""
         self._admit(at_once=True)
         return self._held.release_a_kept()
 
@@ -478,6 +479,7 @@ class Lane:
             message = replace(
                 packed.message,
                 may_return=True,
+                may_keep=channel.keeps,
                 jungfrau_settings=block.jungfrau_settings,
                 earliest_generation=self._reducer.earliest_generation(block),
             )
@@ -550,10 +552,13 @@ class Lane:
     def _take_back(self, channel: Channel, record: Packed) -> None:
         """The node has reduced a raw block and saved its rows. From here on it is a record like any other."""
         channel.heard_at = self._host.now()
-        block = self._outbox.returned(channel, record.message.ticket, record, self._host.now())
-        if block and self._on_reduced:
-            self._on_reduced(block.run, block.reported_info)
+        if block := self._outbox.returned(channel, record.message.ticket, record, self._host.now()):
+            self._tell_reduced(block)
         self._hand_out()
+
+    def _tell_reduced(self, block: Block) -> None:
+        if self._on_reduced:
+            self._on_reduced(block.run, block.reported_info)
 
     def _reject(self, channel: Channel, ticket: int, reason: str) -> None:
         if block := self._outbox.rejected(channel, ticket, self._host.now()):

@@ -6,7 +6,7 @@ saved, the node says so and lanes go elsewhere.
 
 Rows that go ahead of their pixels are saved in batches of their own, which count their frames and acknowledge nothing.
 While whole records are late here or find no room, a raw block's rows are saved so, and its lane gets its record.
-That holds too for one whose save has begun.
+That holds too for one whose save has begun. While no other node takes even rows, its record is kept here instead.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import logging
 import os
 import threading
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import partial
@@ -155,6 +155,13 @@ class Edge:
             self._disks_short_until = now + DISKS_SHORT_LASTS_S
         return bool(self.trouble) or self.copies.deferring or now < self._disks_short_until
 
+    def _way_of(self, block: ReducedBlock, *, returning: bool) -> _Way:
+        if block.generation is None:
+            return _Way.ROWS if block.records.kind == Kind.ROWS else _Way.RECORD
+        if block.may_keep and not self._storage.writer.takes_rows:
+            return _Way.RECORD
+        return _Way.RETURNED if returning and block.may_return else _Way.RAW
+
     @property
     def _crossing(self) -> bool:
         return self._host.now() < self._storage.writer.crossing_at + 2 * BEAT_S
@@ -206,7 +213,8 @@ class Edge:
                 await self._arrived.wait()
                 self._arrived.clear()
                 waiting, self._waiting = self._waiting, []
-                for way, batch in _gather(waiting, self.copies.save_bytes, returning=self._pixels_wait()):
+                way_of = partial(self._way_of, returning=self._pixels_wait())
+                for way, batch in _gather(waiting, self.copies.save_bytes, way_of):
                     saves.create_task(
                         self._save_rows(batch, way) if way < _Way.RAW else self._save(batch, way)
                     )
@@ -231,7 +239,7 @@ class Edge:
             slower = self._sync_s > before_s + QUICK_S
             if not self.copies.deferring:
                 self._wide_at, self._crossing_beats = self._host.now(), 0
-            elif self._crossing or self.copies.waiting:
+            elif self._crossing or (self.copies.waiting and not self._storage.writer.lacks_a_partner):
                 self._crossing_beats += 1
                 if self._crossing_beats >= SHORT_AFTER_BEATS:  # The archive's fetches share that network.
                     self._storage.log.precedence.note_shortage()
@@ -352,7 +360,7 @@ class Edge:
                 credit_bytes,
                 trouble=self.trouble,
                 takes_rows=self._storage.writer.takes_rows,
-                keeps=self._storage.writer.only_own_disk_has_room and self._unsaved_bytes < MAX_UNSAVED_BYTES,
+                keeps=self._storage.writer.lacks_a_partner and self._unsaved_bytes < MAX_UNSAVED_BYTES,
                 news=self._followers.news,
                 generation_age_s=now - self._followers.generation_since,
                 rate_hz=self._rate_hz,
@@ -378,14 +386,12 @@ def _receipts(batch: list[_Waiting]) -> list[_Receipt]:
 
 
 def _gather(
-    waiting: list[_Waiting], most_bytes: float, *, returning: bool
+    waiting: list[_Waiting], most_bytes: float, way_of: Callable[[ReducedBlock], _Way]
 ) -> list[tuple[_Way, list[_Waiting]]]:
     """The groups of blocks that are saved together. Each holds one run."""
 
     def key_of(one: _Waiting) -> tuple[_Way, int]:
-        if (block := one[1]).generation is None:
-            return _Way.ROWS if block.records.kind == Kind.ROWS else _Way.RECORD, block.records.run
-        return _Way.RETURNED if returning and block.may_return else _Way.RAW, block.records.run
+        return way_of(one[1]), one[1].records.run
 
     def size_of(one: _Waiting) -> int:
         return len(one[1].records.bulk) * (key_of(one)[0] >= _Way.RAW)

@@ -57,6 +57,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     jungfrau_settings: tuple[int, ...] = ()
     # Whatever their numbers say, the frames may have been captured under any settings from this generation on.
     earliest_generation: Count | None = None
+    may_keep: bool = False  # A node that reaches no other may sync its record alone, and answer `kept`.
 
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
@@ -155,7 +156,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     pattern_frames: Count = 0  # After so many frames the pattern of tags repeats. 0: there is none.
     changed: tuple[int, ...] = ()  # Those of `refused` that failed their checksum.
     takes_rows: bool = False  # It saves rows, whatever its `trouble`.
-    keeps: bool = False  # It takes records, whatever its `trouble`, and they are `kept`.
+    keeps: bool = False  # It takes blocks, whatever its `trouble`, and they are `kept`.
     counted: tuple[int, ...] = ()  # Blocks with `rows_only` that are durable on two nodes.
     kept: tuple[
         int, ...

@@ -2,7 +2,7 @@
 
 Pixels cannot be replaced, and a node's own disk often takes far more than its network. So while that is full, a batch
 is synced here alone, and is copied when a `Window` has room. Nothing is acknowledged before that. The same is done
-while no partner has room on its disk.
+while all partners are full or away.
 
 As many new batches as the network carries in a moment go first. The others have a stream of their own and are copied
 in order, so that what each node holds stays in few ranges. Repair leaves both alone, since it copies at full speed.
@@ -48,7 +48,7 @@ class SecondCopies:
 
     @property
     def deferring(self) -> bool:
-        short = self._writer.narrow or self._writer.only_own_disk_has_room
+        short = self._writer.narrow or self._writer.lacks_a_partner
         return (short or self.waiting) and len(self._later) < MAX_DEFERRED
 
     @property

@@ -242,7 +242,7 @@ class Storage:
         The archive hears of a full network only after it has asked for much. It asks again, slowly, for the rest.
         """
         until, max_bytes = self._host.now() + PULL_WAITS_S, MAX_FETCH_BYTES
-        while (self.writer.late or self.writer.deferred) and self.log.precedence.archive_can_wait:
+        while self.writer.needs_the_network and self.log.precedence.archive_can_wait:
             if (now := self._host.now()) >= until:
                 if now < self._slow_pull_at + PULL_WAITS_S:
                     return Pulled()

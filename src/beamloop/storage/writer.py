@@ -96,9 +96,9 @@ class Writer:
         return self._log.takes_rows and any(peer.takes_rows for peer in self._peers.by_name.values())
 
     @property
-    def only_own_disk_has_room(self) -> bool:
-        """Whether this node could store pixels, while its partners take only rows."""
-        return not self._log.trouble and bool(self.trouble) and self.takes_rows
+    def lacks_a_partner(self) -> bool:
+        """Whether this node could store pixels, while the others are full or away."""
+        return not self._log.trouble and bool(self.trouble)
 
     @property
     def narrow(self) -> bool:
@@ -115,6 +115,11 @@ class Writer:
     def late(self) -> bool:
         """Whether a second copy has just been found to be still on its way."""
         return self._host.now() < self._late_at + LATE_LASTS_S
+
+    @property
+    def needs_the_network(self) -> bool:
+        """Whether a second copy is late, or one that was put off could be made now."""
+        return self.late or bool(self.deferred and not self.trouble)
 
     @property
     def sync_s(self) -> float:

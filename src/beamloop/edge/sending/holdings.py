@@ -30,13 +30,14 @@ class Holdings:
         self.records = SendOrder(self.records_kept_s)
         self.again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self.raw_bytes = self.record_bytes = 0
-        self._kept: OrderedDict[int, Block] = OrderedDict()  # Records that a node has synced once.
+        self._kept: OrderedDict[int, Block] = OrderedDict()  # Those that a node has synced once.
         self._doubtful: OrderedDict[int, Block] = OrderedDict()  # Those whose node has failed since.
         self._max_bytes = max_bytes
         self._deferred = deque[tuple[float, Block]]()  # Each with the end of its wait.
         # By ticket, what reads the pixels of records that were never sent, until the end of their window.
         self.readers: OrderedDict[int, Callable[[], Pixels]] = OrderedDict()
         self._evicted: list[int] = []  # A heap of tickets. Some may have been removed since.
+        self.on_pixels_released: Callable[[Block], None] = lambda _: None  # Of a raw block that a node keeps.
 
     @property
     def roomy(self) -> bool:
@@ -85,8 +86,12 @@ class Holdings:
         block.queued_at = now
         self.records.add(block)
 
+    def queue_again(self, block: Block) -> None:
+        self._kept.pop(block.ticket, None)
+        self.again[block.ticket] = block
+
     def note_kept(self, block: Block) -> None:
-        """A node has one copy. The record is held in case that node fails, until its memory is needed."""
+        """A node has one copy. The block is held in case that node fails, until its memory is needed."""
         self._dequeue(block.ticket)
         self._doubtful.pop(block.ticket, None)
         block.kept_once = True
@@ -94,13 +99,19 @@ class Holdings:
             self._kept[block.ticket] = block
 
     def release_a_kept(self) -> bool:
-        """Free the memory of a record that a node has synced. Its block still waits for the answer."""
+        """Free the memory of a block that a node has synced. It still waits for the answer."""
         if not self._kept:
             return False
-        _, block = self._kept.popitem(last=False)
-        self.record_bytes -= block.size_bytes - OVERHEAD_BYTES
-        block.content, block.size_bytes = None, OVERHEAD_BYTES
+        self._release(next(iter(self._kept.values())))
         return True
+
+    def _release(self, block: Block) -> None:
+        del self._kept[block.ticket]
+        self._empty(block)
+        block.content, block.size_bytes = None, OVERHEAD_BYTES
+        self.record_bytes += OVERHEAD_BYTES
+        if not block.record_bytes:
+            self.on_pixels_released(block)
 
     def take_evicted(self, now: float) -> Block | None:
         """The oldest evicted block, to be reduced again, if its record fits and the nodes are catching up."""
@@ -136,9 +147,12 @@ class Holdings:
 
     def next_to_drop(self, now: float) -> Block | None:
         """None once all fit their time and the memory."""
-        for blocks, kept_s in (self.unreduced, self.window_s), (self.blocks, self.records_kept_s):
-            if blocks and (oldest := next(iter(blocks.values()))).age_s(now) > kept_s:
+        while self.unreduced and (oldest := next(iter(self.unreduced.values()))).age_s(now) > self.window_s:
+            if oldest.ticket not in self._kept:
                 return oldest
+            self._release(oldest)
+        if self.blocks and (oldest := next(iter(self.blocks.values()))).age_s(now) > self.records_kept_s:
+            return oldest
         while self.readers and self.blocks[next(iter(self.readers))].age_s(now) > self.window_s:
             self.readers.popitem(last=False)
         if (evicted := self._oldest_evicted()) and evicted.age_s(now) > self.window_s:

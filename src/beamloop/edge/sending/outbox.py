@@ -385,11 +385,11 @@ class Outbox:
         elif block.content is None:
             if not any(ticket in channel.kept for channel in self.channels):
                 self._drop(block, now)
-        elif block.kept_once:
+        elif block.kept_once and ticket not in held.unreduced:
             held.queue_record(block, now)
             self.resent_blocks += 1
         elif ticket not in held.again:
-            held.again[ticket] = block
+            held.queue_again(block)
             self.resent_blocks += 1
 
     def _take_back(self, channel: Channel, now: float) -> None:
@@ -404,7 +404,7 @@ class Outbox:
                 it.paused_until = now + PAUSE_AFTER_REFUSAL_S
         if not self.held.records:
             blocks = filter(None, map(self.held.blocks.get, reversed(channel.kept)))
-            for block in list(islice((it for it in blocks if it.content), TAKEN_BACK_AT_ONCE)):
+            for block in list(islice((it for it in blocks if it.content is not None), TAKEN_BACK_AT_ONCE)):
                 del channel.kept[block.ticket]
                 self._send_again(block.ticket, now)
 
