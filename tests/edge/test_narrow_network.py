@@ -1,6 +1,7 @@
 """More pixels than the edge machines' network can carry, in virtual time. Each lane shares its node's machine."""
 
 import asyncio
+from collections import Counter
 from dataclasses import replace
 from functools import partial
 
@@ -180,3 +181,21 @@ def test_an_export_leaves_most_of_a_full_network_to_new_frames():
 
     site.world.run(story())
     assert 0 < sum(fetched_bytes) < 0.2 * 6 * 0.5e6
+
+
+def test_a_lane_that_needs_fewer_connections_closes_none_that_is_owed_an_answer():
+    site = Site(edges=2, threads=3, hit_bytes=10_000)
+
+    async def story():
+        await site.start(lanes=1, lane_hosts=["edge0"])
+        narrow_way(site.world, ["edge0"], 0.5e6)
+        await site.beam(4, blocks_per_s=60, frames=6)
+        (lane := site.lanes[0])._outbox.sends_raw = lambda _: False
+        resent_blocks = lane.resent_blocks
+        assert sum(bool(it.kept) for it in lane._connections) > 1
+        await site.flush()
+        await asyncio.sleep(0.1)
+        assert lane.resent_blocks == resent_blocks and not site.lost
+        assert Counter(it.node for it in lane._connections) == {0: 1, 1: 1}
+
+    site.world.run(story())

@@ -55,7 +55,8 @@ class RealHost:
         self.name = name
         self.folder = folder
         self.credentials = credentials
-        self.cores = len(os.sched_getaffinity(0))
+        self.core_numbers = tuple(os.sched_getaffinity(0))
+        self.cores = len(self.core_numbers)
         self.random = Random()
         self.membership = membership or Membership()
         self.earlier_folders: EarlierFolders | None = None

@@ -25,12 +25,19 @@ class Channel:
     same_machine: bool = False  # Whether the node shares the lane's processors.
     behind: bool = False  # The node says that it is late with whole records.
     crowded: bool = False  # The node says that a lane on its machine is behind with reducing.
+    core_share: tuple[int, float] = 0, -math.inf  # The threads that the node last allowed, and until when.
+    number: int = 0  # Its place among the lane's connections to that node.
+    surplus: bool = False  # It gets no more blocks, and is closed once the node has answered for all.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
     overdue: dict[int, float] = field(default_factory=dict)  # Unanswered too, and already queued again.
     kept: dict[int, None] = field(default_factory=dict)  # The node has synced these, and owes a second copy.
     heard_at: float = math.inf  # When the node last said anything.
     news_serial: int = 0  # Of the latest news from the node.
     state: LaneState = field(default_factory=lambda: LaneState(0))  # As the node was last told.
+
+    @property
+    def in_use(self) -> bool:
+        return bool(self.unanswered or self.overdue or self.kept)
 
     def open(self, now: float) -> bool:
         return not self.troubled and now >= self.paused_until

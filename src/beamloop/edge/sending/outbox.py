@@ -75,7 +75,7 @@ class Outbox:
         return {channel.node for channel in self.channels if channel.open(now)} - late
 
     def nodes_in_use(self) -> set[int]:
-        return {it.node for it in self.channels if it.unanswered or it.overdue or it.kept}
+        return {it.node for it in self.channels if it.in_use}
 
     def overloaded(self, now: float) -> bool:
         """Whether frames keep being lost because the edge nodes are too slow."""
@@ -262,6 +262,8 @@ class Outbox:
                 if block:
                     self._suspects.hold_if_suspect(block, now)
                 self._send_again(ticket, now)
+            if channel.kept and not self.healthy_nodes(now) - {channel.node}:
+                route.owing_since = now  # It needs a moment to find a partner that has come back.
             owed_s = now - route.owing_since
             # From the node's own machine, any other way would lead through the same full network.
             owed_long = owed_s > SATURATED_PATIENCE_S and not channel.same_machine
@@ -397,8 +399,6 @@ class Outbox:
 
         A few go at a time, since the node may only have paused, and they would all cross the network twice.
         """
-        if not self.healthy_nodes(now) - {channel.node}:
-            return
         for it in self.channels:
             if it.node == channel.node:
                 it.paused_until = now + PAUSE_AFTER_REFUSAL_S
