@@ -130,7 +130,9 @@ def test_restarts_of_both_nodes_in_turn_cost_no_frame_though_each_outlasts_the_w
     site.world.run(story())
     copies = site.copies(Kind.FRAMES)
     assert min(copies[frame] for frame in range(4800)) >= 2
-    if between_s or threads:  # Otherwise the node that owed the answers has gone, and the pixels with their window.
+    if (
+        between_s or threads
+    ):  # Otherwise the node that owed the answers has gone, and the pixels with their window.
         assert not site.lost
 
 

@@ -166,6 +166,8 @@ class InRange(Message, frozen=True):
 
     batches: BatchSet
     unindexed: int  # So many are included only because the node has yet to read them. It does that at once.
+    # Those of them that the node keeps while it reaches no other. Not even their rows are saved.
+    unsaved: BatchSet = msgspec.field(default_factory=BatchSet)
 
 
 class AskSizes(Message, frozen=True):

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Corrupt, Refused
@@ -98,7 +99,7 @@ class Storage:
         self.unreached: tuple[str, ...] = ()
         self.opened = asyncio.Event()
         self.router = Router()
-        self.router.call(AskRange, self._frame_index.answer)
+        self.router.call(AskRange, self._range)
         self.router.call(AskSizes, self._sizes)
         self.router.call(AskPulse, self._pulse)
         self.router.call(Probe, self._probe)
@@ -251,6 +252,12 @@ class Storage:
             await asyncio.sleep(ASK_EVERY_S)
         batches = await self.log.read_for_archive(request.batches, max_bytes)
         return Pulled(), [part for batch in batches for part in batch.parts()]
+
+    async def _range(self, request: AskRange, payload: memoryview) -> Answer:
+        found = await self._frame_index.answer(request, payload)
+        return (
+            found if self.writer.takes_rows else replace(found, unsaved=found.batches & self.writer.deferred)
+        )
 
     async def _sizes(self, request: AskSizes, _: memoryview) -> Answer:
         return BatchSizes(await self.log.sizes(request.batches))

@@ -106,7 +106,7 @@ async def _newest_frame(
     found = await caller.call(AskRange(run, first_frame, end_frame), InRange, timeout_s=TIMEOUT_S)
     last = [
         BatchId(stream, bounds[-1] - 1)
-        for stream, bounds in found.batches.bounds.items()
+        for stream, bounds in (found.batches - found.unsaved).bounds.items()
         if stream_kind(stream) in FRAME_KINDS
     ]
     if not last:
