@@ -12,10 +12,15 @@
 
 **Test.** `test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked` in `tests/adapters/test_jungfrau_joiner.py`, expected to fail.
 
-**Cost.** None.
-
 **What is left.** A module that begins a shot later looks like a receiver that is one period slower. Masking every such port would stop verdicts at any high rate, where a period is less than a network's jitter.
 
-Of 1,000 stories with three faults, 10 mixed or doubled shots. N1410 and N1411 ended seven. The other three, and 2 of 1,000 with two faults, mix shots (`test_nor_after_three_faults`, expected to fail).
-In each, the numbers are set back, a port is out of step by whole acquisitions, and a backlog hides the times of arrival. The first parts then have the very headers of a sound backlog, which must be joined (N1033).
+**A further fix.** Most mixed stories had numbers that are set back, a port that is out of step by whole acquisitions, and a backlog that hid the times of arrival.
+But the stream did show it: the port had sent more or fewer acquisitions, counting ends without frames. So each port's are now counted, and in a backlog only equal counts are joined (`adapters/sls/serials.py`). The rule only masks parts, and moves none.
+It ended nine of the ten failing stories that were studied. On 2,000 fresh seeds each, those that mixed or doubled shots fell from 2 to 1 with two faults, and from 10 to 3 with three.
+With one fault no frame was masked that had been whole. With three, 0.08% were.
+At first a lone port's frames, which are too small to be saved, shut out the backlog of all the others.
+
+On real processes, a module took no frame of 30 blank shots, and the next acquisition waited in the same backlog. All 30 blanks became hits before, and none after.
+
+**What is left of that.** A port whose stream lost an acquisition together with its end, within a backlog (`test_nor_after_three_faults`, one seed, expected to fail). Its parts have the very headers and count of a sound backlog, which must be joined (N1033).
 Only the end of the backlog could tell, and frames cannot be held until then.

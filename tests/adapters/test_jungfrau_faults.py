@@ -118,13 +118,13 @@ class Story:
             assert not [self.shots[shot] for shot in due if shot not in counts], "lost"
 
 
-@pytest.mark.parametrize("seed", range(200))
+@pytest.mark.parametrize("seed", [*range(200), 3007, 3973])
 def test_no_frame_mixes_shots_and_no_shot_counts_twice(seed):
     Story(seed, 1).check()
 
 
 OUT_OF_STEP = pytest.mark.xfail(
-    strict=True, reason="N701: queued acquisitions with the same headers look alike."
+    strict=True, reason="Nothing in a backlog shows that a port has missed an acquisition and its end."
 )
 
 
@@ -141,8 +141,15 @@ OUT_OF_STEP = pytest.mark.xfail(
         709,
         829,
         893,
-        *(pytest.param(it, marks=OUT_OF_STEP) for it in (93, 780, 864)),
+        *(93, 780, 864, 1159, 1811, 1858, 2405),  # A port is out of step by whole acquisitions.
+        pytest.param(2236, marks=OUT_OF_STEP),
     ],
 )
 def test_nor_after_three_faults(seed):
     Story(seed, 3).check()
+
+
+def test_a_backlog_of_most_ports_is_saved_though_the_other_has_sent_later_acquisitions():
+    story = Story(3221, 2)
+    saved = [it for it in story.images() if isinstance(it.pixels, np.ndarray)]
+    assert len(saved) == len(story.shots) - 10  # Those fell into an outage of all ports.

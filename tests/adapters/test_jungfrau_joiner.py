@@ -18,10 +18,11 @@ class Bench:
         self.ports, self.now, self.images, self.fetching = range(n_ports), 0.0, [], True
         self.joiner = Joiner(n_ports, (4 * n_ports, 1), 8 * n_ports * buffer_frames)
         self.acquisitions = Acquisitions(Random(0), n_ports, None)
+        self.clock_lead_s = 0  # Of each port over the one before it.
         self.wait(1)
 
     def send(self, port, index, first=1):
-        ticks = round((index + 1) * PERIOD_S * TICKS_HZ)
+        ticks = round(((index + 1) * PERIOD_S + port * self.clock_lead_s) * TICKS_HZ)
         part = Part(1, 3, 16, (1, len(self.ports)), (1, 4), port, 0, first + index, index, 1, ticks, 0)
         if frame := self.joiner.open(port, part, self.now):
             self.joiner.close(frame, part, written=True)
@@ -156,9 +157,7 @@ def test_a_stall_after_lost_frames_begins_no_new_acquisition():
     assert it.captured() == [300]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="N701: with separate clocks, a shot's difference looks like a clock's."
-)
+@pytest.mark.xfail(strict=True, reason="With separate clocks, a shot's difference looks like a clock's.")
 def test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked():
     it = Bench()
     it.shots([0], ports=[0])
@@ -195,7 +194,7 @@ def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone(first
     assert it.captured() == [50, 50]
 
 
-NO_PACE = pytest.mark.xfail(strict=True, reason="N704: one frame that was held up arrives just the same.")
+NO_PACE = pytest.mark.xfail(strict=True, reason="One frame that was held up arrives just the same.")
 
 
 @pytest.mark.parametrize("count", [10, 4, pytest.param(1, marks=NO_PACE)])
@@ -248,3 +247,17 @@ def test_a_receiver_that_restarts_in_an_acquisition_does_not_split_it(n_ports):
         it.send(0, index, first=51)
         it.shots([50 + index], ports=it.ports[1:])
     assert it.captured() == [100]
+
+
+@pytest.mark.parametrize("clock_lead_s", [0, 7])
+@pytest.mark.parametrize("count", [1, 50])
+def test_a_port_that_has_seen_one_end_more_is_joined_while_it_is_in_time(count, clock_lead_s):
+    it = Bench()
+    it.clock_lead_s = clock_lead_s
+    for _ in range(2):
+        it.end(1)
+        it.wait(1)
+        it.shots(range(count))
+        it.end()
+    assert it.captured() == [count] * 2
+    assert not any(image.warnings for image in it.images)

@@ -6,7 +6,7 @@ been silent for `PATIENCE_S`. A port that was given up is not waited for until i
 A frame for which there is no room is dropped whole. If the ports were left unread instead, slsReceiver would drop other
 frames for each of them, and few would be whole.
 
-`ports.py` says which parts are of one shot.
+`ports.py` and `serials.py` say which parts are of one shot.
 """
 
 import math
@@ -17,6 +17,7 @@ import numpy as np
 
 from beamloop.adapters.sls.header import Part
 from beamloop.adapters.sls.ports import START, Pace, Ports, Position, Stretch
+from beamloop.adapters.sls.serials import Serials
 from beamloop.errors import InputError
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
@@ -46,6 +47,9 @@ class Frame:
     filled: set[int] = field(default_factory=set)
     stray: bool = False  # Most ports have not come so far, so its number is not to be counted.
 
+    def place_of(self, stretch: Stretch) -> int:
+        return list(self.parts)[self.stretches.index(stretch)]
+
 
 @dataclass
 class _Wait:
@@ -68,6 +72,7 @@ class Joiner:
         self._shape = n_ports, shape[0] // n_ports, shape[1]
         self._most_frames = max(most_bytes // (2 * math.prod(shape)), 2)
         self._ports, self._waits = Ports(n_ports), [_Wait() for _ in range(n_ports)]
+        self._serials = Serials(n_ports)
         self._waiting: dict[Position, Frame] = {}
         self._held: set[Position] = set()  # The waiting frames that have room for pixels.
         self._dropped = deque[tuple[Position, Position]]()  # The latest that had none, each after its first.
@@ -98,7 +103,7 @@ class Joiner:
         self._watched_at = now
 
     def end(self, port: int) -> None:
-        self._ports.stretches[port].ended = True
+        self._ports.stretches[port].end()
 
     def open(self, port: int, part: Part, now: float) -> Frame | None:
         """The frame into which to write this part before `close`, or None if its pixels are of no use.
@@ -161,6 +166,8 @@ class Joiner:
             taken.append(self._waiting.pop(position))
             self._held.discard(position)
             if not frame.stray:
+                foreign = self._serials.out_of_step(frame.stretches, self._front)
+                frame.filled -= {frame.place_of(it) for it in foreign}
                 self._front, self._front_arrived_at = position, frame.arrived_at
                 self._recent.append((position, frame.opened_at))
                 for it in behind:
@@ -176,7 +183,8 @@ class Joiner:
         if frame.pace.jumped and frame.pace.is_backlog is None:
             return latest
         awaited = [max(it.heard_at, frame.opened_at) for it in behind if frame.stray or not it.lagging]
-        begins = len(frame.parts) < len(self._waits) and frame.stretches[0].first > self._front
+        agreed = sum(it.serial == frame.stretches[0].serial for it in frame.stretches)
+        begins = agreed < len(self._waits) and frame.stretches[0].first > self._front
         earliest = frame.opened_at + _START_WAIT_S * begins
         return min(max(max(awaited, default=-math.inf) + PATIENCE_S, earliest), latest)
 
@@ -198,7 +206,7 @@ class Joiner:
         """Take its parts out of their frames. If it `moves`, put them into those of its present round."""
         frames = *self._waiting.values(), *filter(None, (it.spare for it in self._waits))
         for frame in (it for it in frames if stretch in it.stretches):
-            place = list(frame.parts)[frame.stretches.index(stretch)]
+            place = frame.place_of(stretch)
             part, position = frame.parts.pop(place), (stretch.round, frame.position[1])
             if moves and place in frame.filled and position > self._front:
                 new = self._frame_at(position, stretch.pace, frame.arrived_at, frame.prompt)

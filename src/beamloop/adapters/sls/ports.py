@@ -41,12 +41,16 @@ class Pace:
     first_origin: float = math.inf
     first_s: float = math.inf  # The first timestamp, and the latest.
     time_s: float = 0.0
+    settled_origin: float = math.inf  # `origin` has not gained `_IN_STEP_S` on this since `settled_at`.
+    settled_at: float = math.inf
 
     def note(self, time_s: float, now: float) -> None:
         if self.first_s == math.inf:
             self.first_origin, self.first_s = now - time_s, time_s
         self.origin = min(self.origin + TICK_DRIFT * abs(time_s - self.time_s), now - time_s)
         self.latest_origin, self.time_s = now - time_s, time_s
+        if self.origin < self.settled_origin - _IN_STEP_S:
+            self.settled_origin, self.settled_at = self.origin, now
 
     def matches(self, other: "Pace") -> bool:
         """Whether the two have sent alike timestamps at the same time."""
@@ -79,6 +83,12 @@ class Pace:
         return self.origin > self.first_origin - _IN_STEP_S
 
     @property
+    def keeps_time(self) -> bool:
+        """Whether nothing points to a backlog, or it has drained."""
+        prompt = self.is_steady and (self.is_live or not self.queued)
+        return prompt or self.heard_at > self.settled_at + _IN_STEP_FOR_S
+
+    @property
     def is_backlog(self) -> bool | None:
         """Whether the parts come faster than they were taken. None until enough have come."""
         if self.origin < self.first_origin - _CATCHING_UP_S:
@@ -94,6 +104,14 @@ class _Reach:
     by_strays: bool = False
 
 
+@dataclass
+class _Tally:
+    """One port's acquisitions that are over."""
+
+    seen: int = 0  # By an end, which comes for one without frames too, or by a fall.
+    missed: int = 0
+
+
 @dataclass(eq=False)
 class Stretch:
     """What one port has sent of one acquisition."""
@@ -107,7 +125,11 @@ class Stretch:
     reach: _Reach = field(default_factory=_Reach)
     pace: Pace = field(default_factory=Pace)
     counted_in: int = -1  # The round of the port's latest frame that was no stray, in any stretch.
+    tally: _Tally = field(default_factory=_Tally)
+    seen_before: int = 0
+    is_new: bool = False  # It is no acquisition's rest after a restart of the receiver.
     ended: bool = False
+    out_of_step: bool = False  # See `serials.py`.
     stray: bool = False
     misnumbered: bool = False  # Half of the ports send its shots at earlier positions.
     model: "Stretch | None" = None  # One of a later round, with which it is in step.
@@ -124,6 +146,25 @@ class Stretch:
     @property
     def at(self) -> Position:
         return self.round, self.number
+
+    @property
+    def serial(self) -> int:
+        """How many acquisitions came before it, as far as its port knows."""
+        return self.seen_before + self.tally.missed
+
+    def end(self) -> None:
+        self.ended = True
+        self.tally.seen += 1
+
+    def is_surely_with(self, other: "Stretch") -> bool:
+        """For two that share a position: whether numbers that ran on, or their times, show one acquisition."""
+        ran_on = any(it.follows > START and it.round == it.follows[0] for it in (self, other))
+        if ran_on and self.first_number == other.first_number:
+            return True
+        one, two = self.pace, other.pace
+        # Where their latest parts can be compared, their clocks need not agree.
+        apart_s = one.heard_at - two.heard_at if self.number == other.number else one.origin - two.origin
+        return one.keeps_time and two.keeps_time and abs(apart_s) < _IN_STEP_S
 
     def is_forgotten(self, front: Position) -> bool:
         """Whether the port's next stretch is placed as if this one had not been sent."""
@@ -173,7 +214,9 @@ class Ports:
         self._resumed_at = now if now > self._heard_at + _LONG_PAUSE_S else self._resumed_at
         self._heard_at, time_s = now, part.timestamp / TICKS_HZ
         if fell or it.ended or part.first_number != it.first_number:
-            pace = Pace(queued=it.pace.may_hold_up(now))
+            pace, tally = Pace(queued=it.pace.may_hold_up(now)), it.tally
+            is_new = fell or it.ended or it.at == START
+            tally.seen += fell and not it.ended
             if it.model and it.pace.is_steady and it.model.pace.is_steady:
                 it = it.model
             follows = it.follows if it.is_forgotten(front) else it.at
@@ -185,6 +228,9 @@ class Ports:
                 before=it.reach,
                 pace=pace,
                 counted_in=it.counted_in,
+                tally=tally,
+                seen_before=tally.seen,
+                is_new=is_new,
             )
         elif (
             part.packet_number
@@ -204,7 +250,13 @@ class Ports:
         return None if it.is_doubted else it.at
 
     def _is_outvoted(self, it: Stretch, front: Position) -> bool:
-        counted = (other for other in self.stretches if other.at >= front and not other.pace.is_backlog)
+        # A port whose last acquisition was misnumbered may reach the front only by repeating counted numbers.
+        sound = (
+            other
+            for other in self.stretches
+            if not (other.before.by_strays and other.first <= other.before.position)
+        )
+        counted = (other for other in sound if other.at >= front and not other.pace.is_backlog)
         rivals = sum(it.pace.matches(other.pace) and it.is_numbered_beyond(other) for other in counted)
         return 2 * rivals >= len(self.stretches)
 
