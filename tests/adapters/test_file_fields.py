@@ -272,9 +272,6 @@ def test_a_file_that_is_still_being_written_gives_the_frames_so_far(path):
         assert subprocess.check_output([sys.executable, "-c", reader, path], text=True) == "1 2 3\n"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="N707: only a few masks are read beforehand."
-)
 def test_unknown_bits_in_any_frames_mask_are_refused_before_the_replay(path):
     mask = np.zeros((100, *SHAPE), "u4")
     mask[37, 1, 2] = 0x2000

@@ -100,7 +100,6 @@ def test_a_live_cluster_refuses_lines_that_only_a_data_file_could_satisfy(tmp_pa
         assert start(**remedy).alarms() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N707: it takes such pixels for photon counts.")
 @pytest.mark.parametrize("scale", [0.8, 1.2])
 def test_a_live_cluster_applies_a_scale_near_one(tmp_path, scale):
     plain = "\n".join(it for it in detector().text().splitlines() if "adu_per" not in it)
@@ -111,6 +110,8 @@ def test_a_live_cluster_applies_a_scale_near_one(tmp_path, scale):
     frame = np.zeros((1, 256, 256), np.uint16)
     frame[0, 50:52, 50:52] = 100 * scale
     assert reducer.find_peaks(frame)[0]["intensity"] == pytest.approx([400], rel=0.01)
+    stored = decompress(reducer.reduce_keeping_pixels(1, frame, numbered(1)).bulk, frame.shape[1:])
+    assert np.array_equal(stored, 100 * (frame[0] > 0))
 
 
 def test_a_counters_gaps_stay_masked_under_a_scale_near_one(tmp_path):

@@ -57,7 +57,7 @@ class Reducer:
         saturation: Array | None = None,
         rate_hz: float | None = None,
     ) -> None:
-        """`calibration` None: pixels are photon counts. `mask` is true for bad pixels, besides the geometry's.
+        """`calibration` None: pixels are photons, at the geometry's scale. `mask` is true for more bad pixels.
 
         `saturation` is each pixel's highest value, for a geometry that names no saturation map. With `rate_hz`, a blank
         keeps its pixels about once a second, however slow the detector is.
@@ -385,6 +385,8 @@ def _digest(
         digest.update(b"per photon" * calibration.per_photon)
         if calibration.storage_cell is not None:
             digest.update(f"cell {calibration.storage_cell}".encode())
+    elif geometry.scales_files:
+        digest.update(b"scaled")  # Release 0.5 took such pixels for counts.
     if saturation is not None:
         digest.update(saturation.data)
     return digest.intdigest()

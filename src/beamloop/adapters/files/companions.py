@@ -63,9 +63,13 @@ class Companions:
         self.absent = fields.absent
 
     def require_usable_masks(self, numbers: list[int]) -> None:
-        """Refuses an unknown writer's mask that hides most pixels in each of these frames. It may mark good ones."""
+        """Refuses an unknown writer's mask that has unknown bits in any of these frames, or hides most pixels in each.
+
+        The latter may mark good ones.
+        """
         for mask, convention in self._masks.items():
-            if convention == _OTHER_WRITER and all(self._rejected(mask, it).mean() > 0.5 for it in numbers):
+            each = numbers if self._is_for_each_frame(mask) and len(mask) > 1 else numbers[:1]
+            if convention == _OTHER_WRITER and min(self._rejected(mask, it).mean() for it in each) > 0.5:
                 raise refusal(mask, "hides most pixels if 0 marks the good ones", _name_it(mask))
 
     def apply(self, frame: Array, number: int) -> Array:

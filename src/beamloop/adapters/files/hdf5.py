@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import reduce
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +27,6 @@ from beamloop.science.reduction.masks import ValueLimits, counts_are_signed
 from beamloop.science.reduction.photons import Array
 
 _USUAL_PLACES = ("/entry_1/data_1/data", "/data/data")
-_MASKS_TRIED = 16  # Of a mask for each frame, to see which way round it is.
 
 
 @dataclass(frozen=True)
@@ -73,10 +73,11 @@ class _PartReader:
         )
 
     def try_out(self, events: Array) -> Iterator[str]:
-        """Reads the first frame, so that a refusal comes early. Yields notes for the user."""
-        frame, stack = next(self.stored(events[:1])), self.companions.stack
-        numbers = events[events < stack.first + stack.written.count] - stack.first
-        self.companions.require_usable_masks(numbers[:: -(-len(numbers) // _MASKS_TRIED)].tolist())
+        """Reads the first frame and the masks in doubt, so that a refusal comes early. Yields notes for the user."""
+        frame = next(self.stored(events[:1]))
+        if self.companions.has_mask:
+            for stack, places in groupby(self._part.series.places(events), lambda it: it[0]):
+                self._companions_of(stack).require_usable_masks([number for _, number in places])
         yield from self.scaling.notes
         geometry = self._geometry
         if frame.dtype.kind != "i" or self._is_signed or self._part.corrections != "all":

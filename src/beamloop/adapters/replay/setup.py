@@ -140,10 +140,7 @@ def _scale_from(geometry: Geometry, files: list[FrameFile], folder: Path) -> Pat
             "whole numbers by thousands. Write `adu_per_photon = 1` for counts, or the true value for a photon."
         )
     photon_ev = geometry.photon_ev or 0.0
-    adu_per_photon = np.ones(geometry.shape, np.float32)
-    for panel in geometry.panels:
-        adu_per_photon[panel.area] = panel.adu_of_a_photon(photon_ev)
-    gain = adu_per_photon * 1000 / photon_ev
+    gain = geometry.adu_per_photon() * 1000 / photon_ev
     per_photon = not any(panel.adu_per_ev for panel in geometry.panels)
     Calibration(np.zeros_like(gain), gain, photon_ev, per_photon).save(folder / "calibration.npz")
     return Path("calibration.npz")

@@ -91,6 +91,13 @@ class Geometry:
         exact = (panel.adu_per_photon or 1 for panel in self.panels if not panel.adu_per_ev)
         return not self.counts_photons or any(scale != 1 for scale in exact)
 
+    def adu_per_photon(self) -> npt.NDArray[np.float32]:
+        """For each pixel. All 1 if it gives no scale to be applied."""
+        adu = np.ones(self.shape, np.float32)
+        for panel in self.panels if self.scales_files else ():
+            adu[panel.area] = panel.adu_of_a_photon(self.photon_ev)
+        return adu
+
     @property
     def possible_distances_mm(self) -> tuple[float, float]:
         """The camera lengths at which the farthest panel lies behind the sample, and inside a hutch."""

@@ -20,9 +20,17 @@ class OtherThresholds:
     """A peak at the place of one in the last few frames is taken for a hot pixel, and is not counted."""
 
     def __init__(self, geometry: Geometry) -> None:
-        # The geometry's limits are for raw values, and have been applied.
+        # The geometry's limits and scale are for raw values, and have been applied.
         panels = tuple(
-            replace(it, bad_values=(), lowest_value=-np.inf, highest_value=np.inf) for it in geometry.panels
+            replace(
+                it,
+                bad_values=(),
+                lowest_value=-np.inf,
+                highest_value=np.inf,
+                adu_per_photon=1,
+                adu_per_ev=None,
+            )
+            for it in geometry.panels
         )
         geometry = replace(geometry, panels=panels).without_maps()
         converter = Converter(geometry, None, geometry.bad_pixels() | wide_pixels(geometry))

@@ -96,7 +96,7 @@ class Converter:
         self._is_signed = counts_are_signed(geometry)
         if calibration is None:
             self.pedestal = np.empty((0, bad.size), np.float32)
-            self.scale = np.ones((1, bad.size), np.float32)
+            self.scale: Array = 1 / geometry.adu_per_photon().reshape(1, -1)
         elif calibration.pedestal.shape[1:] == geometry.shape:
             self.pedestal = calibration.pedestal.reshape(-1, bad.size)
             self.scale = calibration.photons_per_adu(geometry.photon_ev).reshape(-1, bad.size)
