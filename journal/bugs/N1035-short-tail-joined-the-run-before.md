@@ -1,6 +1,6 @@
 # N1035: the short tail of an acquisition joins the run before
 
-**State.** Fixed.
+**State.** Open.
 
 **Rank.** 2
 
@@ -10,7 +10,9 @@
 
 **Cause.** The fix of N1006 needed 0.5 s of frames to rule out a backlog.
 
-**Fix.** At the time limit, the pace is judged by whatever has come. That takes over 0.05 s of frames: judging by two caused N1065. A shorter tail cannot be told from one that was held up, which is N704.
+**Fix.** At the time limit, the pace is judged by whatever has come. That takes over 0.05 s of frames: judging by two caused N1065.
+
+**What is left.** A shorter tail. One frame has the same header and arrival as a frame of the earlier acquisition that was held up. A few have a pace, but within a network's jitter, and the attempt to use it split sound runs (N1065). The test's case of one frame is expected to fail.
 
 **Test.** `tests/adapters/test_jungfrau_joiner.py`: the expected failure now passes, also with four frames, and a tail that was held up stays in its run. The tester's script passed on real processes.
 

@@ -1,6 +1,6 @@
 # N609: a jump of the energy by hand
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** A model. It is a known issue of 0.5.0.
 
@@ -39,8 +39,12 @@ That left the row a blank, which no export reaches, with its pixels rounded at t
 
 **Fix.** A lower energy already applied from the first frame of its transition, but those frames had been reduced by then. So a lane now holds frames that are counted at the knob's energy for `readback_lag_s` and 0.25 s, by when the turn has been told.
 It waits less if that would take half its window or memory, or if its source flushes or is full. With the wait, a slow turn was counted at down to 69% of the truth, so the steps of the latest turn are now kept. Keeping them among the `energies` would have crowded those out.
-The second search stays for a turn that nobody tells of, as in an outage of the agents: that is N610.
+The second search stays for a turn that nobody tells of, as in an outage of the agents.
 
 **Cost of the wait.** In the same set-up, saving takes so much longer, results are 0.25 s older, and lanes hold that many more raw frames.
 
 **Test.** `tests/science/test_lower_energy.py`, and in `tests/edge/test_knob_energy.py`, `test_a_jump_of_the_energy_by_hand_loses_no_weak_hit`, which was expected to fail. On real processes, a jump from 18 to 6 keV at 50 Hz stored 4 weak hits as blanks in each of three runs before, and none in two runs after.
+
+**What is left.** A turn by hand while no agent can tell of it. Most weak hits then keep their pixels, but as blanks (`test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit`, expected to fail).
+Calling every frame a hit that the second search keeps was measured with no turn at all, on 300 patterns near the threshold. It gave 262 hits in place of 185 on a background of 0.003, and 237 in place of 218 on 0.1. So hit rates would be wrong in plain use, and it was not built in.
+A frame without background, as in the test, shows nothing of the energy but its spots.

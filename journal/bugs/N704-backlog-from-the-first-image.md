@@ -1,6 +1,6 @@
 # N704: an undated backlog that begins with its series goes unseen
 
-**State.** Open.
+**State.** Beyond fixing.
 
 **Rank.** L
 
@@ -14,7 +14,9 @@
 
 **Why no fix is possible.** A series that is always late by the same time arrives exactly like one that was armed so much later.
 
-**What is left.** That, and the first images of a backlog that drains so slowly that they are counted before it has gained enough. Holding the count back at the start of every series would narrow this, and cannot end it.
+**What is left.** That, and the first images of a backlog that drains so slowly that they are counted before it has gained enough. Holding the count back at the start of every series would narrow this, and cannot end it: for any such time, some backlog drains too slowly to show within it.
+
+**Tried.** The only safe rule is that a series may be as old as the end of the one before it. That was built. A punctual stream is then stale for good, and at least ten tests of `test_dectris_lateness.py` fail. It amounts to not declaring `stream_delay_s`, which is the default.
 
 **Test.** `test_an_undated_series_that_is_held_up_from_its_start_does_not_count_under_the_next_setting` in `tests/adapters/test_dectris_lateness.py` has a case that passes, and one that is expected to fail. No real process was run for it.
 

@@ -162,7 +162,7 @@ def test_an_idle_receiver_expects_no_more_images_of_a_series_that_ended_a_while_
     assert (book.read(11.0)[0].unsaved_from > 9) == ended
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N703: Stream V2 cannot send an image again.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stream V2 cannot send an image again.")
 def test_images_outlive_the_death_of_the_gateway_that_alone_has_them():
     beamline = Beamline()
 

@@ -427,7 +427,7 @@ def test_a_gateway_that_keeps_up_with_short_series_stops_at_once(caplog, stream_
 
 
 UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N704: it arrives just like a series that was armed later."
+    strict=True, raises=AssertionError, reason="It arrives just like a series that was armed later."
 )
 
 

@@ -104,9 +104,7 @@ def test_a_change_between_acquisitions_loses_nothing(tmp_path, mode):
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N702: nothing masks a dead module but a person."
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing masks a dead module but a person.")
 def test_frames_enter_verdicts_though_a_port_has_been_dead_from_the_start(tmp_path):
     hutch, pixels = SteeredHutch(tmp_path), np.full((256, 1024), 3000, np.uint16)
 

@@ -346,7 +346,7 @@ async def test_a_full_buffer_costs_whole_frames_which_are_listed_as_missing(hutc
     assert "buffer was full" in hutch.warnings
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="N700: rows of a frame that never came look like new ones.")
+UNSEEN = pytest.mark.xfail(strict=True, reason="Rows of a frame that never came look like new ones.")
 
 
 @pytest.mark.parametrize("earlier", [1, pytest.param(5, marks=UNSEEN)], ids=["seen", "unseen"])

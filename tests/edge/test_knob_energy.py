@@ -331,9 +331,7 @@ def test_a_jump_of_the_energy_by_hand_loses_no_weak_hit(it, threads):
     it.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N610: without an agent, nobody tells of the turn."
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Without an agent, nobody tells of the turn.")
 def test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit(it):
     async def story():
         await it.connect()

@@ -84,7 +84,7 @@ def test_blocks_are_decoded_as_the_lz4_library_does_and_damaged_ones_stay_within
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="N706: it is the sound chunk of another image."
+    strict=True, raises=pytest.fail.Exception, reason="It is the sound chunk of another image."
 )
 def test_a_chunk_with_a_flipped_bit_among_its_literals_is_refused():
     frame = np.random.default_rng(0).poisson(0.1, (64, 128)).astype("u2")
