@@ -11,4 +11,4 @@ The old table of times was too hopeful for undeclared knobs: 29% of changes of 1
 **What is left.** Only two jets had 1,000 moves, and most about 100, which cannot show that a share is under 5%. That would take about four hours on four cores.
 Recorded runs were not played. On `long drop-outs` the intervals of hit rate and yield missed in 8 of 96 stays, which may be chance. The audit still does not judge the 5%.
 
-**Test.** None. What is missing is a measurement, which no quick test can show.
+**Test.** What is missing is a measurement. So the expected failure in `tests/verdicts/test_published_figures.py` only reads the sizes in the manual's table.

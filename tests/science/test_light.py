@@ -75,3 +75,25 @@ def test_a_ring_is_light_on_a_detector_that_blurs_its_photons():
 def test_noise_that_a_sender_rounds_to_photons_does_not_show_beam(drifts):
     records = after_a_jet(0, lambda *it: np.rint(floats(drifts, 0.15)(*it)).clip(0).astype("u2"))
     assert may_be_dark(records.rows).all()
+
+
+@pytest.mark.parametrize(
+    "offset",
+    [
+        np.linspace(0, 0.4, 256),
+        np.random.default_rng(0).normal(0.2, 0.15, (4, 4)).repeat(64, 0).repeat(64, 1),
+    ],
+    ids=["slope", "chips"],
+)
+def test_a_closed_shutter_is_dark_though_the_pedestal_is_uneven_within_panels(offset):
+    records = after_a_jet(0, lambda rng, photons: floats()(rng, photons + offset))
+    assert may_be_dark(records.rows).all()
+    assert is_dark(records) == (True, True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The step passes for a ring of blurred photons."
+)
+def test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel():
+    step = 0.9 * (np.arange(256) < 70)[:, None]
+    assert is_dark(after_a_jet(0, lambda rng, photons: floats()(rng, photons + step))) == (True, True)

@@ -1,8 +1,8 @@
 """Whether a frame's background is light, or only an error of the pedestal.
 
-Such an error raises all of a panel's pixels alike, and their noise is symmetric. Light comes in photons, so the third
+Such an error raises neighbouring pixels alike, and their noise is symmetric. Light comes in photons, so the third
 moment of the pixels equals their mean number, whatever the pedestal and the noise. And it varies with the distance from
-the beam. Both are measured within panels, since each may have its own error.
+the beam. Both are measured within tiles of the panels, since each may have its own error.
 """
 
 import math
@@ -14,7 +14,9 @@ from beamloop.model.live import DARK_PHOTONS
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.compile.jit import kernel, step
 from beamloop.science.reduction.peaks.background import Background
+from beamloop.science.reduction.peaks.plan import Plan
 from beamloop.science.reduction.photons import Array
+from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 LIGHT = np.dtype(
     [
@@ -27,68 +29,92 @@ LIGHT = np.dtype(
 
 _MOST_READ_VARIANCE = 1.0
 _SHELLS = 16
+_TILES = 8  # Along each side of the frame.
 _CHANCE_CHI_SQUARED = 50  # Of so many shells, once in 100,000 frames.
 _CHANCE_SIGMAS = 3.0  # One frame in 700 passes this by chance, and a verdict needs most frames.
 _SMALL_SHARE = 0.1  # Of the background. Photons that are shared between pixels still show a third of it.
 _LEAST_FALL = 0.2  # Of the photons, from the inner shells to the outer ones.
-_GLANCE_SAMPLES = 512
+_GLANCE_SAMPLES, _DARK_SAMPLES, _BEAM_SAMPLES = 512, 4096, 8192
 
 
-class LightRoom(NamedTuple):
-    panel: Array  # Of each place in the background's sample, or -1.
-    panels: Array  # (panels, 2): count and sum.
-    shells: Array  # (shells, 2): the same, less the panels' means.
+class Regions(NamedTuple):
+    """A division of the background's sample, and room to work."""
+
+    region: Array  # Of each place in the sample, or -1.
+    sums: Array  # (regions, 2): count and sum.
+    shells: Array  # (shells, 2): the same, less the regions' means.
 
 
-def new_light_room(panel: Array) -> LightRoom:
-    return LightRoom(panel, np.zeros((panel.max() + 1, 2)), np.zeros((_SHELLS, 2)))
+def tiles_and_panels(plan: Plan, panel: Array) -> tuple[Regions, Regions]:
+    """`panel` is that of each place in the sample, or -1."""
+
+    def regions(labels: Array) -> Regions:
+        numbers = np.where(panel < 0, -1, np.unique(labels, return_inverse=True)[1]).astype(np.int32)
+        return Regions(numbers, np.zeros((numbers.max() + 1, 2)), np.zeros((_SHELLS, 2)))
+
+    n_rows, n_columns = plan.bins.shape
+    row, column = np.divmod(plan.slot_pixel, n_columns)
+    tile = row * _TILES // n_rows * _TILES + column * _TILES // n_columns
+    return regions(panel * _TILES**2 + tile), regions(panel)
 
 
 @step()
-def measure_light(background: Background, row: Any, room: LightRoom, light: Any) -> None:
+def measure_light(background: Background, row: Any, regions: tuple[Regions, Regions], light: Any) -> None:
     """Fill in a LIGHT that has its variance, for a row that has its background and ring."""
     light["most_photons"], light["from_the_beam"] = np.inf, False
     if not light["variance"] < _MOST_READ_VARIANCE:
         return
+    tiles, panels = regions
     noise, small = math.sqrt(abs(light["variance"])), max(_SMALL_SHARE * abs(row["background"]), DARK_PHOTONS)
-    # Most frames have a ring. A glance shows that it is of photons, and not the step between two panels.
-    if 2 * row["solvent"] > noise and _moments(background, _GLANCE_SAMPLES, noise, room)[1] > small:
-        return
-    variance, photons = _moments(background, len(background.samples), noise, room)
-    inner = outer = inner_sum = between = 0.0
-    for shell in range(_SHELLS):
-        count, excess = room.shells[shell, 0], room.shells[shell, 1]
-        between += excess**2 / max(count, 1.0)
-        if 2 * shell < _SHELLS:
-            inner, inner_sum = inner + count, inner_sum + excess
-        else:
-            outer += count
-    if photons < small and between <= _CHANCE_CHI_SQUARED * variance + small**2 * (inner + outer):
-        light["most_photons"] = max(photons, 0.0)
-    elif photons >= DARK_PHOTONS and inner and outer:
-        weight = 1 / inner + 1 / outer
-        least = max(_CHANCE_SIGMAS * math.sqrt(variance * weight), _LEAST_FALL * photons)
-        light["from_the_beam"] = inner_sum * weight > least
+    _, photons = _moments(background, _GLANCE_SAMPLES, noise, tiles)
+    if photons < small + noise**3 / 2:  # That is five times what chance gives at a glance.
+        variance, photons = _moments(background, _DARK_SAMPLES, noise, tiles)
+        if photons < small and _is_flat(tiles.shells, variance, small / _TILES):
+            light["most_photons"] = max(photons, 0.0)
+    # A brighter background shows beam by itself.
+    if photons >= small and row["background"] <= DRIFT_PHOTONS and 2 * row["solvent"] <= noise:
+        variance, photons = _moments(background, _BEAM_SAMPLES, noise, panels)
+        light["from_the_beam"] = _falls(panels.shells, variance, _LEAST_FALL * photons)
 
 
 @step()
-def _moments(background: Background, n_samples: int, noise: float, room: LightRoom) -> tuple[float, float]:
-    """The second and third, about each panel's mean, of at least so many samples. Spots and hot pixels are left out."""
+def _is_flat(shells: Array, variance: float, within: float) -> bool:
+    count = between = 0.0
+    for shell in range(_SHELLS):
+        count += shells[shell, 0]
+        between += shells[shell, 1] ** 2 / max(shells[shell, 0], 1.0)
+    return bool(between <= _CHANCE_CHI_SQUARED * variance + within**2 * count)
+
+
+@step()
+def _falls(shells: Array, variance: float, least: float) -> bool:
+    """Whether the inner half lies surely above the outer, and by at least so much."""
+    inner = outer = excess = 0.0
+    for shell in range(_SHELLS // 2):
+        inner, outer = inner + shells[shell, 0], outer + shells[shell + _SHELLS // 2, 0]
+        excess += shells[shell, 1]
+    weight = 1 / max(inner, 1.0) + 1 / max(outer, 1.0)
+    return bool(excess * weight > max(_CHANCE_SIGMAS * math.sqrt(variance * weight), least))
+
+
+@step()
+def _moments(background: Background, n_samples: int, noise: float, room: Regions) -> tuple[float, float]:
+    """The second and third, about each region's mean, of about so many samples. Spots and hot pixels are left out."""
     samples, n_bins, reach = background.samples, len(background.mean), 2 + 6 * noise
-    for sums in room.panels, room.shells:
+    for sums in room.sums, room.shells:
         for at in range(len(sums)):
             sums[at, 0] = sums[at, 1] = 0
     count = squares = cubes = 0.0
     for has_means in False, True:
         for first in range(0, min(n_samples, len(samples)), n_bins):
             for b in range(n_bins):
-                value, panel = samples[first + b], room.panel[first + b]
-                if panel < 0 or not abs(value - background.mean[b]) < reach:
+                value, region = samples[first + b], room.region[first + b]
+                if region < 0 or not abs(value - background.mean[b]) < reach:
                     continue
                 if has_means:
-                    value -= room.panels[panel, 1] / room.panels[panel, 0]
+                    value -= room.sums[region, 1] / room.sums[region, 0]
                     count, squares, cubes = count + 1, squares + value**2, cubes + value**3
-                sums, at = (room.shells, b * _SHELLS // n_bins) if has_means else (room.panels, panel + 0)
+                sums, at = (room.shells, b * _SHELLS // n_bins) if has_means else (room.sums, region + 0)
                 sums[at, 0] += 1
                 sums[at, 1] += value
     return squares / max(count, 1.0), cubes / max(count, 1.0)

@@ -1,0 +1,16 @@
+# N1521: a large step of the pedestal within a panel passes for a ring
+
+**State.** Open.
+
+**Rank.** 2
+
+**Found by.** A model, while it tried to break its fix of [N1077](N1077-a-low-module-lit-a-closed-shutter.md).
+
+**How it shows.** The first 70 rows of frames of floats are 0.9 photon high, and the shutter is closed. The rows have a background of 0.2 and a ring of 0.4, so neither the live view nor a tune takes them for dark.
+In one run on real processes the background was 0.2 too, and the verdict stayed undecided. Nothing rules out a "Worse" without a beam monitor.
+
+**Cause.** The tiles that the step crosses have a radial profile. So has a ring on a detector that blurs its photons, which must not be called dark.
+
+**Tried.** Tiles in place of panels cured steps at the borders of chips. Dropping the test of the profile was not built: it would call such a detector dark under beam.
+
+**Test.** The expected failure `test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel` in `tests/science/test_light.py`.
