@@ -79,13 +79,15 @@ def test_no_fault_costs_a_right_answer(seed, monkeypatch):
     random = Random(seed)
     bench = Bench(seed, readback_lag_s=random.choice([0, 0.15]), counter_lag_s=random.choice([0, 0.08]))
     replies, turns, outdated_at = [], [], {}
-    on_outdated = CommandLog.on_outdated
+    start = CommandLog._start
 
-    def note_outdated(log, knobs):
-        outdated_at[log._head.move.command.id] = bench.world.now()
-        on_outdated(log, knobs)
+    def note_outdated(log, failure):
+        """Either the agent or the gateway may find that a knob has been turned."""
+        if failure and failure.code == "outdated" and not log._head.move.failure_code:
+            outdated_at[log._head.move.command.id] = bench.world.now()
+        start(log, failure)
 
-    monkeypatch.setattr(CommandLog, "on_outdated", note_outdated)
+    monkeypatch.setattr(CommandLog, "_start", note_outdated)
     waits, told = {}, []
     stop = bench.instrument.stop
     bench.instrument.stop = lambda name: (told.append((name, bench.world.now())), stop(name))
