@@ -265,7 +265,6 @@ def test_in_vacuum_a_hold_searches_for_a_jet_that_has_left_it_in_the_dark(bench)
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="An undecided stop is only in the agents' memory.")
 def test_a_stop_in_an_outage_ends_a_hold_though_every_agent_restarts(bench):
     async def story():
         await bench.holding()
@@ -279,5 +278,22 @@ def test_a_stop_in_an_outage_ends_a_hold_though_every_agent_restarts(bench):
             bench.world.start(name)
         await asyncio.sleep(30)
         assert bench.trial.state == "ended"
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("api", ["services", "other"])
+def test_a_stop_that_only_an_api_has_heard_ends_a_hold(bench, api):
+    async def story():
+        await bench.holding()
+        away = ["store0", *(node.name for node in bench.cluster.nodes("agent"))]
+        for name in away:
+            bench.world.kill(name)
+        await getattr(bench, api).trial_store.cancel_tune("Somebody sent Stop.", bench.trial)
+        positions, bench.ledger.at_um = bench.positions, 5
+        await asyncio.sleep(10)
+        for name in away:
+            bench.world.start(name)
+        assert (await bench.ended())[0] == "cancelled" and bench.positions == positions
 
     bench.run(story)

@@ -7,7 +7,7 @@ import pytest
 from beamloop.control.steering import HALTED, AgentTime, AskAgentTime, HaltMotors
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller, Done
-from tests.control.bench import Bench
+from tests.control.bench import Bench, Instrument
 from tests.control.test_unfenced import bench_with_records
 
 OUTAGES = [["store0"], ["edge0", "edge1", "edge2"], ["store0", "active"]]
@@ -142,18 +142,96 @@ def test_the_retry_of_a_stop_goes_only_to_the_record_that_ignored_it(monkeypatch
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="A standby does not know a move's knobs.")
-def test_the_stop_of_one_move_halts_it_without_the_store_and_the_active_agent():
-    bench = Bench()
+@pytest.mark.parametrize("fault", ["kill", "pause", "restart"])
+def test_the_stop_of_one_move_halts_it_without_the_store_and_the_active_agent(fault):
+    bench = Bench(agents=1 if fault == "restart" else 2)
 
     async def story():
         bench.instrument.move_s = 10.0
         await bench.send(id="move", set={"jet_um": 100.0})
         await asyncio.sleep(1)
         for name in (await bench.active_agent(), "store0"):
-            bench.world.kill(name)
-        await bench.send(stop=True, only="move")
+            (bench.world.pause if fault == "pause" else bench.world.kill)(name)
+        if fault == "restart":
+            bench.world.start("agent0")
+        bench.instrument.turn("dilution", 30.0)
+        assert HALTED in (await bench.send(stop=True, only="move")).reason
         await asyncio.sleep(10)
-        assert bench.instrument.values(bench.world.now())["jet_um"] < 50
+        values = bench.instrument.values(bench.world.now())
+        assert values["jet_um"] < 50 and values["dilution"] == 30
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("why", ["it has ended", "a later move", "no separate stops"])
+def test_a_standby_halts_nothing_but_the_move_that_is_named(why, monkeypatch):
+    if why == "no separate stops":
+        monkeypatch.delattr(Instrument, "stop_knobs")
+    bench = Bench()
+
+    async def story():
+        active = await bench.active_agent()
+        [standby] = {"agent0", "agent1"} - {active}
+        bench.instrument.move_s = 10.0
+        await bench.send(id="move", set={"jet_um": 100.0})
+        await asyncio.sleep(1)
+        if why == "a later move":
+            bench.world.kill(standby)
+            await bench.settled(0)
+            await bench.send(set={"jet_um": 0.0})
+            await asyncio.sleep(1)
+        bench.world.kill("store0")
+        if why == "it has ended":
+            await asyncio.sleep(10)
+            bench.instrument.turn("jet_um", 0.0)
+        else:
+            bench.world.kill(active)
+        if why == "a later move":
+            bench.world.start(standby)
+        assert HALTED not in (await bench.send(stop=True, only="move")).reason
+        assert all(targets for _, targets in bench.instrument.actuations)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("turned", [False, True])
+def test_a_standby_halts_the_record_of_one_move_unless_it_has_another_target(turned, monkeypatch):
+    bench = bench_with_records(monkeypatch, x_mm="m", y_mm="n")
+
+    async def story():
+        await bench.send(id="move", set={"x_mm": 5.0})
+        await bench.until(lambda: ("m.VAL", 5.0) in bench.written)
+        bench.fields["m.DMOV"] = bench.fields["n.DMOV"] = 0
+        await asyncio.sleep(0.1)
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        bench.fields["m.VAL"] = 7.0 if turned else 5.0
+        bench.written.clear()
+        await bench.send(stop=True, only="move")
+        assert set(bench.written) == (set() if turned else {("m.STOP", 1)})
+
+    bench.run(story)
+
+
+def test_a_stop_on_an_agents_disk_leaves_a_move_alone_that_was_decided_after_it():
+    bench = Bench()
+
+    async def story():
+        active = await bench.active_agent()
+        [standby] = {"agent0", "agent1"} - {active}
+        bench.world.kill("store0")
+        await bench.send(id="stop", stop=True)
+        bench.world.kill(standby)
+        bench.world.start("store0")
+        await asyncio.sleep(10)
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        assert (await bench.send(set={"jet_um": 5.0}, after="stop")).status == "accepted"
+        bench.world.kill(active)
+        await asyncio.sleep(5)
+        epoch = bench.map.current.number
+        bench.world.start(standby)
+        bench.world.start("instrument")
+        assert (await bench.settled(epoch)).setting["jet_um"] == 5
 
     bench.run(story)

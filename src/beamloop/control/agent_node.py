@@ -107,7 +107,7 @@ class Agent:
         ):
             tasks.create_task(self._keep_restoring())
             tasks.create_task(self._steward.run())
-            tasks.create_task(self._halting.keep_recording())
+            tasks.create_task(self._halting.run(self._store))
             tasks.create_task(self._check_rate())
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
             if self._rivals:
@@ -130,7 +130,7 @@ class Agent:
         offers = await ask_rivals(host, self._rivals) if was_cut_off or self._store_was_away() else []
         halts = self._halting.undecided
         offers += self._uncommitted()
-        sequencer, stored = await resume(host, cluster, self._store, lease.term, offers, halts)
+        sequencer, stored = await resume(host, cluster, self._store, lease.term, offers, halts.values())
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
         sequencer.on_tagging(cluster.tags.tagging, host.now())
         if self._cell:

@@ -138,6 +138,7 @@ class AskLatestMove(Message, frozen=True):
 
 class LatestMove(Message, frozen=True):
     order: int
+    separate_stops: bool = False
 
 
 class HaltKnobs(Message, frozen=True):
@@ -407,7 +408,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         return Done()
 
     async def answer_latest_move(_: AskLatestMove, __: memoryview) -> LatestMove:
-        return LatestMove(latest_move)
+        return LatestMove(latest_move, stop_knobs is not None)
 
     async def answer_halt(request: HaltKnobs, _: memoryview) -> Done:
         if request.latest_move != latest_move:

@@ -53,6 +53,7 @@ class AskAgentTime(Message, frozen=True):
 
 class AgentTime(Message, frozen=True):
     time_s: float  # By its own monotonic clock.
+    ended_order: int = 0  # No move up to this one is under way. Only the active agent says.
 
 
 class HaltMotors(Message, frozen=True):
@@ -108,6 +109,19 @@ class Steering:
                 return reply
         trouble = " ".join(troubles.values()) or "No agent answers."
         return Reply("unknown", command.id, reason=f"{trouble} Send the command again with the same id.")
+
+    async def ended_order(self, within_s: float) -> int:
+        """The highest that any agent gives in this time."""
+        orders = [0]
+
+        async def ask(agent: Caller) -> None:
+            with suppress(Unreachable, Refused):
+                orders.append((await agent.call(AskAgentTime(), AgentTime, timeout_s=ATTEMPT_S)).ended_order)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(within_s):
+                await asyncio.gather(*map(ask, self._agents.values()))
+        return max(orders)
 
     def close(self) -> None:
         for agent in self._agents.values():

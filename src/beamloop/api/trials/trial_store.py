@@ -48,6 +48,7 @@ class TrialStore:
         self._copy: dict[str, bytes | None] = {}
         self._changed_s: dict[str, float] = {}
         self._earlier: dict[str, Trial | None] = {}
+        self._unsaved_end: EndRequest | None = None  # It waits for the store.
         self._silent_until_s = 0.0
         self._behind_until_s = 0.0  # After a pause of this process, updates may have waited for any time.
         self.newest: Trial | None = None
@@ -68,6 +69,7 @@ class TrialStore:
                     self._remember(
                         trial, as_written=not update.whole and self._host.now() >= self._behind_until_s
                     )
+                await self._save_end()
 
     def _remember(self, trial: Trial, *, as_written: bool) -> None:
         if (known := self.newest) and _precedes(trial, known):
@@ -104,6 +106,8 @@ class TrialStore:
         return max(self._changed_s.get(key, 0.0) for key in (_NEWEST, _OWNER))
 
     def end_request(self, trial_id: str) -> EndRequest | None:
+        if self._unsaved_end and self._unsaved_end.trial_id == trial_id:
+            return self._unsaved_end
         entry = self._copy.get(_END + trial_id)
         return msgspec.json.decode(entry, type=EndRequest) if entry else None
 
@@ -203,11 +207,20 @@ class TrialStore:
         await self._store.commit({}, {_END + request.trial_id: msgspec.json.encode(request)})
 
     async def cancel_tune(self, reason: str, trial: Trial | None) -> None:
-        """For a stop that no agent has heard: asks this trial to end, if it is a running tune and the store answers."""
+        """For a stop that no agent may have heard: ends this trial if it is a running tune, once the store answers."""
         if trial and trial.request.tune and trial.state == "running":
-            with suppress(Unreachable, TimeoutError):
-                async with asyncio.timeout(CANCEL_WITHIN_S):
-                    await self.ask_to_end(EndRequest(trial.request.id, "cancelled", reason))
+            self._unsaved_end = EndRequest(trial.request.id, "cancelled", reason)
+            await self._save_end()
+
+    async def _save_end(self) -> None:
+        if (request := self._unsaved_end) is None:
+            return
+        if self._copy.get(_END + request.trial_id) or not self._is_running:
+            self._unsaved_end = None
+            return
+        with suppress(Unreachable, TimeoutError):
+            async with asyncio.timeout(CANCEL_WITHIN_S):
+                await self.ask_to_end(request)
 
     def _new_word(self) -> bytes:
         return self._host.random.randbytes(8).hex().encode()

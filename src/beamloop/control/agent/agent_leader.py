@@ -68,7 +68,7 @@ async def resume(
     store: Store,
     term: int,
     offers: Sequence[Uncommitted] = (),
-    halts: Collection[str] = (),
+    halts: Collection[SubmitCommand] = (),
 ) -> tuple[Sequencer, Stored]:
     """Returns a sequencer that goes on from the store, and from those of the predecessors' `offers` that fit it."""
     numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
@@ -85,7 +85,8 @@ async def resume(
     head.make_readable()
     head.first_format = head.first_format if known.current else NEWEST_FORMAT
     head.fit_held(cluster.instrument)
-    _give_up_if_stale(head, cluster.instrument, host.unix_time(), is_halted=bool(halts))
+    is_halted = head.move is not None and await _is_halted(store, head.move, halts)
+    _give_up_if_stale(head, cluster.instrument, host.unix_time(), is_halted=is_halted)
     # A run is minted only together with its first epoch.
     head.runs = {series: known.run_for(run) for series, run in head.runs.items() if known.current}
     dating = Dating(host.unix_time, cluster.detector.rate_hz)
@@ -112,6 +113,15 @@ def _rewritten_entries(head: AgentState, epoch: Epoch | None) -> dict[str, type[
     if epoch:
         kinds[epoch_map.epoch_key(epoch.number)] = Epoch
     return kinds | {command_key(it.command.id): Decision for it in (head.move, head.stopped_move) if it}
+
+
+async def _is_halted(store: Store, move: Decision, halts: Collection[SubmitCommand]) -> bool:
+    """An agent that has been away may still hold a stop which was decided before this move."""
+    before = set[str]()
+    for halt in list(halts):
+        if (decision := await read_decision(store, halt.command.id)) and decision.number < move.number:
+            before.add(halt.command.id)
+    return any(it.command.id not in before and it.command.only in (None, move.command.id) for it in halts)
 
 
 def _give_up_if_stale(head: AgentState, config: InstrumentConfig, unix_s: float, *, is_halted: bool) -> None:

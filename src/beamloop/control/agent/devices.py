@@ -5,10 +5,11 @@ from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.instrument import InstrumentConfig, same_position
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.lags import GatewayLags
 from beamloop.control.agent.readings import checked_reading, checked_series, checked_values
+from beamloop.control.agent.rules import share_a_gateway
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
@@ -155,20 +156,30 @@ class Devices:
         if only or not order.only:
             await self._tell_gateway(term, order._replace(only=only), {})
 
-    async def halt(self, command: str, only: tuple[str, ...], permit: Permit) -> None:
-        """Halts all knobs, or those in `only`, without an order. A repeat leaves out those that have obeyed."""
+    async def halt(self, command: str, only: tuple[str, ...], permit: Permit, move: Order | None) -> None:
+        """Halts all knobs, or those in `only`, without an order. A repeat leaves out those that have obeyed.
+
+        With `move`, it leaves out the motors that show a later one.
+        """
 
         async def halt_gateway() -> None:
             knobs = tuple(name for name in only if name in self._gateway_knobs)
             if self._gateway and (knobs or not only):
                 latest = await self._gateway.call(AskLatestMove(), LatestMove, timeout_s=TIMEOUT_S)
+                if move and latest.order > move.order:
+                    raise Refused("That move has ended.")
+                if knobs and not latest.separate_stops and share_a_gateway(self._config, knobs):
+                    raise Refused("The gateway can stop its knobs only all together.")
                 await permit()
                 await self._gateway.call(HaltKnobs(command, latest.order, knobs), Done, timeout_s=TIMEOUT_S)
 
         async def halt_record(name: str) -> None:
             if self._epics and command not in self._halted[name] and (name in only or not only):
-                may_overtake = self.has_move_in_flight()
-                await self._epics.record(name).halt(lambda _: permit())
+                record, may_overtake = self._epics.record(name), self.has_move_in_flight()
+                tolerance = self._config.knobs[name].tolerance
+                if move and not same_position(await record.target(), move.targets[name], tolerance):
+                    return
+                await record.halt(lambda _: permit())
                 if not may_overtake:
                     self._halted[name].append(command)
 

@@ -4,20 +4,38 @@ Nothing fences such a halt, and a late one must not hit a later move. So its sen
 and quotes that. A halt that has lain in a network or in a paused process is then too old, and is dropped.
 
 The agent then sees the stop decided, even if its sender gives up. Until then it decides no move, and sends none.
+It may restart in the outage, so it keeps those stops on its disk. It also keeps the move that the store last showed
+under way, for a stop of that move alone.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable
+from contextlib import aclosing, suppress
 from typing import NoReturn
+
+import msgspec
 
 from beamloop.control.agent.agent_leader import MAX_WAITING_COMMANDS, AgentLeader
 from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.state import HEAD_KEY, Order, decode_head
 from beamloop.control.steering import AgentTime, AskAgentTime, HaltMotors, Steering, SubmitCommand
+from beamloop.control.store import Store
 from beamloop.errors import Refused, Unreachable
 from beamloop.net.calls import Done, Router
+from beamloop.net.checked_file import decode_file, encode_line
 from beamloop.net.host import Host
 
+log = logging.getLogger(__name__)
+
+FILE = "halts"
 FRESH_S = 0.5
+RIVALS_ANSWER_WITHIN_S = 0.25
+
+
+class _Kept(msgspec.Struct, frozen=True):
+    stops: tuple[SubmitCommand, ...] = ()
+    move: Order | None = None
 
 
 class Halting:
@@ -28,23 +46,56 @@ class Halting:
         self._devices = devices
         self._tenure = tenure
         self._steering = steering
-        self.undecided: dict[str, HaltMotors] = {}  # By the stop's id.
-        self._has_news = asyncio.Event()
+        self._kept = _Kept()
+        with suppress(OSError):
+            self._kept = decode_file(host.disk.read(FILE), _Kept())
+        self.undecided = {it.command.id: it for it in self._kept.stops}
+        self._move = self._kept.move
+        self._has_news, self._has_changed = asyncio.Event(), asyncio.Event()
 
     def register(self, router: Router) -> None:
         router.call(AskAgentTime, self._tell_time)
         router.call(HaltMotors, self._halt)
 
-    async def keep_recording(self) -> NoReturn:
+    async def run(self, store: Store) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_recording())
+            tasks.create_task(self._keep_on_disk())
+            tasks.create_task(self._follow_moves(store))
+
+    async def _keep_recording(self) -> NoReturn:
         while True:
-            await self._has_news.wait()
+            while stop := next(iter(self.undecided.values()), None):
+                if (await self._steering.decided(stop.command, stop.sender)).status != "unknown":
+                    del self.undecided[stop.command.id]
+                    self._has_changed.set()
             self._has_news.clear()
-            while halt := next(iter(self.undecided.values()), None):
-                if (await self._steering.decided(halt.stop, halt.sender)).status != "unknown":
-                    del self.undecided[halt.stop.id]
+            await self._has_news.wait()
+
+    async def _keep_on_disk(self) -> NoReturn:
+        """No halt waits for the disk."""
+        while True:
+            await self._has_changed.wait()
+            self._has_changed.clear()
+            if (kept := _Kept(tuple(self.undecided.values()), self._move)) != self._kept:
+                try:
+                    await self._host.offload(self._host.disk.replace, FILE, encode_line(kept))
+                    self._kept = kept
+                except OSError as error:
+                    log.warning("A restart would forget the stops that are not recorded yet: %s", error)
+
+    async def _follow_moves(self, store: Store) -> None:
+        async with aclosing(store.watch(HEAD_KEY)) as updates:
+            async for update in updates:
+                if entry := update.entries.get(HEAD_KEY):
+                    self._move = decode_head(entry).motion
+                    self._has_changed.set()
 
     async def _tell_time(self, _: AskAgentTime, __: memoryview) -> AgentTime:
-        return AgentTime(self._host.now())
+        if (tenure := self._tenure()) is None:
+            return AgentTime(self._host.now())
+        head = tenure.sequencer.head
+        return AgentTime(self._host.now(), ended_order=head.motion.order - 1 if head.motion else head.order)
 
     async def _halt(self, request: HaltMotors, _: memoryview) -> Done:
         async def permit() -> None:
@@ -52,13 +103,24 @@ class Halting:
                 raise Unreachable("The halt has been delayed, and may no longer be wanted.")
 
         await permit()
+        stop, move = SubmitCommand(request.stop, request.sender), None
         only: tuple[str, ...] = ()
         if tenure := self._tenure():
-            only = tenure.on_halt(SubmitCommand(request.stop, request.sender))
-        elif request.stop.only:
-            raise Refused("It is standing by, and does not know that move's knobs.")
+            only = tenure.on_halt(stop)
+        elif request.stop.only is not None:
+            move = await self._under_way(request.stop.only)
+            only = tuple(move.targets)
         if len(self.undecided) < MAX_WAITING_COMMANDS:
-            self.undecided[request.stop.id] = request
+            self.undecided[request.stop.id] = stop
             self._has_news.set()
-        await self._devices.halt(request.stop.id, only, permit)
+            self._has_changed.set()
+        await self._devices.halt(request.stop.id, only, permit, move)
         return Done()
+
+    async def _under_way(self, command_id: str) -> Order:
+        """The store's word may be old. An active agent knows better, if one answers."""
+        if (move := self._move) is None or move.command != command_id:
+            raise Refused("It is standing by, and knows of no such move under way.")
+        if move.order <= await self._steering.ended_order(RIVALS_ANSWER_WITHIN_S):
+            raise Refused("That move has ended.")
+        return move

@@ -117,6 +117,14 @@ class AgentState(msgspec.Struct):
     dispensable: tuple[Domain, ...] = ()  # Every failure domain that a watermark may still call so.
 
     @property
+    def motion(self) -> Order | None:
+        """The move under way, even if a stop has been accepted that the motors may not have heard."""
+        for move in self.move, self.stopped_move:
+            if move and move.targets and move.reply.order:
+                return Order(move.reply.order, move.command.id, move.targets, "")
+        return None
+
+    @property
     def retuning(self) -> bool:
         """Whether the command under way changes the reduction."""
         return bool(self.move and self.move.targets.keys() & REDUCTION_KNOBS)
