@@ -1,12 +1,14 @@
 """Each way to end a tune or a trial, at each stage of a move. Nothing moves afterwards, but a trial's way back."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
 from beamloop.api.trials.trial_store import EndRequest
 from beamloop.control.agent.devices import Devices
 from beamloop.errors import Unreachable
+from beamloop.verdicts.trial.alternation import Alternation, Turn
 from tests.api.test_trial_runner import TrialBench
 from tests.api.test_tuner import TuneBench
 
@@ -32,11 +34,8 @@ async def end(bench, how):
 @pytest.mark.parametrize("stage", ["unsent", "moving", "arrived"])
 @pytest.mark.parametrize("how", [*HALTING, "command", "hand"])
 @pytest.mark.parametrize("kind", ["tune", "hold", "trial", "quick"])
-def test_nothing_moves_after_the_end(kind, how, stage, monkeypatch, request):
+def test_nothing_moves_after_the_end(kind, how, stage, monkeypatch):
     is_tune = kind in ("tune", "hold")
-    if (is_tune, how, stage) == (False, "cancel", "unsent"):
-        reason = "A trial keeps its permit for the way back, so its waiting turn is made first."
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     bench = TuneBench() if is_tune else TrialBench(agents=2, edges=2)
     instrument, tried = bench.instrument, asyncio.Event()
 
@@ -73,3 +72,34 @@ def test_nothing_moves_after_the_end(kind, how, stage, monkeypatch, request):
                 )
 
     bench.run(story)
+
+
+@pytest.mark.parametrize(("by_hand", "kept"), [(None, "old"), (7.0, "other"), (20.0, "new")])
+@pytest.mark.parametrize("ending", ["cancelled", "client_lost", "failed"])
+def test_a_turn_that_waits_for_the_gateway_ends_with_its_trial(ending, by_hand, kept):
+    bench = TrialBench(agents=1, edges=2)
+
+    async def story():
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        await bench.begin({"jet_um": 20.0})
+        await asyncio.sleep(1)
+        assert (await bench.decision("try-t-1")).state == "accepted"
+        if ending == "cancelled":
+            await bench.cancel()
+        elif ending == "client_lost":
+            bench.seen.hold = lambda: asyncio.sleep(0)
+        else:
+            bench.world.kill("api")
+            bench.world.start("api")
+        await asyncio.sleep(6)
+        if by_hand:
+            bench.instrument.turn("jet_um", by_hand)
+        await asyncio.sleep(0.1)  # The gateway is back before that motor has arrived.
+        bench.world.start("instrument")
+        assert await bench.ended() == ("interrupted" if by_hand else ending, kept)
+        assert bench.trial.setting["jet_um"] == (by_hand or 0) and not bench.instrument.actuations
+        assert ("by hand" in bench.trial.reason) == bool(by_hand)
+
+    with patch.object(Alternation, "next_turn", lambda *_: Turn(True, 1.0)):
+        bench.run(story)

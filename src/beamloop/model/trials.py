@@ -22,6 +22,7 @@ TUNE_PREFIX = "tune-"  # A tune's id begins so. Then an epoch's cause alone show
 TO_THE_WINNER, BACK = "won", "back"
 TO_WHAT_GAVE_MORE = "kept"  # Of a quick trial. It is no win, so the other setting has not lost.
 BEGIN, END = "begin", "end"  # These two move nothing. The agent accepts a trial's moves only between them.
+NO_MORE_TURNS = 0  # No turn has this number. Withdrawing it calls off a turn that is accepted and unsent.
 _LAST_MOVES = f"{TO_THE_WINNER}|{TO_WHAT_GAVE_MORE}|{BACK}"
 _COMMAND_ID = re.compile(rf"{COMMAND_PREFIX}(.+)-([0-9]+|{BEGIN}|{END}|(?:{_LAST_MOVES})[0-9]*)")
 ID_PATTERN = "^[A-Za-z0-9_-]{1,64}$"
@@ -178,3 +179,8 @@ def passing_epochs(causes: Mapping[int, str]) -> set[int]:
     opened = sorted(number for number, trial_id in trials.items() if trial_id)
     spans = (range(one, other) for one, other in pairwise(opened) if trials[one] == trials[other])
     return {number for span in spans for number in span if number in causes}
+
+
+def is_turn(command_id: str) -> bool:
+    """Whether this command of a trial is neither a marker nor its last move."""
+    return command_id.rpartition("-")[2].isdecimal()

@@ -7,7 +7,7 @@ from beamloop.config.instrument import KnobConfig, same_position
 from beamloop.control.instrument import Setting
 from beamloop.control.store import Store
 from beamloop.model.epochs import Epoch
-from beamloop.model.trials import MISSED, Kept, Trial, has_won, trial_behind
+from beamloop.model.trials import MISSED, Kept, Trial, has_won, is_turn, trial_behind
 
 
 class Course(AgentRecord):
@@ -42,6 +42,11 @@ class Course(AgentRecord):
         return self.head.move is not None and self._is_own(self.head.move.command.id)
 
     @property
+    def has_unsent_turn(self) -> bool:
+        move = self.head.move
+        return move is not None and move.state == "accepted" and self.is_moving and is_turn(move.command.id)
+
+    @property
     def may_move(self) -> bool:
         return self.head.permit.allows(self._id)
 
@@ -56,6 +61,7 @@ class Course(AgentRecord):
 
         An epoch that is said to be by hand is no reason by itself: silent knobs and a new agent open one too.
         A tune outlasts those, and a move that never started, as when the agent died just then.
+        A turn that was called off may leave the knobs at its start or at its target, but nowhere between.
         """
         permit = self.head.permit
         if permit.trial_id != self._id or not self.epochs:
@@ -65,7 +71,7 @@ class Course(AgentRecord):
         for epoch in self.epochs[1:] if not permit.interruption else ():
             if epoch.kind == "transition" and self._is_own(epoch.cause):
                 expected = epoch.setting
-                may_stay = self._is_tune and epoch.cause.rpartition("-")[2].isdecimal()  # Not its last move.
+                may_stay = (self._is_tune or permit.ending) and is_turn(epoch.cause)
             elif epoch.kind == "steady":
                 is_right = self.is_at(epoch.setting, expected) or (
                     may_stay and self.is_at(epoch.setting, rested)
@@ -73,7 +79,7 @@ class Course(AgentRecord):
                 if not is_right and self._is_own(epoch.cause):
                     notes = (it.partition(": ")[2] for it in epoch.warnings if it.startswith("readback: "))
                     return " ".join([MISSED, *notes])
-                if not is_right or (self._is_tune and epoch.by_hand):
+                if not is_right or ((self._is_tune or permit.ending) and epoch.by_hand):
                     return "A knob was moved by hand."
                 expected = rested = expected if self.is_at(epoch.setting, expected) else rested
                 may_stay = False

@@ -26,6 +26,7 @@ from beamloop.model.trials import (
     BACK,
     END,
     MAX_MOVES_A_MINUTE,
+    NO_MORE_TURNS,
     TO_THE_WINNER,
     Ending,
     Side,
@@ -83,6 +84,9 @@ class Policy(Protocol):
 
     def check(self) -> None:
         """Raises `Ended` if the policy has a reason of its own to end now."""
+
+    def check_client(self) -> None:
+        """Raises `Ended` if it needs a client, and that is gone. Unlike `check`, it also holds during a move."""
 
     def last_move(self) -> LastMove | None:
         """None leaves the knobs alone. It may rest only on `trial`, which is all that a successor has."""
@@ -225,6 +229,7 @@ class TrialRunner:
         await self.settle_earlier_move()
         if (last := self._policy.last_move()) is None:
             return
+        await self._call_off_unsent_turn()
         for attempt in itertools.count(1):
             here = await self.at_rest()
             if self.course.has_won or not self.course.may_move:
@@ -248,6 +253,12 @@ class TrialRunner:
                 self.trial = replace(self.trial, tuning=replace(tuning, moves=moves))
             if reply.status == "rejected" and reply.epoch == here.number:
                 await asyncio.sleep(ASK_AGAIN_S)
+
+    async def _call_off_unsent_turn(self) -> None:
+        """The permit is kept for the last move, so its end cannot do that."""
+        await self._look()
+        if self.course.has_unsent_turn:
+            await self._decided(replace(self._command(NO_MORE_TURNS, {}), withdraw=True))
 
     def _command(self, move: int | str, targets: Setting) -> Command:
         by = f"{self._request.by} ({'tune' if self._request.tune else 'trial'})".lstrip()
@@ -285,6 +296,9 @@ class TrialRunner:
                 return here
             if self._request.tune:  # The agent halts its move once it gives the permit back.
                 self._heed_end_request()
+            elif self.trial.ending is None and self.course.has_unsent_turn:
+                self._heed_end_request()
+                self._policy.check_client()
             if self.course.is_moving and self.course.is_live and self._host.now() < overdue_s:
                 self._busy_s = self._host.now()
             await asyncio.sleep(POLL_S)

@@ -108,10 +108,13 @@ class Turns:
             raise Ended("failed", _RESTARTED if current.cause in WITHOUT_A_MOVE else UNVOUCHED)
         if ending := self._alternation.ending:
             raise Ended(ending, "The answer is sure." if ending == "sure" else "A quick trial ends there.")
-        if min(runner.client_silent_s, runner.listened_s) > CLIENT_SILENCE_S:
-            raise Ended("client_lost", f"Its client was not heard from for {CLIENT_SILENCE_S:g} s.")
+        self.check_client()
         if runner.elapsed_s + self._move_s + SLACK_S > self._request.max_seconds:
             raise self._at_its_limit()
+
+    def check_client(self) -> None:
+        if min(self._runner.client_silent_s, self._runner.listened_s) > CLIENT_SILENCE_S:
+            raise Ended("client_lost", f"Its client was not heard from for {CLIENT_SILENCE_S:g} s.")
 
     def last_move(self) -> LastMove:
         trial = self._runner.trial

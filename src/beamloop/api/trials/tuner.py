@@ -107,6 +107,9 @@ class Tuner:
             reason = f"It reached its limit of {request.max_seconds:g} s. {self._tuning.resting}"
             raise Ended("limit", reason.rstrip())
 
+    def check_client(self) -> None:
+        """A tune needs none."""
+
     def last_move(self) -> LastMove | None:
         trial = self._runner.trial
         if trial.ending not in ("found", "no_peak", "limit"):

@@ -188,6 +188,7 @@ class CommandLog:
             too_long = f"It took more than {self._config.move_timeout_s:g} s, and {outcome}"
             failure = rules.given_up(self._config, move) if is_early else Failure("timed_out", too_long)
             if self._head.permit.calls_off(move) and not move.failure_code:
+                outcome = "was not sent." if self._head.move_withheld else outcome
                 failure = Failure(
                     "given_up" if is_early else "stopped", f"It outlasted its trial, and {outcome}"
                 )

@@ -191,6 +191,8 @@ class Mover:
 
     async def _carry_out(self, order: Order) -> None:
         head = self._sequencer.head
+        if head.move and head.move_withheld and head.permit.calls_off(head.move):
+            return  # No motor has heard of it, so a stop could only halt somebody else's.
         if not order.targets:
             await self._stop(order)
         elif order.targets.keys() & REDUCTION_KNOBS:

@@ -45,7 +45,8 @@ def settle(
         motors = [name for name, knob in config.knobs.items() if not knob.manual]
         notes += _misses(config, {name: it for name, it in head.commanded.items() if name in motors}, values)
     subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
-    commanded = () if failure and failure.code == "outdated" else (*targets, *head.commanded)
+    is_unsent = move and move.failure_code == "given_up" and head.move_withheld
+    commanded = () if is_unsent or (failure and failure.code == "outdated") else (*targets, *head.commanded)
     by_hand = [
         name for name in differing(config, head.readback, values) if name in values and name not in commanded
     ]

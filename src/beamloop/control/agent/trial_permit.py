@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.control.reasons import Rejected
 from beamloop.model.commands import Command, Decision
-from beamloop.model.trials import BEGIN, END, command_id, trial_behind, tune_behind
+from beamloop.model.trials import BEGIN, END, NO_MORE_TURNS, command_id, is_turn, trial_behind, tune_behind
 
 ENDS_A_TRIAL = "This has ended the trial that was running, which leaves the knobs where they are."
 
@@ -22,6 +22,7 @@ class Permit(msgspec.Struct, frozen=True):
     interruption: str = ""  # Whose command has ended it, as a sentence. Empty if it has ended by itself.
     decision: int = 0  # The number of the one that gave it.
     stopped: bool = False  # The command that has ended it was a stop.
+    ending: bool = False  # It holds only for the last move now.
 
     def check(self, command: Command) -> None:
         if (trial_id := trial_behind(command.id)) is None:
@@ -38,8 +39,10 @@ class Permit(msgspec.Struct, frozen=True):
 
     def calls_off(self, move: Decision) -> bool:
         """A trial's unsent move ends with its permit. A tune's does so even if it is running."""
-        if (trial_id := trial_behind(move.command.id)) is None or self.allows(trial_id):
+        if (trial_id := trial_behind(move.command.id)) is None:
             return False
+        if self.allows(trial_id):
+            return self.ending and move.state == "accepted" and is_turn(move.command.id)
         return move.state == "accepted" or tune_behind(move.command.id) is not None
 
     def is_interrupted_by(self, command: Command) -> bool:
@@ -50,6 +53,8 @@ class Permit(msgspec.Struct, frozen=True):
         if self.is_interrupted_by(command):
             words = f"{command.by or 'Somebody'} sent {'Stop' if command.stop else 'a command'}."
             return replace(self, valid=False, interruption=words, stopped=command.stop)
+        if command.withdraw and command.id == command_id(self.trial_id, NO_MORE_TURNS):
+            return replace(self, ending=True)
         if (trial_id := trial_behind(command.id)) is None or command.withdraw:
             return self
         if is_beginning(command):
