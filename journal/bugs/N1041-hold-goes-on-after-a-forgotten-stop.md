@@ -1,6 +1,6 @@
-# N1041: a hold goes on after a forgotten stop
+# N1041: a hold went on after a forgotten stop
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 2
 
@@ -8,8 +8,12 @@
 
 **How it showed.** The store died during a hold. `steer --stop` halted the motors and gave up with `unknown`. The only agent was restarted with the store, and the hold moved again.
 
-**Cause.** `Halting.undecided` is only in the agents' memory.
+**Cause.** `Halting.undecided` was only in the agents' memory. Likewise, an API that reached neither an agent nor the store tried only once to end the tune.
 
-**Fix.** None was tried. An undecided stop must outlive the agents, without the store and without hitting a later move.
+**Fix.** Each agent keeps its undecided stops in the file `halts`, and takes them up when it starts. No halt waits for that write. A stop from the file halts nothing again, and
+gives up no move that was decided after it. An API keeps its request to end the tune until the store shows it.
 
-**Test.** `tests/api/test_tune_endings.py::test_a_stop_in_an_outage_ends_a_hold_though_every_agent_restarts`, an expected failure.
+**Test.** In `tests/api/test_tune_endings.py`: `test_a_stop_in_an_outage_ends_a_hold_though_every_agent_restarts` and `test_a_stop_that_only_an_api_has_heard_ends_a_hold`. Both were seen to fail
+without the fix. The finder's case failed on real processes before it, and passed after it.
+
+**Cost.** One small file. If the only agent that heard a stop returns much later, the stop is decided then, and ends any tune or trial that runs.

@@ -1,21 +1,21 @@
-# N1401: cancelled trial makes its waiting turn
+# N1401: a cancelled trial made its waiting turn
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 3
 
 **Found by** a model, with a table of every ending at every stage of a move.
 
-**How it showed.** A trial is cancelled while its accepted turn waits for the gateway. The turn is made when the gateway is back, and the trial then returns to the old setting.
+**How it showed.** A trial was cancelled, or lost its client, while its accepted turn waited for the gateway. The turn was made when the gateway was back, and the trial then returned to the old setting.
 
-**Cause.** A trial keeps its permit for the way back, and only the permit's end drops an unsent move.
+**Cause.** A trial keeps its permit for the way back, and only the permit's end dropped an unsent move.
 
-**Fix.** None yet. A stop from the runner was considered: if the move has just been sent, it would leave the knob midway, which the runner cannot tell from a turn by hand. The agent needs a request that drops a move only if it is unsent.
+**Fix.** A trial that ends for any reason withdraws its turn number 0, which makes the agent call off an unsent turn. It goes back only if the knobs are at that turn's target. If the turn
+never left the agent, no stop is sent, which could halt a person's move, and any change of the knob counts as by hand.
 
-**Test.** `tests/api/test_every_ending.py`, whose cases `trial-cancel-unsent` and `quick-cancel-unsent` are expected to fail.
+**Tried, and undone.** Commit 7aa78fc7 also took any rest between start and target for the trial's own. A model that tested this turned the knob by hand in the outage, and the trial drove it back.
 
-**Cost.** None.
+**Test.** `tests/api/test_every_ending.py`: the cases `trial-cancel-unsent` and `quick-cancel-unsent`, and `test_a_turn_that_waits_for_the_gateway_ends_with_its_trial`, of whose nine cases six were seen to fail
+without the fix. On real processes, the lost client's case failed before and passed after. The case of the turn by hand still passes.
 
-**Tried, and undone.** Commit 7aa78fc7 called the waiting turn off. Since the gateway may have begun it, any rest between start and target then counted as the
-trial's own. A model that tested this turned the knob by hand in the outage, and the trial drove it back, which is worse. That case passes on real processes since the
-revert. The turn is also made after the client is lost. Left to try: call the turn off, and go back only if the knob is at its target.
+**Cost.** If the gateway has begun the turn, and its answer or the agent is lost just then, the knob is halted on the way. The trial leaves it there, and says so. An agent of 0.5.0 makes the turn as before.

@@ -124,6 +124,7 @@ class Beamline:
         self.credentials = make_credentials(folder / "credentials") if secure else None
         self.cluster = msgspec.structs.replace(self.cluster, credentials="credentials" if secure else None)
         self.urls = [f"http{'s' * secure}://{node.address}" for node in self.cluster.nodes("api")]
+        self._folder = folder
         self.shown = {"epoch": 0}
         self.publishing = True
         self.received = []
@@ -170,7 +171,7 @@ class Beamline:
         ]
 
         async def begin():
-            host = RealHost(name, credentials=self.credentials)
+            host = RealHost(name, self._folder / name, self.credentials)
             self._tasks[name] = asyncio.create_task(run(host, self.cluster, node))
 
         self._call(begin())
