@@ -145,6 +145,7 @@ class Beamline:
     def __exit__(self, *_):
         for name in reversed(list(self._tasks)):
             self.stop(name)
+        self._call(self._end_requests())
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
@@ -184,6 +185,13 @@ class Beamline:
                 task.result()
 
         self._call(end(self._tasks.pop(name)))
+
+    async def _end_requests(self):
+        """They die with a real API's process. Left in a closed loop, they would raise within some later test."""
+        while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
 
     def _call(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result(30)
