@@ -120,7 +120,8 @@ def test_a_long_shift_is_sampled_only_when_asked_and_its_beam_time_is_the_summar
     Shift(2, story).play()
 
 
-def test_a_prediction_comes_soon_though_busy_edge_nodes_keep_each_reader_waiting(jobs, monkeypatch):
+@pytest.fixture
+def busy_edges(monkeypatch):
     fetch = Storage._fetch
 
     async def fetch_late(*arguments):
@@ -129,6 +130,21 @@ def test_a_prediction_comes_soon_though_busy_edge_nodes_keep_each_reader_waiting
 
     monkeypatch.setattr(Storage, "_fetch", fetch_late)
 
+
+def test_the_waits_for_many_epochs_do_not_add_up(jobs, busy_edges):
+    async def story(shift):
+        await shift.moves(23, 1.5)
+        began = shift.world.now()
+        await until(shift, lambda it: it.predicted)
+        assert len(jobs[0].parts) == 24
+        assert (
+            shift.world.now() - began < 24 * 2 * READERS_WAIT_S
+        )  # One wait for outcomes, and one for peaks.
+
+    Shift(2, story).play()
+
+
+def test_a_prediction_comes_soon_though_busy_edge_nodes_keep_each_reader_waiting(jobs, busy_edges):
     async def story(shift):
         await shift.moves(1, 6)
         began = shift.world.now()

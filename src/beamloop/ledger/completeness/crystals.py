@@ -33,7 +33,8 @@ STRETCH_FRAMES = 8192  # At least. A stretch is whole windows.
 ENOUGH_STRETCHES, MAX_STRETCHES = 128, 2048
 SPOTTED = 128  # About so many crystals come with their peaks.
 FETCHES_AT_ONCE = 16  # Of those peaks. A busy edge node keeps each reader waiting for 0.1 s or more.
-REST_S = 0.01  # After each stretch.
+STRETCHES_AT_ONCE = 8  # Each takes some twenty turns of the event loop, and a busy ledger's turns are long.
+REST_S = 0.01 * STRETCHES_AT_ONCE  # After each stretch.
 _KEYS = float(1 << 62)
 
 
@@ -79,12 +80,19 @@ class CrystalSample:
     async def _refresh(self, books: Sequence[EpochEntries], source: "StretchReader") -> None:
         before = {book.epoch.number: progress(book) for book in books}
         chosen, share, is_all = self._choose(books)
-        for book, number in chosen:
-            known = self.stretches.get(key := (book.epoch.number, number))
-            if not (known and known.share == share and self._is_unchanged(known, book, number)):
-                spotted = -(-SPOTTED // len(chosen))
-                self.stretches[key] = await source.read(book, number, self._tag, share, spotted)
-                await asyncio.sleep(REST_S)
+        left = iter(chosen)
+
+        async def read_some() -> None:
+            for book, number in left:
+                known = self.stretches.get(key := (book.epoch.number, number))
+                if not (known and known.share == share and self._is_unchanged(known, book, number)):
+                    spotted = -(-SPOTTED // len(chosen))
+                    self.stretches[key] = await source.read(book, number, self._tag, share, spotted)
+                    await asyncio.sleep(REST_S)
+
+        readers = (read_some() for _ in range(STRETCHES_AT_ONCE))
+        for error in filter(None, await asyncio.gather(*readers, return_exceptions=True)):
+            raise error
         self.stretches = {(key := (book.epoch.number, n)): self.stretches[key] for book, n in chosen}
         self._read_at = before
         counts = [it.indexed for it in self.stretches.values()] if is_all else [n for _, n in before.values()]
