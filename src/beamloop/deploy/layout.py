@@ -15,14 +15,15 @@ READING_PORT_OFFSET = 1000  # From a node's own port to the one of `beamloop exp
 # Below the usual ranges for outgoing connections, so that nothing takes the port of a node while it is down.
 # Every other thousand is left out, so that no node sits where another would be served.
 _PORTS = [port for port in range(9000, 16384, 2) if port // READING_PORT_OFFSET % 2]
+_PORTS_A_PLACE = 48
 WORKERS_PER_BROKER = 128
 
 
 def free_addresses() -> Iterator[str]:
     """Loopback addresses whose port, and the next one, are free now.
 
-    A port looks free until its node has started, so all calls in one process take turns from one ring of ports. Two
-    processes that start together could choose the same one. `BEAMLOOP_PORT_SHARE=I/N` keeps to share I of N.
+    A port looks free until its node has started, so all calls in one process take turns from one ring of ports. Each
+    process begins at a place of its own in it. `BEAMLOOP_PORT_SHARE=I/N` keeps to share I of N.
     """
     ring = _ring(os.environ.get("BEAMLOOP_PORT_SHARE", "0/1"))
     for _ in range(len(ring)):
@@ -39,8 +40,21 @@ def free_addresses() -> Iterator[str]:
 @cache
 def _ring(share_of: str) -> deque[int]:
     share, shares = map(int, share_of.split("/"))
-    ports = _PORTS[share::shares]
-    return deque(random.sample(ports, len(ports)))
+    ring = deque(_PORTS[share::shares])
+    places = range(0, len(ring) - _PORTS_A_PLACE + 1, _PORTS_A_PLACE)
+    ring.rotate(-next((it for it in random.sample(places, len(places)) if _claim(ring[it])), 0))
+    return ring
+
+
+def _claim(port: int) -> bool:
+    """Whether no other process began at this port. The claim is a socket's name, which lasts as long as the process."""
+    with socket.socket(socket.AF_UNIX) as claim:
+        try:
+            claim.bind(f"\0beamloop-ports-{port}")
+        except OSError:
+            return False
+        claim.detach()
+        return True
 
 
 def local_nodes(
