@@ -18,7 +18,7 @@
 But the stream did show it: the port had sent more or fewer acquisitions, counting ends without frames. So each port's are now counted, and in a backlog only equal counts are joined (`adapters/sls/serials.py`). The rule only masks parts, and moves none.
 It ended nine of the ten failing stories that were studied. On 2,000 fresh seeds each, those that mixed or doubled shots fell from 2 to 1 with two faults, and from 10 to 3 with three.
 With one fault no frame was masked that had been whole. With three, 0.08% were.
-At first a lone port's frames, which are too small to be saved, shut out the backlog of all the others.
+At first a lone port's frames, which are too small to be saved, shut out the backlog of all the others. And a masked part still gave its timestamp to the frame.
 
 On real processes, a module took no frame of 30 blank shots, and the next acquisition waited in the same backlog. All 30 blanks became hits before, and none after.
 

@@ -261,3 +261,17 @@ def test_a_port_that_has_seen_one_end_more_is_joined_while_it_is_in_time(count, 
         it.end()
     assert it.captured() == [count] * 2
     assert not any(image.warnings for image in it.images)
+
+
+def test_a_port_that_is_an_acquisition_ahead_in_a_backlog_gives_neither_pixels_nor_times():
+    it = Bench()
+    it.clock_lead_s = -0.01
+    it.end(1)
+    for index in range(30):
+        it.now += 0.001
+        it.send(0, index)
+        it.send(1, index)
+    it.end()
+    assert it.captured() == [30]
+    assert all("port 1" in " ".join(image.warnings) for image in it.images)
+    assert [image.time_s for image in it.images] == pytest.approx([PERIOD_S * n for n in range(1, 31)])

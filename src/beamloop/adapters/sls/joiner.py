@@ -50,6 +50,12 @@ class Frame:
     def place_of(self, stretch: Stretch) -> int:
         return list(self.parts)[self.stretches.index(stretch)]
 
+    def remove(self, stretch: Stretch) -> None:
+        del self.parts[place := self.place_of(stretch)]
+        self.stretches = [it for it in self.stretches if it is not stretch]
+        self.filling.discard(place)
+        self.filled.discard(place)
+
 
 @dataclass
 class _Wait:
@@ -165,18 +171,26 @@ class Joiner:
                 break
             taken.append(self._waiting.pop(position))
             self._held.discard(position)
+            senders = frame.stretches
             if not frame.stray:
-                foreign = self._serials.out_of_step(frame.stretches, self._front)
-                frame.filled -= {frame.place_of(it) for it in foreign}
+                self._keep_one_acquisition(frame)
                 self._front, self._front_arrived_at = position, frame.arrived_at
                 self._recent.append((position, frame.opened_at))
                 for it in behind:
                     it.lagging = True
-                for stretch in frame.stretches:
+                for stretch in senders:
                     stretch.counted_in = position[0]
-            for stretch in frame.stretches:
+            for stretch in senders:
                 stretch.judge(self._front, stray=frame.stray)
         return taken
+
+    def _keep_one_acquisition(self, frame: Frame) -> None:
+        """The timestamps of another would mislead too. One header stays, so that the frame is listed as lost."""
+        for stretch in self._serials.out_of_step(frame.stretches, self._front):
+            if len(frame.stretches) > 1:
+                frame.remove(stretch)
+            else:
+                frame.filled.clear()
 
     def _due_at(self, frame: Frame, behind: list[_Wait]) -> float:
         latest = frame.opened_at + _LONGEST_WAIT_S
@@ -207,7 +221,7 @@ class Joiner:
         frames = *self._waiting.values(), *filter(None, (it.spare for it in self._waits))
         for frame in (it for it in frames if stretch in it.stretches):
             place = frame.place_of(stretch)
-            part, position = frame.parts.pop(place), (stretch.round, frame.position[1])
+            part, position = frame.parts[place], (stretch.round, frame.position[1])
             if moves and place in frame.filled and position > self._front:
                 new = self._frame_at(position, stretch.pace, frame.arrived_at, frame.prompt)
                 if new.parts.setdefault(place, part) is part:
@@ -215,9 +229,7 @@ class Joiner:
                     if new.pixels.size:
                         new.pixels[place] = frame.pixels[place]
                         new.filled.add(place)
-            frame.stretches.remove(stretch)
-            frame.filling.discard(place)
-            frame.filled.discard(place)
+            frame.remove(stretch)
             if not frame.parts and self._waiting.get(frame.position) is frame:
                 del self._waiting[frame.position]
                 self._held.discard(frame.position)
