@@ -54,37 +54,23 @@ class Links:
     async def run(self):
         while True:
             await asyncio.sleep(STEP_S)
-            large = [
+            large = (
                 it
                 for it, queue in self._queues.items()
                 if queue[-1][1] > SMALL_BYTES or queue[0][1] > SMALL_BYTES
-            ]
-            rates = self._fair_rates(large)
+            )
             self._users = Counter(end for it in large for end in self._ends(it) if end[1] is not None)
             for connection, queue in list(self._queues.items()):
                 shares = (
                     self.bytes_per_s[end[1]] / max(self._users[end], 1) for end in self._ends(connection)
                 )
-                left = STEP_S * rates.get(connection, min(shares))
+                left = STEP_S * min(shares)
                 while queue and left > 0 and queue[0][0] <= self._world.now():
                     queue[0][1], left = queue[0][1] - left, left - queue[0][1]
                     if left >= 0:
                         self._launch(connection, queue.popleft()[2])
                 if not queue:
                     del self._queues[connection]
-
-    def _fair_rates(self, connections):
-        """What a connection cannot use, because its other end is narrower, goes to the others."""
-        left, rates = {end: self.bytes_per_s[end[1]] for it in connections for end in self._ends(it)}, {}
-        while waiting := [it for it in connections if it not in rates]:
-            users = Counter(end for it in waiting for end in self._ends(it))
-            shares = {end: left[end] / count for end, count in users.items()}
-            narrowest = min(shares, key=shares.get)
-            for connection in (it for it in waiting if narrowest in self._ends(it)):
-                rates[connection] = shares[narrowest]
-                for end in self._ends(connection):
-                    left[end] -= shares[narrowest]
-        return rates
 
     @staticmethod
     def _ends(connection):
