@@ -1,18 +1,20 @@
-# N611: a reused buffer is told only by a sample
+# N611: a reused buffer was told only by a sample
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that read the code and the journal of 0.5.0.
 
-**How it showed.** By reading: a change outside the sample is acknowledged as that frame. It needs a sender that breaks its
+**How it showed.** By reading: a change outside the sample was acknowledged as that frame. It needs a sender that breaks its
 contract.
 
-**Cause.** A full hash at the offer would cost 0.7 ms a frame on the sender's thread.
+**Cause.** A sample had been chosen because a full hash costs up to 0.7 ms for a frame of 8 MB, on the sender's thread.
 
-**Fix.** In part. A second reading must now give the same stored pixels as the first, by a hash of them all. The first reading
-still has only the sample.
+**Fix.** Every pixel is hashed, when the lane first has it and when it has done with it. The sampling is deleted. Four threads
+share a large block, so that `offer` still keeps up with 2,000 such frames a second. A second reading must also give the same
+stored pixels as the first. What a sender's function returns the first time is by definition the frame.
 
-**Test.** `tests/edge/test_full_memory.py`, `test_a_second_reading_that_differs_only_outside_the_sample_is_not_saved`.
-`test_a_change_to_any_pixel_of_a_buffer_is_noticed` is expected to fail.
+**Test.** `test_a_change_to_any_pixel_of_a_buffer_is_noticed` in `tests/edge/test_full_memory.py`, and
+`test_a_block_is_given_up_if_one_pixel_changes_after_the_offer` in `test_lane_guards.py`. Both were seen failing without the fix.
 
-**Cost.** Two hashes of each record that is freed. A block whose second record differs for an innocent reason is reported lost.
+**Cost.** A lane took 3.7 ms of processor time for a frame of 2048 x 2048 at 2.5% hits, where it took 3.1: one run each of `python
+-m benchmarks.storage.pixel_path --hits 0.025 --cores 3 --lanes-per-edge 3 --archives 0`.

@@ -138,7 +138,6 @@ def test_a_second_reading_that_differs_only_outside_the_sample_is_not_saved(monk
     assert changed and run.lost[changed].all()
 
 
-@pytest.mark.xfail(strict=True, reason="A lane compares only a sample of a sender's buffer.")
 def test_a_change_to_any_pixel_of_a_buffer_is_noticed():
     pixels = np.random.default_rng(0).integers(0, 1000, (1, 256, 256), np.uint16)
     before = reducing.fingerprint(pixels)

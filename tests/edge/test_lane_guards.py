@@ -12,7 +12,7 @@ import pytest
 from beamloop.edge import packing
 from beamloop.edge.lane import Lane
 from beamloop.edge.protocol import CompressedFrame, FrameBlock
-from beamloop.edge.reduce_block import fingerprint
+from beamloop.edge.reduce_block import fingerprint, quick_fingerprint
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.net import wire
@@ -258,3 +258,20 @@ def test_info_that_is_used_again_changes_no_frame_that_was_offered():
 
     site.world.run(story())
     assert sorted(site.saved_at) == sorted(site.times_stored()) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("side", [256, 1500])
+def test_a_block_is_given_up_if_one_pixel_changes_after_the_offer(side):
+    site = Site(shape=(side, side))
+    pixels = np.random.default_rng(0).integers(0, 1000, (5, side, side), np.uint16)
+
+    async def story():
+        await site.start(lanes=1)
+        site.lanes[0].offer(1, info_for(0, 5), pixels)
+        pixels[4, 200, 77] += 1
+        site.lanes[0].offer(1, info_for(5, 5), pixels)
+        await site.flush()
+
+    site.world.run(story())
+    assert sorted(site.times_stored()) == [5, 6, 7, 8, 9] and "were changed" in site.lost[0]
+    assert quick_fingerprint(pixels, pixels.nbytes) == fingerprint(pixels)

@@ -36,7 +36,7 @@ from beamloop.edge.protocol import (
     LaneState,
     RecordBlock,
 )
-from beamloop.edge.reduce_block import HUNG_AFTER_S, fingerprint, ring_height_of
+from beamloop.edge.reduce_block import HUNG_AFTER_S, quick_fingerprint, ring_height_of
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.channel import Channel
 from beamloop.edge.sending.dialling import Dialling
@@ -45,7 +45,13 @@ from beamloop.edge.sending.losses import Losses
 from beamloop.edge.sending.outbox import Outbox
 from beamloop.edge.sending.ownership import Ownership
 from beamloop.edge.sending.ranking import ranked
-from beamloop.edge.sending.reducing import CallSharing, Overwritten, Reduced, read_and_sample, reduce_blocks
+from beamloop.edge.sending.reducing import (
+    CallSharing,
+    Overwritten,
+    Reduced,
+    read_with_fingerprint,
+    reduce_blocks,
+)
 from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
@@ -176,7 +182,7 @@ class Lane:
         jungfrau_settings: tuple[int, ...] = (),
         taken_after: float | None = None,
     ) -> None:
-        """Queue frames that are saved or lost together. Never waits: when the buffer is full, some are lost.
+        """Queue frames that are saved or lost together. Never waits for room: when the buffer is full, some are lost.
 
         `info` is a `FRAME_INFO` row for each frame. It is copied. The pixels may not change until the block is
         settled. A function in place of pixels is called on another thread, each time that they are needed.
@@ -196,10 +202,8 @@ class Lane:
         if tags is not None:
             block.tags = pack_tags(tags, len(info))
         if not callable(pixels):
-            block.size_bytes, block.fingerprint = (
-                pack(ticket, run, info, pixels).size_bytes,
-                fingerprint(pixels),
-            )
+            block.size_bytes = pack(ticket, run, info, pixels).size_bytes
+            block.fingerprint = quick_fingerprint(pixels, block.size_bytes)
             self._outbox.frame_bytes = block.size_bytes // len(info)
         if self._closed:
             self._lose(block, _CLOSED)
@@ -488,9 +492,9 @@ class Lane:
         try:
             async with asyncio.timeout(HUNG_AFTER_S):
                 if callable(content):
-                    pixels, sample = await self._host.compute(partial(read_and_sample, content))
+                    pixels, before = await self._host.compute(partial(read_with_fingerprint, content))
                 else:
-                    pixels, sample = content, b""
+                    pixels, before = content, b""
             packed = sealed(pack(block.ticket, block.run, block.info, pixels))
             message = replace(
                 packed.message,
@@ -510,7 +514,7 @@ class Lane:
             block.content, Packed
         ):  # Another node has returned it, so its pixels may be in use again.
             return block.content
-        if (sample := block.fingerprint or sample) and fingerprint(pixels) != sample:
+        if (before := block.fingerprint or before) and quick_fingerprint(pixels, packed.size_bytes) != before:
             self._give_up(block, _OVERWRITTEN)
         self._age_out()
         if block.ticket not in self._held.unreduced:

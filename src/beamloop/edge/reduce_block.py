@@ -1,8 +1,8 @@
 """A block of frames is reduced where it lies in the sender's memory. These functions run on a lane's threads."""
 
+import math
 import threading
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cache
 from typing import Any, Protocol
 
 import numpy as np
@@ -13,6 +13,7 @@ from beamloop.edge.protocol import CompressedFrame
 from beamloop.errors import InputError
 from beamloop.model.records import Records, Table
 from beamloop.model.ring_height import RingHeight
+from beamloop.net.computing import compute
 from beamloop.net.wire import as_bytes, checksum_of
 from beamloop.science.energies import KnobEnergies
 from beamloop.science.jungfrau_settings import misfit
@@ -20,8 +21,7 @@ from beamloop.science.jungfrau_settings import misfit
 HUNG_AFTER_S = 10.0  # A block takes the reducer under half a second.
 
 _LARGE_FRAME_BYTES = 1 << 20  # Smaller frames are stacked, which costs less than finding each.
-_SAMPLES = 31
-_LEAST_CHANGES = 20  # From one sampled value to the next. Two frames with so many do not agree by chance.
+_SHARED_HASH_BYTES, _HASHING_THREADS = 16 << 20, 4
 
 _thread = threading.local()
 
@@ -78,41 +78,18 @@ def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> lis
 
 
 def fingerprint(pixels: Pixels) -> bytes:
-    """A sample of the pixels, which shows that a frame's buffer has been used again.
-
-    It is the first values of each frame and a few from all over it. Sparse frames often agree in all of those, so more
-    of them is hashed.
-    """
-    frames: Sequence[Any] = pixels  # type: ignore[assignment]
-    if isinstance(pixels, np.ndarray):
-        rows, columns = np.divmod(_sampled(*pixels.shape[1:]), pixels.shape[2])
-        samples = pixels[:, rows, columns]
-    elif isinstance(frames[0], CompressedFrame):
-        frames = [np.frombuffer(as_bytes(frame.data), np.uint8) for frame in frames]
-        samples = np.array([_spread(frame) for frame in frames])
-    else:
-        samples = np.array([frame.flat[_sampled(*frame.shape)] for frame in frames])
-    plain = (samples[:, 1:] != samples[:, :-1]).sum(axis=1) < _LEAST_CHANGES
-    hashes = (checksum_of([_telling_part(frames[at])]) for at in np.flatnonzero(plain).tolist())
-    return samples.tobytes() + b"".join(it.to_bytes(8) for it in hashes)
+    """A checksum of each frame, which shows that its buffer has been used again."""
+    frames = (it.data if isinstance(it, CompressedFrame) else np.ascontiguousarray(it) for it in pixels)
+    return b"".join(checksum_of([as_bytes(frame)]).to_bytes(8) for frame in frames)
 
 
-def _telling_part(frame: npt.NDArray[Any]) -> memoryview:
-    """A few rows if they have enough single photons, which no mask or gap can mimic. Otherwise all of it."""
-    rows = np.ascontiguousarray(frame[len(frame) // 16 :: len(frame) // 8 + 1])
-    enough = frame.ndim == 2 and np.count_nonzero(rows == 1) >= _LEAST_CHANGES
-    return as_bytes(rows if enough else np.ascontiguousarray(frame))
-
-
-def _spread(values: npt.NDArray[np.uint8]) -> npt.NDArray[np.uint8]:
-    places = np.arange(2 * _SAMPLES) * len(values) // (2 * _SAMPLES)
-    return values[places] if len(values) else np.zeros(len(places), np.uint8)
-
-
-@cache
-def _sampled(rows: int, columns: int) -> npt.NDArray[np.intp]:
-    diagonal = np.arange(0, side := min(rows, columns), side // _SAMPLES + 1) * (columns + 1)
-    return np.concatenate([np.arange(min(columns, _SAMPLES)), diagonal])
+def quick_fingerprint(pixels: Pixels, size_bytes: int) -> bytes:
+    """The same, for an event loop that must wait for it. Several threads share a large block."""
+    if size_bytes < _SHARED_HASH_BYTES:
+        return fingerprint(pixels)
+    step = math.ceil(len(pixels) / _HASHING_THREADS)
+    others = [compute(fingerprint, pixels[first : first + step]) for first in range(step, len(pixels), step)]
+    return fingerprint(pixels[:step]) + b"".join(it.result() for it in others)
 
 
 def _stacks(pixels: Pixels) -> Iterator[Any]:

@@ -81,7 +81,7 @@ def reduce_blocks(reducer: Any, blocks: Sequence[Block]) -> list[Reduced | Excep
     ]
 
 
-def read_and_sample(function: Callable[[], Any]) -> tuple[Any, bytes]:
+def read_with_fingerprint(function: Callable[[], Any]) -> tuple[Any, bytes]:
     """The function's pixels, and their fingerprint as it returned them. That is empty if they are no pixels."""
     sample = _attempt(fingerprint, pixels := function())
     return pixels, sample if isinstance(sample, bytes) else b""
