@@ -28,3 +28,5 @@ detector flags. The intensities are unchanged.
 the peaks of that file.
 
 **What is left.** A model that tested this fix showed on real processes that a pixel which dies after a file's first eight hits is still exported as saturated.
+`test_a_pixel_that_dies_within_a_file_is_not_exported_as_saturated` is expected to fail. A whole cure needs stored pixels that tell dead
+from saturated, which is a new format.

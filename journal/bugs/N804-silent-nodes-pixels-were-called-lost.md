@@ -1,6 +1,6 @@
 # N804: pixels on a silent node were called lost
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** A model that tested saving and had not written the code.
 
@@ -14,3 +14,6 @@ slices are awaited again, which covers a ledger that started during the silence.
 **Test.** `tests/ledger/test_rows_ahead.py`, `test_pixels_on_a_node_that_is_silent_for_a_while_are_not_lost`.
 
 **Cost.** An epoch whose first copies lie on a dead node is final only once that node is back or retired.
+
+**What is left.** A ledger that starts during the silence calls those pixels lost after 61 s, until the node answers.
+`test_a_ledger_that_starts_while_their_node_is_silent_calls_no_pixels_lost` is expected to fail: 118 of 180.

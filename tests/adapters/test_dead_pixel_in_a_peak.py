@@ -1,8 +1,10 @@
 """What an export makes of a pixel without a count that lies in a peak."""
 
 import numpy as np
+import pytest
 
 from beamloop.adapters.export.pixel_flags import never_counted, saturated_pixels
+from beamloop.adapters.export.render import HITS_THAT_SHOW_DEAD_PIXELS
 from beamloop.model.records import PEAK
 from beamloop.science.pixels import MASKED
 
@@ -34,3 +36,9 @@ def test_other_frames_tell_a_dead_pixel_in_a_bright_peak_from_a_saturated_one_in
 def test_a_crystal_that_stays_in_the_beam_may_saturate_a_pixel_in_every_frame():
     steady = hit(20, 5000, 20)
     assert saturated_pixels(*steady, never_counted([steady] * 8)).tolist() == [20 * 65]
+
+
+@pytest.mark.xfail(strict=True, reason="Only a file's first hits show which pixels are dead.")
+def test_a_pixel_that_dies_within_a_file_is_not_exported_as_saturated():
+    hits = [hit(40, 5)] * 100 + [hit(40, 5, 20)] * 100 + [hit(20, 5, 20)]
+    assert not len(saturated_pixels(*hits[-1], never_counted(hits[:HITS_THAT_SHOW_DEAD_PIXELS])))

@@ -278,3 +278,16 @@ def test_steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export():
     for exported in divided_into_data_sets(epochs, instrument):
         for epoch in exported:
             assert [it.epoch for it in data_set_of(books[epoch.number], books, instrument).books] == exported
+
+
+def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monkeypatch):
+    lower = dataclasses.replace(CELL, space_group="P 4").text()
+
+    async def story(shift):
+        await asyncio.sleep(3)
+        await at_rest(shift)
+        later = Epoch(9, "steady", 9, 0, None, {}, cell=lower)
+        monkeypatch.setattr("beamloop.ledger.data_sets.newest_of_sample", lambda *_: later, raising=False)
+        assert (await until(shift, lambda it: it.state == "current")).predicted.symmetry == "P 4"
+
+    Shift(2, story).play()

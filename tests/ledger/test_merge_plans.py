@@ -6,9 +6,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from beamloop.api.client import quality_client
 from beamloop.api.recent import Recent
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.errors import InputError, Refused
+from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.quality.queries import QualityQuery
 from beamloop.ledger.quality.service import QualityService
@@ -18,7 +19,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
 from beamloop.refine.quality.merger import Merger, _Order
 from beamloop.refine.quality.protocol import AskMergePlans, Figures, MergePlans
-from tests.ledger.hutch import RATE_HZ, READER
+from tests.ledger.hutch import CELL, RATE_HZ, READER
 
 
 class Ledger:
@@ -42,7 +43,7 @@ class Ledger:
         answer, [payload] = asyncio.run(self._service._answer(QualityQuery(epoch, Aim(**aim), mtz), None))
         return answer.report, answer.mtz or payload
 
-    def merge_all(self, mtz=b"", **figures):
+    def merge_all(self, mtz=b"", frames=5, is_whole=True, **figures):
         """As broker `a`, which answers every question of its plans."""
 
         async def exchange(answer, payload, timeout_s):
@@ -52,7 +53,7 @@ class Ledger:
         for plan in asyncio.run(self._service._plans(AskMergePlans("a", {}), None)).plans:
             order = _Order(plan, SimpleNamespace(exchange=exchange), "a")
             for question in plan.questions:
-                asyncio.run(order.report(plan, question, Figures(5, mtz=mtz, **figures), True))
+                asyncio.run(order.report(plan, question, Figures(frames, mtz=mtz, **figures), is_whole))
         return order
 
     def plans(self, broker, held=(), after_s=0.5, has_workers=True):
@@ -199,3 +200,38 @@ def test_a_failure_that_nobody_has_looked_at_lately_is_not_repeated(crystals):
     assert ledger.ask(0)[0].state == "failed"
     ledger.plans("a", after_s=25)
     assert ledger.ask(0)[0].state == "working"
+
+
+def test_a_merge_that_has_begun_again_gives_no_file_of_less_than_was_shown(crystals):
+    (ledger := Ledger()).first_plans("a")
+    ledger.ask(0)
+    ledger.merge_all(frames=4, is_whole=False)
+    ledger.ask(0, mtz=True)
+    for frames, is_whole, file in (2, False, b""), (3, False, b""), (4, False, b"file"), (3, True, b"file"):
+        ledger.merge_all(b"file", frames, is_whole)
+        assert ledger.ask(0, mtz=True)[1] == file
+    book = ledger._service._book(0)
+    book.epoch = replace(book.epoch, indexing=Indexing(1))
+    ledger.merge_all(b"file", 1, is_whole=False)
+    assert ledger.ask(0, mtz=True)[1] == b"file"
+
+
+def test_a_client_takes_no_file_of_less_than_an_earlier_ledger_showed(monkeypatch):
+    report = SimpleNamespace(figures="some", state="working", integrated=2, indexed=5)
+    monkeypatch.setattr(quality_client, "merged", lambda *_, **__: report)
+    with pytest.raises(Unreachable, match="2 of 5"):
+        quality_client.mtz_file(None, 0, 0, "", "", least_frames=5)
+
+
+def test_an_earlier_data_set_is_merged_in_the_space_group_of_the_samples_newest_cell_file(crystals):
+    ledger, lower = Ledger(delays=2), CELL.replace("P 43 21 2", "P 4")
+    first, second = map(ledger._service._book, (0, 1))
+    first.epoch = replace(first.epoch, cell=lower)
+    ledger.ask(0)
+    ledger.first_plans("a")
+    for cell in lower, CELL:
+        second.epoch = replace(second.epoch, cell=cell)
+        assert ledger.ask(0)[0].state == "working"
+        assert ledger.merge_all().plan.cell == cell and ledger.ask(0)[0].state == "current"
+    first.epoch = replace(first.epoch, indexing=Indexing(1), superseded=((Indexing(), CELL),))
+    assert ledger.merge_all().plan.cell == lower

@@ -211,6 +211,25 @@ def test_pixels_on_a_node_that_is_silent_for_a_while_are_not_lost(monkeypatch, l
     hutch.run(story)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A new ledger has never heard what that node holds."
+)
+def test_a_ledger_that_starts_while_their_node_is_silent_calls_no_pixels_lost(monkeypatch):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+
+    async def story():
+        await close_an_epoch_with_rows_ahead(hutch)
+        await writers[0].keep([frame_records(AHEAD)], apart=True)
+        hutch.world.pause(writers[0]._host.name)
+        hutch.world.kill("ledger0")
+        hutch.world.start("ledger0")
+        await asyncio.sleep(75)
+        assert hutch.seen.results[0].edge.pixels.lost == 0
+
+    hutch.run(story)
+
+
 def test_first_copies_do_not_count_as_two_when_the_control_store_restarts(monkeypatch):
     hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
     monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))

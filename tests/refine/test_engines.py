@@ -15,15 +15,18 @@ from tests.refine.test_plugins import CELL, MADE_UP, hit
 pytestmark = pytest.mark.system
 
 
-def test_other_options_are_honoured_and_an_indexer_that_cannot_start_does_not_end_the_worker(tmp_path):
+@pytest.fixture
+def cluster(tmp_path):
     (tmp_path / "a.cell").write_text(CELL.text())
     for name in "made_up.py", "unlisted.py":
         (tmp_path / name).write_text(MADE_UP)
     indexing = IndexingConfig("a.cell", "made_up:plugin", ("its own",))
-    cluster = Cluster(
+    return Cluster(
         DetectorConfig("none", 1.0), InstrumentConfig("none:1"), indexing, (), folder=str(tmp_path)
     )
 
+
+def test_other_options_are_honoured_and_an_indexer_that_cannot_start_does_not_end_the_worker(cluster):
     async def story():
         engines = Engines(None, cluster, Node("worker0", "worker"), None)
         try:
@@ -34,6 +37,23 @@ def test_other_options_are_honoured_and_an_indexer_that_cannot_start_does_not_en
                 Indexer("unlisted:plugin"),
             ):
                 assert await engines.other(indexer) is None
+        finally:
+            await engines.close()
+
+    asyncio.run(story())
+
+
+def test_an_indexer_that_once_failed_to_start_is_tried_again(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.refine.engines.REFUSED_FOR_S", 0, raising=False)
+
+    async def story():
+        engines = Engines(None, cluster, Node("worker0", "worker"), None)
+        try:
+            for text in "raise OSError('not mounted')", MADE_UP:
+                (tmp_path / "made_up.py").write_text(text)
+                assert bool(engine := await engines.other(Indexer("made_up:plugin"))) == (text == MADE_UP)
+                await asyncio.sleep(0.01)
+            assert len(await engine.index(hit(19))) == 1
         finally:
             await engines.close()
 

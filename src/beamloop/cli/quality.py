@@ -40,7 +40,9 @@ def quality(
         if answer.figures is None:
             raise typer.Exit(1)
         if mtz:
-            content = client.mtz(number, wait_s=max(wait, 10), tag=tag, space_group=space_group)
+            content = client.mtz(
+                number, wait_s=max(wait, 10), tag=tag, space_group=space_group, least_frames=answer.integrated
+            )
             try:
                 mtz.write_bytes(content)
             except OSError as error:

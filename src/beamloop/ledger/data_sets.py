@@ -81,6 +81,26 @@ def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig
         yield [rest.pop(epoch.number) for epoch in list(rest.values()) if belongs(epoch)]
 
 
+def newest_of_sample(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
+    """The epoch whose cell file gives the space group to the data set that ends with `epoch`.
+
+    `epochs` are oldest first. If `epoch` was indexed again to replace the last one's file, its own is newer.
+    """
+    newest = next(
+        (it for it in reversed(epochs) if it.kind == "steady" and _sample(it) == _sample(epoch)), epoch
+    )
+    return epoch if any(cell == newest.cell for _, cell in epoch.superseded) else newest
+
+
+def cell_for(books: Sequence[EpochEntries], tally: EpochJoin) -> str:
+    """The text of the cell file with which the data set of these epochs is merged."""
+    return tally.reader.cell_of(newest_of_sample(books[-1].epoch, [it.epoch for it in tally.books]))
+
+
+def _sample(epoch: Epoch) -> tuple[object, str]:
+    return epoch.setting.get("sample"), cell_name(epoch.cell)
+
+
 def indexing_digest(epoch: Epoch) -> int:
     """Of its version, geometry and cell. A control store that has been rolled back may use a version's number again."""
     return zlib.crc32(msgspec.msgpack.encode((epoch.indexing, geometry_name(epoch), epoch.cell)))
@@ -150,13 +170,13 @@ def _without(epoch: Epoch, ignored: Container[str]) -> dict[str, float | str]:
 def _belongs_with(epoch: Epoch, instrument: InstrumentConfig) -> Callable[[Epoch], bool]:
     """A test of whether another epoch is in this one's data set."""
     own = _without(epoch, ignored := _ignored(instrument))
-    sample = epoch.setting.get("sample"), cell_name(epoch.cell)
+    sample = _sample(epoch)
     tolerances = {name: knob.tolerance for name, knob in instrument.knobs.items()}
 
     def belongs(other: Epoch) -> bool:
         return (
             other.kind == "steady"
-            and (other.setting.get("sample"), cell_name(other.cell)) == sample
+            and _sample(other) == sample
             and (knobs := _without(other, ignored)).keys() == own.keys()
             and all(same_position(own[knob], knobs[knob], tolerances.get(knob, 0.0)) for knob in own)
         )

@@ -14,7 +14,7 @@ from beamloop.errors import InputError
 from beamloop.model.indexing import Indexer
 from beamloop.net.host import Host
 from beamloop.refine.engine import Engine, engine_for
-from beamloop.refine.plugin_engine import PluginEngine
+from beamloop.refine.plugin_engine import REFUSED_FOR_S, PluginEngine
 
 log = logging.getLogger(__name__)
 
@@ -26,19 +26,19 @@ class Engines:
         self.own = own or engine_for(host, cluster, node)
         self._host, self._cluster, self._node = host, cluster, node
         self._own_indexer = Indexer(cluster.indexing.indexer, cluster.indexing.options)
-        self._engines = [self.own]
+        self._engines = {self._own_indexer: self.own}
         self._others: dict[Indexer, asyncio.Task[Engine | None]] = {}
 
     @property
     def start_s(self) -> float:
         """How long a slot is idle after its try has been stopped."""
-        return max((it.start_s for it in self._engines if isinstance(it, PluginEngine)), default=0.0)
+        return max((it.start_s for it in self._engines.values() if isinstance(it, PluginEngine)), default=0.0)
 
     def is_own(self, indexer: Indexer) -> bool:
         return not indexer.name or indexer == self._own_indexer
 
     async def other(self, indexer: Indexer) -> Engine | None:
-        """None if it cannot run here."""
+        """None if it cannot run here. One that has failed to start is tried again after `REFUSED_FOR_S`."""
         if indexer not in self._others:
             self._others[indexer] = asyncio.create_task(self._start(indexer))
         return await asyncio.shield(self._others[indexer])
@@ -46,7 +46,7 @@ class Engines:
     async def close(self) -> None:
         for task in self._others.values():
             task.cancel()
-        for engine in self._engines:
+        for engine in list(self._engines.values()):
             if isinstance(engine, PluginEngine):
                 await engine.close()
 
@@ -59,11 +59,11 @@ class Engines:
             return None
         indexing = replace(self._cluster.indexing, indexer=indexer.name, options=indexer.options)
         try:
-            self._engines.append(
-                engine := engine_for(self._host, replace(self._cluster, indexing=indexing), self._node)
-            )
+            engine = engine_for(self._host, replace(self._cluster, indexing=indexing), self._node)
+            self._engines[indexer] = engine
             await engine.prepare()
         except InputError as error:
             log.error("its hits are left to other workers: %s", error)
+            asyncio.get_running_loop().call_later(REFUSED_FOR_S, self._others.pop, indexer)
             return None
         return engine

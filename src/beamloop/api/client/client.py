@@ -174,14 +174,21 @@ class Client:
         )
 
     def mtz(
-        self, epoch: int | None = None, *, wait_s: float = 60, tag: str = "", space_group: str = ""
+        self,
+        epoch: int | None = None,
+        *,
+        wait_s: float = 60,
+        tag: str = "",
+        space_group: str = "",
+        least_frames: int = 0,
     ) -> bytes:
         """The data set's merge as the content of an MTZ file.
 
-        Raises `InputError` if nothing is merged within `wait_s`.
+        Raises `InputError` if nothing is merged within `wait_s`. Raises `Unreachable` if an unfinished merge then
+        holds less than the ledger has shown before, or than `least_frames`, which an earlier ledger may have shown.
         """
         number = self._current.newest().epoch if epoch is None else epoch
-        return mtz_file(self._transport, number, wait_s, tag, space_group)
+        return mtz_file(self._transport, number, wait_s, tag, space_group, least_frames)
 
     def user_metrics(self, *epochs: int) -> dict[str, UserMetric]:
         """Your own metrics by name, with their means in these epochs, or in all."""

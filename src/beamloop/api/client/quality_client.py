@@ -41,16 +41,27 @@ def merged(transport: Transport, epoch: int, wait_s: float, **query: float | str
         time.sleep(_POLL_S)
 
 
-def mtz_file(transport: Transport, epoch: int, wait_s: float, tag: str, space_group: str) -> bytes:
-    """Raises `InputError` if nothing is merged within `wait_s` seconds, or no file can be made of it."""
+def mtz_file(
+    transport: Transport, epoch: int, wait_s: float, tag: str, space_group: str, least_frames: int
+) -> bytes:
+    """Raises `InputError` if nothing is merged within `wait_s` seconds, or no file can be made of it.
+
+    Raises `Unreachable` if a merge that has begun again has not caught up by then.
+    """
     deadline_s = time.monotonic() + wait_s
     report = merged(transport, epoch, wait_s, tag=tag, space_group=space_group, mtz="true")
     if report.figures is None:
         raise InputError(report.headline)
+    behind = Unreachable(
+        f"The merge has begun again, and holds {report.integrated:,} of {report.indexed:,} indexed frames. "
+        "So there is no MTZ file yet. Try again."
+    )
+    if report.integrated < least_frames and report.state != "current":
+        raise behind
     query = urlencode({"tag": tag, "space_group": space_group})
     while (answer := transport.request(f"/api/v1/epochs/{epoch}/merged.mtz?{query}")).status == 202:
         if time.monotonic() > deadline_s:
-            raise Unreachable("The merge has just begun again. Try again.")
+            raise behind
         time.sleep(_POLL_S)
     if answer.status != 200:
         raise refusal(answer)

@@ -21,7 +21,7 @@ from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, Stretc
 from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS, CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
-from beamloop.ledger.data_sets import DataSet, data_set_of
+from beamloop.ledger.data_sets import DataSet, cell_for, data_set_of
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.summary import beam_time_needed_s, indexed_and_expected
@@ -54,6 +54,7 @@ class _Question:
     asked_at: float = 0.0
     due_at: float = 0.0
     progress: list[tuple[int, int]] | None = None  # Of the data set's epochs, when it was last worked out.
+    cell: str = ""  # The file that it was worked out with.
     predicted: Prediction | None = None
     # `predicted` expects the detector to stay where it was in this epoch. None if too few crystals have met it there.
     placed_as: EpochEntries | None = None
@@ -121,6 +122,8 @@ class CompletenessService:
         if len(self._questions) > MAX_QUESTIONS:
             self._questions.popitem(last=False)
         self._asked.set()
+        if books and question.cell != cell_for(books, tally):
+            question.progress = None
         if (state := self._state(question, books)) == "current":
             question.as_of = now
         newest = books[-1] if books else book
@@ -223,7 +226,7 @@ class CompletenessService:
             return
         if not books or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
             return
-        cell = self._accounts.tally.reader.cell_of(books[-1].epoch)  # It may be corrected during the reading.
+        cell = cell_for(books, self._accounts.tally)  # It may be corrected during the reading.
         key = data_set.key, data_set.left_out, question.aim.tag
         sample = self._samples.setdefault(key, CrystalSample(question.aim.tag))
         self._samples.move_to_end(key)
@@ -250,7 +253,7 @@ class CompletenessService:
             question.tag_share_ratio = sample.tag_share() / lately if lately else math.inf
         else:
             question.predicted, question.reason = None, ""
-        question.progress, question.as_of = reached, began
+        question.progress, question.cell, question.as_of = reached, cell, began
 
     async def _job_for(self, aim: Aim, cell: str, sample: CrystalSample, total: int) -> predicting.Job:
         reader, books = self._accounts.tally.reader, self._accounts.tally.books

@@ -14,7 +14,7 @@ from beamloop.errors import InputError, Refused
 from beamloop.ledger.completeness.crystals import progress
 from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.data_sets import DataSet, data_set_of, indexed_without_pixels
+from beamloop.ledger.data_sets import DataSet, cell_for, data_set_of, indexed_without_pixels
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.quality.listing import Listing, version_of
 from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
@@ -50,6 +50,24 @@ class _Wanted:
     turn_s: float | None = None  # Since when it has been one of those that are merged.
     anchors: tuple[protocol.Anchor, ...] = ()
     anchored_s: float = -math.inf  # Earlier plans had other anchors.
+    cell: str = ""
+    cell_since_s: float = -math.inf  # Earlier plans had another cell file.
+    fullest: tuple[int, frozenset[EpochVersion]] = (0, frozenset())  # The most frames that figures have had.
+
+    def note_cell(self, cell: str, now: float) -> None:
+        if cell != self.cell:
+            self.cell, self.cell_since_s = cell, now
+            for asked in self.questions.values():
+                asked.answer = None
+
+    def has_caught_up(self, answer: MergedFigures) -> bool:
+        """Notes a new answer. False while a merge that has begun again holds less than earlier figures showed."""
+        frames, epochs = answer.figures.integrated, frozenset(it for it, _ in answer.epochs)
+        most, of_epochs = self.fullest
+        if frames < most and of_epochs <= epochs and not answer.is_whole:
+            return False
+        self.fullest = frames, epochs
+        return True
 
     def note_anchors(self, anchors: tuple[protocol.Anchor, ...], now: float) -> None:
         if anchors != self.anchors:
@@ -138,6 +156,8 @@ class QualityService:
         wanted.questions = dict([*wanted.questions.items(), (question, asked)][-MAX_QUESTIONS:])
         self._wanted = dict([*self._wanted.items(), (key, wanted)][-MAX_REMEMBERED:])
 
+        if books:
+            wanted.note_cell(cell_for(books, self._accounts.tally), now)
         epochs, answer = _epochs_of(books), asked.answer
         if answer and not {it for it, _ in answer.epochs} <= {it for it, _ in epochs}:
             answer = None  # It rests on a geometry or a cell that has been corrected since.
@@ -229,7 +249,7 @@ class QualityService:
                 elif data_set.books and self._host.membership.members.known.read(self._archives):
                     wanted.broker = ask.broker
                     asked = wanted.asked_lately(now)
-                    cell = self._accounts.tally.reader.cell_of(data_set.books[-1].epoch)
+                    wanted.note_cell(cell := cell_for(data_set.books, self._accounts.tally), now)
                     stamps = [self._origin + book.last_stamp for book in data_set.books]
                     epochs, anchors = _epochs_of(data_set.books), self._listing.anchors(data_set.sample)
                     wanted.note_anchors(anchors, now)
@@ -250,10 +270,11 @@ class QualityService:
 
     async def _take(self, answer: MergedFigures, mtz: memoryview) -> Done:
         wanted = self._wanted.get(answer.key)
-        if wanted and wanted.broker == answer.broker and (asked := wanted.questions.get(answer.question)):
-            asked.answer = replace(
-                answer, figures=replace(answer.figures, mtz=answer.figures.mtz or bytes(mtz))
-            )
+        if not wanted or wanted.broker != answer.broker or answer.at_s < wanted.cell_since_s:
+            return Done()
+        if asked := wanted.questions.get(answer.question):
+            file = (answer.figures.mtz or bytes(mtz)) if wanted.has_caught_up(answer) else b""
+            asked.answer = replace(answer, figures=replace(answer.figures, mtz=file))
         return Done()
 
 
