@@ -481,3 +481,22 @@ def test_a_forgotten_series_after_one_that_is_still_listed_gets_no_later_setting
         await until_in_transitions(bench, [2])
 
     bench.run(story)
+
+
+def test_the_series_of_a_long_outage_keep_the_runs_that_their_counter_has_forgotten():
+    bench = Bench()
+
+    async def story():
+        await take_away(bench, AWAY[1])
+        await arm(bench, 3 * MAX_SERIES, each_s=0.15)
+        await asyncio.sleep(1)
+        bench.world.kill("instrument")
+        runs = [it.run for it in bench.instrument.armings]
+        for arming in bench.instrument.armings:
+            arming.run = None
+        for name in ("instrument", *AWAY[1]):
+            bench.world.start(name)
+            await asyncio.sleep(3)
+        assert [it.run for it in bench.instrument.armings] == runs
+
+    bench.run(story)

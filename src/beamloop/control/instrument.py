@@ -36,6 +36,7 @@ BEHIND_KEPT_S = 0.15
 RUNS_A_SECOND = 10  # More than any detector is armed, on average. No counter assigns runs faster by itself.
 AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run.
 MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
+_PERMITS_KEPT_S = 3.0  # After a reading by permit. Another agent that reads meanwhile may be a deposed one.
 _LONG_AGO_S = 1.0
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 
@@ -77,7 +78,8 @@ class ReadCounter(Message, frozen=True):
     # The ids of the series that the agent has come to. A restarted counter may not know that it has a run.
     current: tuple[str, ...] = ()
     run_floor: int | None = None  # The runs up to this one may have been used.
-    committed_run: int | None = None  # The epoch map is stored up to this run. Release 0.5 does not say.
+    # The epoch map is stored up to this run. None from an agent that gives runs by permit, as release 0.5 does.
+    committed_run: int | None = None
     permit: RunPermit | None = None
 
 
@@ -285,6 +287,7 @@ def serve_counter(
     window, uncounted, rises = _Window(), _Uncounted(), _Rises()
     run_floor: int | None = None
     by_permit, reservations = False, Reservations(None)  # An agent of release 0.5 knows no register.
+    by_permit_until = -math.inf
     read_unasked, assign_unasked = unasked or (read, assign)
 
     def reserve(listed: Sequence[Series], permit: RunPermit | None = None) -> dict[str, int]:
@@ -298,10 +301,12 @@ def serve_counter(
         return reservations.runs
 
     async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
-        nonlocal run_floor, by_permit
-        if not (by_permit := request.committed_run is None):
-            reservations.give_up_permit()
+        nonlocal run_floor, by_permit, by_permit_until
         run_floor, now = request.run_floor, asyncio.get_running_loop().time()
+        if request.committed_run is None:
+            by_permit_until = now + _PERMITS_KEPT_S
+        if not (by_permit := now < by_permit_until):
+            reservations.give_up_permit()
         uncounted.forget_up_to(request.permit.counted_run if request.permit else request.committed_run or 0)
         listed = uncounted.added_to(rises.dated(read(), now))
         reserved, numbering = reserve(listed, request.permit if by_permit else None), reservations.numbering

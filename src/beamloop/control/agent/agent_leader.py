@@ -172,6 +172,7 @@ class AgentLeader:
             forgotten = ForgottenSeries(self._host, cluster, self.sequencer, register, control_log)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(forgotten.keep_searching_ahead())
+                tasks.create_task(forgotten.keep_searching_tail())
                 tasks.create_task(forgotten.keep_searching_behind(raise_format, partial(self._note, "late")))
                 await self._start(tasks, cluster, mover, SeriesNumbering(self.sequencer, register), forgotten)
 
@@ -271,7 +272,7 @@ class AgentLeader:
             request = ReadCounter(
                 sequencer.counting.current_series,
                 numbering.floor,
-                self._committed_run,
+                None if numbering.needs_permits else self._committed_run,
                 permit=numbering.permit(),
             )
             listed = await self._devices.read_counter(request)

@@ -3,6 +3,7 @@
 Epochs tile each run's frames. The watermark only rises, never passes the counter, and every boundary is put at it.
 """
 
+import math
 import re
 from collections.abc import Iterable
 
@@ -13,6 +14,7 @@ from beamloop.control.agent.counter.dating import Dating, Ended
 from beamloop.control.agent.evidence import Counts, Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.instrument import Setting
+from beamloop.control.readable import GEOMETRY_KNOBS
 from beamloop.model.epochs import LEAST_SCREENING, SCREENING, Epoch, Watermark
 from beamloop.model.header import DetectorHeader
 
@@ -145,6 +147,15 @@ class Timeline:
             self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(
                 epoch, leap=True, frame_times=times
             )
+
+    def take_unread(self, captured: int, now: float, *, is_leap: bool) -> None:
+        """The transition that has just begun takes frames that no reading has counted or seen the knobs of."""
+        if (epoch := self.epoch) is not None:
+            self.counts.add_late(Span(-math.inf, now), captured, 0.0)
+            self.advance(captured)
+            self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, leap=is_leap)
+            if GEOMETRY_KNOBS.intersection(self._config.knobs):
+                self.doubt_distance()
 
     def warn(self, warnings: Iterable[str]) -> bool:
         """Add them to the open epoch, unless it has one that differs only in its numbers. True if any was added."""

@@ -29,7 +29,7 @@ from beamloop.storage.copies import enough_answered, require_name
 
 FILE = "runs"
 COPIES = 2
-SERIES_KEPT = 64  # The newest. The agent remembers as many.
+SERIES_KEPT = 64  # The newest counted ones, besides all that are not. The agent remembers as many.
 TIMES_KEPT = 1024
 TIMEOUT_S = 2.0
 PATIENCE_S = 0.1  # For more answers than are needed, from nodes that answered the last time.
@@ -77,10 +77,10 @@ class _Entries(msgspec.Struct, frozen=True):
     runs: dict[str, int] = {}  # By series, oldest first.
     entered_unix_s: dict[int, float] = {}  # By run. Not of those that this node was told of afterwards.
 
-    def with_runs(self, more: dict[str, int], without: int = 0) -> "_Entries":
+    def with_runs(self, more: dict[str, int], counted_run: int, without: int = 0) -> "_Entries":
         kept = {name: run for name, run in self.runs.items() if run != without}
         runs = sorted((more | kept).items(), key=lambda it: (it[1], it[0]))
-        newest = dict(runs[-SERIES_KEPT:])
+        newest = dict(runs[-SERIES_KEPT - sum(run > counted_run for _, run in runs) :])
         times = {run: self.entered_unix_s[run] for run in newest.values() if run in self.entered_unix_s}
         return _Entries(max([self.highest, *more.values()]), newest, times)
 
@@ -118,9 +118,12 @@ class RunReplica:
                 and run <= request.in_place_of
                 and not chosen_run(request, self._valid)
             ):
-                entries, run = entries.with_runs({request.id: request.enter}, without=run), request.enter
+                entries, run = (
+                    entries.with_runs({request.id: request.enter}, self._counted_run(), without=run),
+                    request.enter,
+                )
                 entries.entered_unix_s[run] = self._host.unix_time()
-            if (entries := entries.with_runs(request.runs)) != self._entries:
+            if (entries := entries.with_runs(request.runs, self._counted_run())) != self._entries:
                 await self._host.offload(self._host.disk.replace, FILE, encode_line(entries) + b"\n")
                 self._entries = entries
             self._valid = {
@@ -129,14 +132,16 @@ class RunReplica:
                 if it in (self._valid.get(name), request.runs.get(name))
             }
             highest = max(entries.highest, self._floor or 0, self._counted_run())
+            told = {name: it for name, it in entries.runs.items() if it == run}
+            told |= [*entries.runs.items()][-SERIES_KEPT:]
             return KnownRun(
                 self._host.name,
                 run,
                 highest,
                 self._floor is not None,
-                entries.runs,
+                told,
                 0 < run == chosen_run(request, self._valid),
-                entries.entered_unix_s,
+                dict([*entries.entered_unix_s.items()][-SERIES_KEPT:]),
             )
 
     def _load(self) -> _Entries:
@@ -152,6 +157,7 @@ class RunRegister:
         self.highest = 0  # Of the runs that it has heard of.
         self.highest_entered = 0  # Of those that were entered for a series, and not only left out.
         self.entered_unix_s: dict[int, float] = {}  # When each of the newest was.
+        self._older: set[str] = set()
         members = host.membership.members
         self._nodes = ByNode(members, edges, lambda node: node)
         self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
@@ -162,6 +168,11 @@ class RunRegister:
     def heard_all(self) -> bool:
         """Whether every node answered the latest question."""
         return not self._silent
+
+    @property
+    def has_older_nodes(self) -> bool:
+        """Whether any has last answered that it keeps no register."""
+        return any(name in self._nodes for name in self._older)
 
     def close(self) -> None:
         for call in self._calls:
@@ -240,7 +251,9 @@ class RunRegister:
                 require_name(node, known.name)
             except BeamloopError as error:
                 older.extend([node.name] * (UNKNOWN_REQUEST in str(error)))
+                self._older.update(older)
                 return
+            self._older.discard(node.name)
             answers[node.name], self.highest = known, max(self.highest, known.highest)
             self.highest_entered = max([self.highest_entered, *known.runs.values()])
             self.entered_unix_s = dict(

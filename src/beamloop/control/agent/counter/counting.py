@@ -213,6 +213,18 @@ class Counting:
         self._timeline.add_out_of_turn(late)
         self._epochs.write(now)
 
+    def on_forgotten_tail(self, captured: int, age_s: float, now: float) -> None:
+        """Give a transition to saved frames beyond the count, which is `age_s` old."""
+        timeline, before = self._timeline, self._timeline.epoch
+        if before and timeline.open and not self._epochs.steady:
+            timeline.begin(before)
+        else:
+            self._epochs.interrupt("late")
+        if age_s < math.inf:
+            timeline.backdate(age_s)
+        timeline.take_unread(captured, now, is_leap=captured - timeline.frame > LEAST_LEAP_FRAMES)
+        self._epochs.write(now)
+
     def _recognise(self, series: Series, now: float) -> None:
         """It may have a run already: under another counter's id, or as a forgotten series."""
         runs = self._head.runs

@@ -2,10 +2,12 @@
 
 Only their saved frames tell of them, so each begins at the lowest of those, or at 0 for a gateway, and its end is never
 known. The runs that the map is about to pass are searched first. Frames can be saved at any time, so those that it has
-passed are searched again and again, and what turns up there gets an epoch *out of turn*.
+passed are searched again and again, and what turns up there gets an epoch *out of turn*. So is the rest of the
+current run, if the counter has forgotten that one.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import closing, suppress
 from itertools import groupby
@@ -17,6 +19,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import OUT_OF_TURN_FORMAT
 from beamloop.control.agent.counter.counting import FORGOTTEN, is_passed_over
+from beamloop.control.agent.counter.leaps import LONGEST_UNREAD_S
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.instrument import Series
@@ -38,6 +41,7 @@ from beamloop.storage.streams import stream_kind
 ANSWER_WITHIN_S, READ_WITHIN_S = 0.3, 5.0
 WAIT_S = 0.5  # If a search takes longer, the next series is counted meanwhile.
 SEARCH_EVERY_S = 1.0
+TAIL_MARGIN_S = 10.0  # Of frames, beyond those that time allows. Higher numbers are taken for strays.
 NEWEST_GAPS = 4  # These are searched every time, and the older ones in turn.
 _BATCHES_A_WRITER = 4  # In one fetch.
 DATED_BY_ARMING = "series: No counter remembers this series, so its clock times count from when it was armed."
@@ -65,6 +69,7 @@ class ForgottenSeries:
         self._control_log = control_log
         self._ahead: Gap | None = None  # Between the map and the next series, as of the latest reading.
         self._found: dict[int, Series] = {}  # There, by run.
+        self._is_current_forgotten = False
         self._search_now, self._searched = asyncio.Event(), asyncio.Event()
 
     async def added_to(self, listed: tuple[Series, ...]) -> tuple[Series, ...]:
@@ -74,6 +79,7 @@ class ForgottenSeries:
         def run_of(series: Series) -> int:
             return chosen_run(series, runs) or series.run or series.reserved_run or 0
 
+        self._is_current_forgotten = all(it.remembered for it in listed if run_of(it) == timeline.run)
         coming = {run for run in map(run_of, listed) if run > timeline.run}
         end_run = max(coming, default=max(self._register.highest + 1, timeline.next_run))
         # A stray sender's run cannot be told from a forgotten one, and must not end the series that goes on.
@@ -113,6 +119,28 @@ class ForgottenSeries:
                 async with asyncio.timeout(SEARCH_EVERY_S):
                     await self._search_now.wait()
 
+    async def keep_searching_tail(self) -> NoReturn:
+        """It is counted once it has ceased to grow, since the counter may yet list a series that goes on."""
+        sequencer, timeline, before = self._sequencer, self._sequencer.timeline, list[Series]()
+        while True:
+            await asyncio.sleep(SEARCH_EVERY_S)
+            if not (timeline.epoch and self._is_current_forgotten):
+                continue
+            run, count = timeline.run, timeline.counts.captured
+            its = (it for it in reversed(sequencer.catalogue.epochs) if it.run == run and not it.out_of_turn)
+            age_s = timeline.dating.age_s(
+                next((it for it in its if it.first_frame < count), timeline.epoch), count
+            )
+            end = count + math.ceil(min(age_s + TAIL_MARGIN_S, LONGEST_UNREAD_S) * timeline.dating.rate.hz)
+            found = await self._search([Gap((run, count), (run, end))], of_own_past=True)
+            is_unchanged = self._is_current_forgotten and (run, count) == (
+                timeline.run,
+                timeline.counts.captured,
+            )
+            if found and found == before and is_unchanged:
+                sequencer.counting.on_forgotten_tail(found[0].captured, age_s, self._host.now())
+            before = found
+
     async def keep_searching_behind(
         self, raise_format: Callable[[], Awaitable[object]], alarm: Callable[[str | None], None]
     ) -> NoReturn:
@@ -144,7 +172,7 @@ class ForgottenSeries:
         age_s = max(self._host.unix_time() - entered_s - lasted_s, 0.0)
         return replace(series, frame_age=(series.captured - 1, age_s), warnings=(DATED_BY_ARMING,))
 
-    async def _search(self, gaps: Sequence[Gap]) -> list[Series]:
+    async def _search(self, gaps: Sequence[Gap], *, of_own_past: bool = False) -> list[Series]:
         """The series that have saved frames in these gaps, as far as the edge nodes answer."""
         spans: dict[int, tuple[int, int]] = {}
 
@@ -162,7 +190,7 @@ class ForgottenSeries:
         await asyncio.gather(
             *map(search, self._host.membership.members.known.read(self._cluster.nodes("edge")))
         )
-        last_run = self._sequencer.other_past.last_run
+        last_run = 0 if of_own_past else self._sequencer.other_past.last_run
         if any(run <= last_run for run in spans) and await self._has_one_past():
             last_run = 0
         from_zero = any(map(is_of_a_stream, self._sequencer.head.runs))

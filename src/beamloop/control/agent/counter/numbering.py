@@ -16,6 +16,8 @@ from beamloop.control.series_ids import is_among
 from beamloop.errors import Unreachable
 
 TELL_EVERY_S = 1.0
+# In place of a permitted counter's name. A successor of release 0.5 then leaves out the runs that time allows.
+REGISTER = "register"
 
 
 class SeriesNumbering:
@@ -25,13 +27,22 @@ class SeriesNumbering:
         self._timeline.run_floor = max(self._timeline.run_floor, self._head.counter.run_floor)
         # By series: runs from only some edge nodes. The counter may get another from the rest, so it must decide.
         self.doubtful: dict[str, int] = {}
-        self._has_begun = False
+        self._has_begun = self._has_told_floor = False
         self._runs: dict[str, int] = {}  # Of the series of the latest reading that were not counted yet.
 
     @property
     def floor(self) -> int | None:
         """None until a reading is counted. The first series of a start waits for its geometry and its epoch."""
         return self._timeline.next_run - 1 if self._has_begun else None
+
+    @property
+    def needs_permits(self) -> bool:
+        """While an edge node keeps no register. A predecessor's permit stands until they have been asked."""
+        return self._register.has_older_nodes or (self._is_permitted and not self._has_told_floor)
+
+    @property
+    def _is_permitted(self) -> bool:
+        return self._head.counter.name not in ("", REGISTER)
 
     def on_counted(self) -> None:
         self._has_begun |= bool(self._timeline.epoch or not self._head.runs)
@@ -44,6 +55,7 @@ class SeriesNumbering:
             with suppress(Unreachable):
                 floor = max(self._highest_permitted(), self._register.highest)
                 await self._register.tell_floor(floor, self._head.runs)
+                self._has_told_floor = True
             await asyncio.sleep(TELL_EVERY_S)
 
     async def with_runs(self, listed: tuple[Series, ...]) -> tuple[Series, ...]:
@@ -54,7 +66,7 @@ class SeriesNumbering:
             if not (has_run or series.id in self._runs or is_passed_over(series, listed)):
                 try:
                     self._runs[series.id] = await self._register.run_for(series, above, floor)
-                    if self._timeline.epoch and not self._register.heard_all:
+                    if self._timeline.epoch and not (self._register.heard_all or self._is_permitted):
                         self.doubtful[series.id] = self._runs[series.id]
                 except NoRegister:
                     self._runs[series.id] = max(above, self._register.highest) + 1
@@ -68,15 +80,17 @@ class SeriesNumbering:
         if (
             self._sequencer.changes.uncommitted
             or timeline.next_run > permitted.next_run
-            or not permitted.name
+            or not self._is_permitted
         ):
             return None
         return RunPermit(permitted.name, timeline.next_run, timeline.run if timeline.epoch else 0)
 
     def note_counter(self, numbering: Numbering | None, now: float) -> None:
         """Once a permitted counter has gone, all runs that it can have chosen are left out."""
-        before, timeline, numbering = self._head.counter, self._timeline, numbering or Numbering("")
-        if not (before.name or numbering.counter):
+        before, timeline, numbering = self._head.counter, self._timeline, numbering or Numbering(REGISTER)
+        if numbering.counter == REGISTER and not self._is_permitted:
+            next_run = max(timeline.next_run, self._register.highest + 1)
+            self._head.counter = PermittedCounter(REGISTER, next_run, timeline.unix_time(), before.run_floor)
             return
         floor = before.run_floor
         if before.name != numbering.counter:
@@ -89,4 +103,6 @@ class SeriesNumbering:
     def _highest_permitted(self) -> int:
         """The highest run that can have been used without the register."""
         permitted, next_run = self._head.counter, self._timeline.next_run
-        return max(permitted.next_run, next_run) + MAX_UNCOUNTED_SERIES if permitted.name else next_run - 1
+        return (
+            max(permitted.next_run, next_run) + MAX_UNCOUNTED_SERIES if self._is_permitted else next_run - 1
+        )
