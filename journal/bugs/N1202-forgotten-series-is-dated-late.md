@@ -11,7 +11,7 @@
 **Fix.** In part. The register of runs keeps the clock time of each entry. A forgotten series is dated from then, and its epoch says so in a warning.
 That also gives clock times to epochs with the cause `late`, which had none.
 
-**What is left.** A series that waited for a trigger, or paused, is dated early by as much. The register keeps 64 series, and those of release 0.5 are not in it.
+**What is left.** A series that waited for a trigger, or paused, is dated early by as much. The register tells the times of 64 series, and those of release 0.5 are not in it.
 
 **Test.** `control/runs_without_agents::a_forgotten_series_has_its_true_clock_time` and `control/late_epochs::a_late_epoch_has_a_clock_time` were expected
 failures, and pass. The first has a new one, for a late trigger.
