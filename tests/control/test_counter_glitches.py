@@ -410,7 +410,7 @@ def test_a_step_at_a_change_of_agent_puts_no_frame_under_an_earlier_setting():
 NO_FRAME_YET = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="N626: only time checks a counter until its run has a saved frame.",
+    reason="Only time checks a counter until its run has a saved frame.",
 )
 
 
@@ -586,9 +586,7 @@ def test_frames_after_a_long_glitch_count_under_a_setting():
     bench.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N627: a lag that is not declared cannot be seen."
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lag that is not declared cannot be seen.")
 def test_a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting():
     bench = Bench()
     bench.instrument.extra = lambda it: replace(it, captured=max(it.captured - RATE_HZ // 5, 0))

@@ -196,9 +196,7 @@ def test_an_agent_that_reaches_one_of_three_racks_hands_over():
     bench.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N632: only the dead rack knows the newest commit."
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the dead rack knows the newest commit.")
 def test_counting_goes_on_when_one_rack_returns_after_the_other_has_died():
     bench = in_pairs()
 

@@ -383,7 +383,7 @@ def test_two_starts_from_one_backup_share_no_run_though_the_clock_stands_still(m
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N640: a clock that goes back with the folders looks right."
+    strict=True, raises=AssertionError, reason="A clock that goes back with the folders looks right."
 )
 def test_a_backup_that_is_put_back_with_its_clock_uses_no_run_again(monkeypatch):
     site, unix_time = Site(), VirtualHost.unix_time

@@ -84,8 +84,6 @@ def test_an_overload_starves_no_part_of_a_pattern_that_would_keep_in_step_with_t
     }
 
 
-@pytest.mark.xfail(
-    strict=True, reason="N670: the kept stretches keep in step with a pattern that no lane knows."
-)
+@pytest.mark.xfail(strict=True, reason="The kept stretches keep in step with a pattern that no lane knows.")
 def test_an_overload_starves_no_part_of_a_senders_pattern():
     assert least_share_kept(603, period_for(10_000, 0)) > 0.3

@@ -102,9 +102,7 @@ def test_a_ledger_that_does_not_hear_a_rack_calls_no_saved_frame_missing():
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N638: a made-up frame without a rival looks real."
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A made-up frame without a rival looks real.")
 def test_a_frame_that_was_saved_before_it_was_taken_does_not_stand_in_for_a_lost_one():
     hutch = Hutch()
 
@@ -118,9 +116,7 @@ def test_a_frame_that_was_saved_before_it_was_taken_does_not_stand_in_for_a_lost
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N637: a lost frame raises only the denominator."
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lost frame raises only the denominator.")
 def test_included_over_captured_never_falls_in_an_open_epoch():
     hutch = Hutch()
 

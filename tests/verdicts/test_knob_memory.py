@@ -220,9 +220,7 @@ def test_moves_that_were_stored_with_their_onsets_are_read():
     assert memory.trial_wait_s(["jet_um"]) == 6.5
 
 
-@pytest.mark.xfail(
-    strict=True, reason="N663: until it ends, an upset that outlasts the wait looks like a change."
-)
+@pytest.mark.xfail(strict=True, reason="Until it ends, an upset that outlasts the wait looks like a change.")
 def test_a_first_upset_that_outlasts_the_wait_gets_no_verdict():
     assert Shift().called_s("jet_um", halved_for(12), every_s=1) == np.inf
 
