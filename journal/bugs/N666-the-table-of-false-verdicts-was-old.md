@@ -8,7 +8,11 @@
 [The manual's tables](../../docs/reference/verdicts.md#false-verdicts) now hold only those figures. No jet had over 3.1% of false verdicts.
 The old table of times was too hopeful for undeclared knobs: 29% of changes of 1.3 times are called, and not 64%.
 
-**What is left.** Only two jets had 1,000 moves, and most about 100, which cannot show that a share is under 5%. That would take about four hours on four cores.
+With the seed 730119, `38% over 18 s` had no false verdict in 1,008 moves. `run_trial` then played one-way dips of 10, 30 and 50% with time constants of 1, 6, 15 and 30 s, on 10% over 0.5 s.
+Each cell had 1,000 ordinary trials of an undeclared knob after 50 moves, half with the dip at either setting. Two were false, both at 30% and 30 s. A fresh knob has the same wait, and so the same trials.
+Those runs came before the fix of [N669](N669-a-hit-that-hangs-the-indexer.md), which changes nothing where no hit hangs.
+
+**What is left.** Only three jets had 1,000 moves, and most about 100, which cannot show that a share is under 5%. The last took about 12 minutes of a core, so all would take about 20 hours of one.
 Recorded runs were not played. On `long drop-outs` the intervals of hit rate and yield missed in 8 of 96 stays, which may be chance. The audit still does not judge the 5%.
 
 **Test.** What is missing is a measurement. So the expected failure in `tests/verdicts/test_published_figures.py` only reads the sizes in the manual's table.
