@@ -297,3 +297,21 @@ def test_a_stop_that_only_an_api_has_heard_ends_a_hold(bench, api):
         assert (await bench.ended())[0] == "cancelled" and bench.positions == positions
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("store_is_away", [False, True])
+@pytest.mark.parametrize("tune_id", ["tune-earlier", "tune-t"])
+def test_the_stop_that_cancels_a_tune_halts_and_ends_no_other(bench, tune_id, store_is_away):
+    async def story():
+        bench.instrument.move_s = 8
+        await bench.begin((20, 60), hold=True)
+        await bench.until(lambda: jet_um(bench) > 1)
+        if store_is_away:
+            bench.world.pause("store0")
+        await bench.send(id=f"cancel-{tune_id}", epoch=-1, stop=True)
+        if store_is_away:
+            bench.world.resume("store0")
+        await asyncio.sleep(8)
+        assert bool(bench.trial.ending) == (jet_um(bench) < 20) == (tune_id == "tune-t")
+
+    bench.run(story)

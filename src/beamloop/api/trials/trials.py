@@ -23,6 +23,7 @@ from beamloop.api.wording.wording import setting_text
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, same_position
 from beamloop.control.agent import rules
+from beamloop.control.agent.trial_permit import cancelling_stop
 from beamloop.control.epoch_map import epoch_key
 from beamloop.control.reasons import Rejected, code_of
 from beamloop.errors import InputError, Unreachable
@@ -315,6 +316,7 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
                 and tune.request.tune
                 and tune.state == "running"
             ):
-                await services.steering.submit(Command(f"cancel-{id}", -1, stop=True), services.host.name)
+                await services.steering.submit(cancelling_stop(id), services.host.name)
+                await store.cancel_tune("It was cancelled.", tune)
             raise
         return as_json(await known(id))

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 
 from beamloop.config.instrument import InstrumentConfig, same_position
@@ -128,7 +128,9 @@ class Devices:
             raise Unreachable("The gateway does not answer.")
         return self._gateway_stamp
 
-    async def move(self, term: int, order: Order, permit: Permit) -> None:
+    async def move(
+        self, term: int, order: Order, permit: Permit, is_due: Callable[[], bool] = lambda: False
+    ) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
@@ -138,7 +140,7 @@ class Devices:
         if by_gateway:
             await self._tell_gateway(term, order._replace(targets=by_gateway), cleared)
         if self._epics:
-            await self._epics.move(by_epics, permit)
+            await self._epics.move(by_epics, permit, is_due)
 
     async def stop_records(
         self,
@@ -173,6 +175,11 @@ class Devices:
                 await permit()
                 await self._gateway.call(HaltKnobs(command, latest.order, knobs), Done, timeout_s=TIMEOUT_S)
 
+        await tell_each(halt_gateway(), self.halt_records(command, only, permit, move))
+
+    async def halt_records(
+        self, command: str, only: tuple[str, ...], permit: Permit, move: Order | None
+    ) -> None:
         async def halt_record(name: str) -> None:
             if self._epics and command not in self._halted[name] and (name in only or not only):
                 record, may_overtake = self._epics.record(name), self.has_move_in_flight()
@@ -183,7 +190,7 @@ class Devices:
                 if not may_overtake:
                     self._halted[name].append(command)
 
-        await tell_each(halt_gateway(), *map(halt_record, self._halted))
+        await tell_each(*map(halt_record, self._halted))
 
     async def _read_images(self, channels: Channels, name: str) -> int | None:
         """Series must get their runs without it, or no frame could be saved."""

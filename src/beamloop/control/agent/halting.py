@@ -19,9 +19,12 @@ import msgspec
 from beamloop.control.agent.agent_leader import MAX_WAITING_COMMANDS, AgentLeader
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.state import HEAD_KEY, Order, decode_head
+from beamloop.control.agent.trial_permit import tune_cancelled_by
 from beamloop.control.steering import AgentTime, AskAgentTime, HaltMotors, Steering, SubmitCommand
 from beamloop.control.store import Store
 from beamloop.errors import Refused, Unreachable
+from beamloop.model.commands import Command
+from beamloop.model.trials import trial_behind
 from beamloop.net.calls import Done, Router
 from beamloop.net.checked_file import decode_file, encode_line
 from beamloop.net.host import Host
@@ -105,6 +108,7 @@ class Halting:
         await permit()
         stop, move = SubmitCommand(request.stop, request.sender), None
         only: tuple[str, ...] = ()
+        self._require_its_tune(request.stop)
         if tenure := self._tenure():
             only = tenure.on_halt(stop)
         elif request.stop.only is not None:
@@ -116,6 +120,15 @@ class Halting:
             self._has_changed.set()
         await self._devices.halt(request.stop.id, only, permit, move)
         return Done()
+
+    def _require_its_tune(self, stop: Command) -> None:
+        """An API process that is cut off from the store may cancel a tune that has ended long ago."""
+        if (tune_id := tune_cancelled_by(stop)) is None:
+            return
+        head = tenure.sequencer.head if (tenure := self._tenure()) else None
+        move = head.motion if head else self._move
+        if not ((head and head.permit.allows(tune_id)) or (move and trial_behind(move.command) == tune_id)):
+            raise Refused("That tune is not known to be running.")
 
     async def _under_way(self, command_id: str) -> Order:
         """The store's word may be old. An active agent knows better, if one answers."""

@@ -1,6 +1,7 @@
 """Carries out accepted commands, each only after it has been committed, and keeps the edge nodes to them."""
 
 import asyncio
+import math
 from collections import Counter
 from contextlib import closing, suppress
 from functools import partial
@@ -22,6 +23,7 @@ from beamloop.model.commands import Command
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
+from beamloop.storage.hedge import abandon
 
 RETRY_S = 0.03
 LOOK_EVERY_S = 0.05
@@ -32,6 +34,7 @@ RELOAD_AGAIN_S = (
 )
 PROOF_WITHIN_S = 1.0  # Beyond what its commits are known to take.
 COMMITS_A_PROOF = 5  # Two may be under way or waiting, each with its witness entry, and then comes its own.
+HALT_WITHOUT_PROOF_S, HALT_WITHIN_S = 0.2, 0.7  # Both from a time at which the lease was unexpired.
 CATCH_UP_S, CATCH_UP_POLL_S = 0.3, 0.002
 
 
@@ -207,7 +210,12 @@ class Mover:
                 self._sequencer.on_head_changed(self._host.now())
                 await self._committer.flush()
                 raise Unreachable("It may have been stopped or become overdue during that commit.")
-            await self._devices.move(self._lease.term, order, partial(self._permit, order))
+            await self._devices.move(
+                self._lease.term, order, partial(self._permit, order), partial(self._is_due, order)
+            )
+
+    def _is_due(self, order: Order) -> bool:
+        return self._sequencer.is_still_due(order, self._host.now())
 
     async def _stop(self, order: Order) -> None:
         """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""
@@ -217,7 +225,8 @@ class Mover:
             earlier = (
                 Stopping(head.unstopped, head.stop_refusals) if head.told_records == order.step else None
             )
-            permit, note = partial(self._permit, order), partial(self._note_told, order)
+            permit = partial(self._permit_or_halt, order, earlier.left if earlier else order.only)
+            note = partial(self._note_told, order)
             try:
                 await self._devices.stop_records(
                     order, permit, earlier, note, partial(self._permit_stop, order)
@@ -241,6 +250,24 @@ class Mover:
             if self._lease.unexpired():
                 return
         raise Unreachable("The agent's lease was not confirmed in time.")
+
+    async def _permit_or_halt(self, order: Order, only: tuple[str, ...]) -> None:
+        """`_permit` for a stop. If that is slow, the records are halted ahead of it, as for an undecided stop."""
+        until = self._host.now() + HALT_WITHIN_S if self._lease.unexpired() else -math.inf
+
+        async def is_fresh() -> None:
+            if self._host.now() > until:
+                raise Unreachable("A successor may have made a later move by now.")
+
+        proof = asyncio.create_task(self._permit(order))
+        try:
+            await asyncio.wait([proof], timeout=HALT_WITHOUT_PROOF_S)
+            if not proof.done():
+                with suppress(BeamloopError):
+                    await self._devices.halt_records(order.command, only, is_fresh, None)
+            await proof
+        finally:
+            abandon(proof)
 
     async def _permit_stop(self, order: Order, field: str) -> None:
         """Before each of a stop's writes, since the agent may have been paused while it read the record.

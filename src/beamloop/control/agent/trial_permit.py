@@ -9,9 +9,19 @@ from msgspec.structs import replace
 
 from beamloop.control.reasons import Rejected
 from beamloop.model.commands import Command, Decision
-from beamloop.model.trials import BEGIN, END, NO_MORE_TURNS, command_id, is_turn, trial_behind, tune_behind
+from beamloop.model.trials import (
+    BEGIN,
+    END,
+    NO_MORE_TURNS,
+    TUNE_PREFIX,
+    command_id,
+    is_turn,
+    trial_behind,
+    tune_behind,
+)
 
 ENDS_A_TRIAL = "This has ended the trial that was running, which leaves the knobs where they are."
+_CANCEL = "cancel-"
 
 
 class Permit(msgspec.Struct, frozen=True):
@@ -45,7 +55,13 @@ class Permit(msgspec.Struct, frozen=True):
             return self.ending and move.state == "accepted" and is_turn(move.command.id)
         return move.state == "accepted" or tune_behind(move.command.id) is not None
 
+    def has_outlived(self, stop: Command) -> bool:
+        """Whether this stop is only to cancel a tune that has ended."""
+        return (tune_id := tune_cancelled_by(stop)) is not None and not self.allows(tune_id)
+
     def is_interrupted_by(self, command: Command) -> bool:
+        if self.has_outlived(command):
+            return False
         return self.valid and not command.edits_data_sets and trial_behind(command.id) is None
 
     def after(self, command: Command, decision: int) -> "Permit":
@@ -65,3 +81,13 @@ class Permit(msgspec.Struct, frozen=True):
 
 def is_beginning(command: Command) -> bool:
     return (trial_id := trial_behind(command.id)) is not None and command.id == command_id(trial_id, BEGIN)
+
+
+def cancelling_stop(tune_id: str) -> Command:
+    """Ends and halts this tune, and nothing else. It is always rejected."""
+    return Command(_CANCEL + tune_id, -1, stop=True)
+
+
+def tune_cancelled_by(command: Command) -> str | None:
+    tune_id = command.id.removeprefix(_CANCEL)
+    return tune_id if tune_id.startswith(TUNE_PREFIX) and command == cancelling_stop(tune_id) else None

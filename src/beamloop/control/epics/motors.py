@@ -8,6 +8,7 @@ every motion, also those that begin and end between two readings.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Collection, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import compress
 from typing import NamedTuple
@@ -154,13 +155,15 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
-    async def move(self, targets: Setting, permit: Permit) -> None:
-        """`Unreachable` means that nothing was written."""
+    async def move(
+        self, targets: Setting, permit: Permit, is_due: Callable[[], bool] = lambda: False
+    ) -> None:
+        """`Unreachable` means that nothing was written. After the first write it waits, while the move `is_due`."""
         seen = {name: motor.target_seen for name, motor in self._motors.items()}
         former = {name: await self._records[name].target() for name in targets}
         for index, (name, target) in enumerate(targets.items()):
             try:
-                await permit()
+                await (self._await_permit(permit, is_due, seen) if index else permit())
                 if turned := [knob for knob, it in seen.items() if self._motors[knob].has_new_target(it)]:
                     raise Refused(
                         f"{' and '.join(turned)} had been moved meanwhile, so {name} was not moved."
@@ -173,6 +176,18 @@ class EpicsMotors:
             except Unreachable as error:
                 raise (Refused if index else Unreachable)(str(error)) from None
             await self._records[name].confirm_target(float(target), former[name])
+
+    async def _await_permit(self, permit: Permit, is_due: Callable[[], bool], seen: dict[str, float]) -> None:
+        """If that takes long, coupled records have followed. Then all targets are added to those `seen`."""
+        with suppress(Unreachable):
+            return await permit()
+        seen |= {name: it.target_seen for name, it in self._motors.items() if name not in seen}
+        while is_due():
+            with suppress(Unreachable):
+                await permit()
+                if is_due():
+                    return None
+        raise Unreachable("The agent's lease was not confirmed in time, so the move was made only in part.")
 
     async def stop(
         self,
