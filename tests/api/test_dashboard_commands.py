@@ -1,5 +1,6 @@
 """The page's commands in a real browser, against the real agent: each is told, and Stop has the last word."""
 
+import asyncio
 import json
 import re
 import time
@@ -10,6 +11,8 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import beamloop
+from beamloop.api.trials.trial_runner import TrialRunner
+from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS
 from tests.api.support import wait_until
 
 pytestmark = pytest.mark.system
@@ -45,8 +48,8 @@ def hold_back(page, marker, *, arriving=False):
     return held
 
 
-def deliver(hutch, body):
-    request = Request(f"{hutch.urls[0]}/api/v1/commands", body.encode(), {"Content-Type": "application/json"})
+def deliver(hutch, body, path="commands"):
+    request = Request(f"{hutch.urls[0]}/api/v1/{path}", body.encode(), {"Content-Type": "application/json"})
     try:
         with urlopen(request) as answer:
             return json.load(answer)
@@ -63,6 +66,12 @@ def press_move(page, **values):
     for knob, value in values.items():
         page.fill(f"[name={knob}]", value)
     page.click("#move")
+
+
+def skip_half_a_minute(page):
+    page.evaluate(
+        "() => { const now = performance.now.bind(performance); performance.now = () => now() + 31000; }"
+    )
 
 
 def shows(page, hutch, after):
@@ -290,9 +299,7 @@ def test_a_move_that_got_no_answer_for_half_a_minute_is_withdrawn(hutch, opened)
     with hutch.without("api0"):
         press_move(opened, jet_um="100")
         expect(opened.locator("#reply")).to_contain_text("No answer yet")
-        opened.evaluate(
-            "() => { const now = performance.now.bind(performance); performance.now = () => now() + 31000; }"
-        )
+        skip_half_a_minute(opened)
     expect(opened.locator("#reply")).to_contain_text(re.compile("settled|✕"))
     assert hutch.instrument.orders == []
 
@@ -321,3 +328,63 @@ def test_a_typed_step_reaches_its_target_at_any_scale(opened):
         }"""
     )
     assert targets == [2.5e-10, 0.1, 0]
+
+
+def test_a_trial_is_offered_the_limits_that_it_has_everywhere_else(opened):
+    offered = [float(opened.input_value(box)) for box in ("#trial-seconds", "#trial-moves")]
+    assert offered == [DEFAULT_SECONDS, DEFAULT_MOVES]
+
+
+def test_confirm_does_not_wait_for_the_report_of_the_hold_that_the_request_ended(
+    hutch, opened, ben, monkeypatch
+):
+    monkeypatch.setattr(TrialRunner, "_conduct", lambda _: asyncio.Event().wait())
+    ben.tune(jet_um=(-5, 5), hold=True)
+    expect(opened.locator("#title")).to_have_text("Tuning jet_um")
+    ben.steer(nozzle_um=75)
+    opened.click("#confirm")
+    expect(opened.locator("#reply")).to_contain_text(re.compile("✓|✕"))
+    assert opened.inner_text("#reply") == "✓ Accepted."
+    wait_until(lambda: hutch.settled().setting["nozzle_um"] == 75)
+
+
+@pytest.mark.parametrize("begun_since", [False, True])
+def test_an_old_stop_halts_only_what_was_under_way_at_the_press(hutch, opened, ben, begun_since):
+    def begin():
+        ben.steer(jet_um=100)
+        expect(opened.locator("#title")).to_have_text("Changing")
+        wait_until(lambda: hutch.instrument.orders)
+
+    hutch.instrument.move_s, is_cut = 600, True
+    opened.route("**/commands", lambda route: route.abort() if is_cut else route.continue_())
+    if not begun_since:
+        begin()
+    opened.click("#stop")
+    expect(opened.locator("#reply")).to_contain_text("No answer yet")
+    skip_half_a_minute(opened)
+    if begun_since:
+        begin()
+        expect(opened.locator("#reply")).to_contain_text("Press Stop again")
+    assert hutch.instrument.orders == [{"jet_um": 100}]
+    is_cut = False
+    if begun_since:
+        opened.click("#stop")
+    expect(opened.locator("#reply")).to_contain_text("The motors have stopped")
+
+
+@pytest.mark.parametrize("then", [skip_half_a_minute, lambda page: page.reload()])
+def test_a_start_without_an_answer_is_withdrawn_in_time_or_by_a_reload(hutch, opened, then):
+    held = []
+    opened.route("**/trials", lambda route: held.append(route))
+    opened.fill("[name=jet_um]", "4")
+    opened.click("#try")
+    until(opened, lambda: held)
+    body = held[0].request.post_data
+    with opened.expect_response(
+        lambda it: "withdraw" in (it.request.post_data or "") and it.status < 500
+    ) as withdrawal:
+        held[0].abort()
+        then(opened)
+    assert withdrawal.value.request.post_data_json["id"] == f"try-{json.loads(body)['id']}-begin"
+    assert "state" not in deliver(hutch, body, "trials")
+    assert hutch.instrument.orders == []

@@ -9,6 +9,9 @@ from msgspec.structs import replace
 from beamloop.api.trials.trial_store import EndRequest
 from beamloop.api.trials.tuner import Tuner
 from beamloop.config.instrument import KnobConfig
+from beamloop.control.agent import rules
+from beamloop.control.agent.command_log import CommandLog
+from beamloop.errors import Refused
 from beamloop.model.trials import Ring, Stay
 from beamloop.verdicts.tune.ranges import Ranges
 from tests.api.test_tuner import TuneBench
@@ -313,5 +316,70 @@ def test_the_stop_that_cancels_a_tune_halts_and_ends_no_other(bench, tune_id, st
             bench.world.resume("store0")
         await asyncio.sleep(8)
         assert bool(bench.trial.ending) == (jet_um(bench) < 20) == (tune_id == "tune-t")
+
+    bench.run(story)
+
+
+def test_a_request_for_a_manual_knob_ends_it_before_the_confirmation(bench):
+    bench.cluster.instrument.knobs["nozzle_um"] = KnobConfig((10.0, 200.0), manual=True, start=50.0)
+
+    async def story():
+        bench.ledger.has_beam = False
+        await bench.begin(hold=True)
+        assert (await bench.send(set={"nozzle_um": 75.0})).status == "accepted"
+        assert await bench.ended(2) == ("interrupted", "old")
+        assert bench.trial.setting["nozzle_um"] == 50
+        assert (await bench.change(confirm=True)).setting["nozzle_um"] == 75
+
+    bench.run(story)
+
+
+def test_a_hold_rests_while_a_former_agent_blocks_its_motor(bench, monkeypatch):
+    begin, kinds = CommandLog.__init__, rules.kinds
+
+    def after_a_write_to_a_record(log, cluster, head, *more):
+        head.blockers += (head.agent,)
+        begin(log, cluster, head, *more)
+        monkeypatch.setattr(rules, "kinds", lambda *it: {"record"} if head.blockers else kinds(*it))
+
+    async def story():
+        await bench.holding()
+        monkeypatch.setattr(CommandLog, "__init__", after_a_write_to_a_record)
+        bench.world.pause(former := await bench.active_agent())
+        bench.ledger.at_um = 6
+        await bench.until(lambda: "stay blocked" in bench.trial.report[-1])
+        sent = bench.trial.sent
+        await asyncio.sleep(5)
+        assert bench.trial.sent == sent
+        bench.world.resume(former)
+        await bench.follows_to(6)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    ("kind", "knobs_answer"), [("steady", True), ("transition", True), ("transition", False)]
+)
+def test_a_hold_outlasts_a_silent_counter_if_the_knobs_answer(bench, monkeypatch, kind, knobs_answer):
+    def refuse(*_):
+        raise Refused("It is away.")
+
+    async def story():
+        await bench.holding()
+        if kind == "steady":
+            bench.ledger.is_stale = True
+            await asyncio.sleep(2)
+        await bench.until(lambda: bench.map.current.kind == kind)
+        with monkeypatch.context() as outage:
+            outage.setattr(bench.instrument, "extra", refuse)
+            await asyncio.sleep(7)
+            if not knobs_answer:
+                outage.setattr(bench.instrument, "values", refuse)
+            await asyncio.sleep(63)
+        bench.ledger.is_stale = False
+        if knobs_answer:
+            await bench.follows_to(6)
+        else:
+            assert (await bench.ended())[0] == "failed"
 
     bench.run(story)

@@ -9,9 +9,10 @@ from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.epoch_map import WATERMARK_KEY, epoch_key
 from beamloop.control.old_reasons import coded_epoch
 from beamloop.control.store import Store
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import Epoch, Watermark
 
 EPOCHS_A_READ = 16
+COUNTER_SILENT_S = 4.0
 
 
 async def read_head(store: Store) -> AgentState:
@@ -52,3 +53,16 @@ class AgentRecord:
         """The current epoch, if it is steady and no command has been accepted against it."""
         current = self.epochs[-1] if self.epochs else None
         return current if current and current.kind == "steady" and not self.head.move else None
+
+    @property
+    def before_manual_move(self) -> Epoch | None:
+        """The last steady epoch, while a person is asked to set a knob. No command moves a motor meanwhile."""
+        if any(it.startswith("manual: ") for epoch in self.epochs[-1:] for it in epoch.warnings):
+            return next((it for it in reversed(self.epochs) if it.kind == "steady"), None)
+        return None
+
+    @property
+    def awaits_counter(self) -> bool:
+        """A transition cannot end because the counter is silent, though the knobs answer."""
+        mark = msgspec.json.decode(self._watermark, type=Watermark) if self._watermark else None
+        return bool(mark and mark.readback and mark.lag_s > COUNTER_SILENT_S)

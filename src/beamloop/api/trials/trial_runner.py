@@ -40,7 +40,7 @@ log = logging.getLogger(__name__)
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
 DEAF_AFTER_S = 1.0  # Without a read of the store. The client's signs of life pass through it.
-ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
+ASK_AGAIN_S = 1.0  # After a move was rejected, though its epoch was the current one.
 CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take.
 STOP_AGAIN_WITHIN_S = 5.0  # It opens an epoch, which the report is to name.
 # The report waits so long for the results to show its epoch, unless they stand still for the second of these times.
@@ -182,6 +182,9 @@ class TrialRunner:
             await asyncio.sleep(POLL_S)
         if read and (interference := self.course.interference):
             raise Ended("interrupted", interference)
+        is_holding = self._request.hold and not self.trial.ending and not self._is_late
+        if read and is_holding and self.course.is_live and self.course.awaits_counter:
+            self._busy_s = self._host.now()
         if self._is_late:
             late = f"After {LATEST_RETURN_S:g} s without a move, it was too late for another."
             raise Ended("failed", _UNDECIDED if self._undecided else late)
@@ -203,10 +206,21 @@ class TrialRunner:
         command = self._command(self._turn, targets)
         while (reply := await self._send(command)).status == "unknown":
             await self.check()
+        if reply.code == "blocked" and (tuning := self.trial.tuning):
+            self.trial = replace(self.trial, tuning=replace(tuning, resting=reply.reason or ""))
+            await self._wait_while_blocked()
+            return command, await self.at_rest()
         here = await self.at_rest()
         if reply.status == "rejected" and here.number == command.epoch:
             raise Ended("failed", f"A move was rejected. {reply.reason}")
         return command, here
+
+    async def _wait_while_blocked(self) -> None:
+        """A new agent moves no motor record until it has heard from the former one."""
+        until_s = self._host.now() + ASK_AGAIN_S
+        while self._host.now() < until_s or self.course.head.blockers:
+            await asyncio.sleep(POLL_S)
+            await self.check()
 
     async def settle_earlier_move(self) -> None:
         """A turn may be on its way, from this process or an earlier one. Afterwards it is decided."""
@@ -335,13 +349,13 @@ class TrialRunner:
             await feed.news(POLL_S)
 
     async def _give_permit_back(self) -> Epoch:
-        """Returns where the knobs then come to rest."""
+        """Returns where the motors then come to rest. It does not wait for a person."""
         mark = replace(self._command(END, {}), epoch=self._request.epoch)
         while (await self._submit(mark)).status == "unknown":
             await asyncio.sleep(POLL_S)
         course, stop_due_s = self.course, self._host.now() + STOP_AGAIN_WITHIN_S
         while True:
-            here = course.resting if await self._read() else None
+            here = (course.resting or course.before_manual_move) if await self._read() else None
             if here and not (course.expects_stop and self._host.now() < stop_due_s):
                 return here
             await asyncio.sleep(POLL_S)

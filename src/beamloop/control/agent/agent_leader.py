@@ -52,6 +52,7 @@ from beamloop.net.host import Host
 log = logging.getLogger(__name__)
 
 BEAT_S = 0.025
+UNCOUNTED_BEAT_S = 5.0  # While only the knobs answer. It shows a hold that they are still watched.
 SETTLING_POLL_S = 0.005
 MAX_WAITING_COMMANDS = 64  # Beyond it, commands are refused.
 COMMAND_WAIT_S = 1.0  # A command that has waited this long for its turn is dropped undecided.
@@ -240,15 +241,17 @@ class AgentLeader:
         outages = OutageDating(self._host, cluster, self.sequencer)
         if self.sequencer.timeline.epoch is None:
             await mover.surveyed.wait()  # The first epoch needs a reduction version.
-        beat_at = 0.0
+        beat_at = self._host.now()
         while True:
             self.sequencer.changes.check_bound()
             began = self._host.now()
             counted = await self._read_counter(mover, outages, numbering, forgotten)
             await self._read_knobs()
-            if self.sequencer.changes.uncommitted or (
-                counted and (self.sequencer.steady or began >= beat_at)
-            ):
+            if counted:
+                is_due = self.sequencer.steady or began >= beat_at
+            else:
+                is_due = "knobs" not in self._troubles and began >= beat_at + UNCOUNTED_BEAT_S
+            if self.sequencer.changes.uncommitted or is_due:
                 beat_at = began + BEAT_S
                 self.committer.beat()
             async with self._has_read:

@@ -10,18 +10,22 @@ const HALTS_AFTER_S = 1; // A stop that is undecided by then halts the motors al
 const COUNT_WITHIN_S = 1;
 const WITHDRAW_AFTER_S = 30; // By then nobody expects the motor to obey.
 const RESULT_WITHIN_S = 1.5;
+const STOPS_ANYTHING_FOR_S = 10; // Later, a stop is only for what was under way at the press.
 const STOP_OUTLASTS_RELOAD_MS = 60000;
 
 const undecided = new Map(); // By id: what withdraws the command, and gives its reply.
 const untold = new Map(JSON.parse(sessionStorage.untold ?? "[]")); // By id: the command, and when it was sent.
+const knownTrials = new Set();
 let ownIds = [];
 let decisions = 0; // As last heard.
 let shown = null;
 let stopping = false;
+let press = null; // The latest of Stop: when it was, and the epoch and the trials that the page knew of.
 let haltsAt = 0; // When the latest stop halts the motors, if it is still undecided.
 let settledFrom = null; // The epoch that this page's last move ended, from when that has settled until results show it.
 
 export const isSending = () => stopping || undecided.size > 0;
+export const noteTrial = (id) => knownTrials.add(id);
 export const lacksOwnMove = () => settledFrom !== null && !(shown?.kind === "steady" && shown.epoch > settledFrom);
 
 export function noteShown(result) {
@@ -49,10 +53,12 @@ function newLine({ clearing = true } = {}) {
 
 export const say = (tone, words, options) => newLine(options)(tone, words);
 
+const askSequel = (seen) => get(`epochs/${seen}/sequel?${new URLSearchParams(ownIds.map((id) => ["own", id]))}`);
+
 // The epoch for a command of somebody who knew epoch `seen`. Only their own commands and the detector advance it.
 export async function sequelOf(seen, result) {
   if (seen >= result.epoch) return result.epoch;
-  const { epoch } = await get(`epochs/${seen}/sequel?${new URLSearchParams(ownIds.map((id) => ["own", id]))}`).catch(() => ({ epoch: seen }));
+  const { epoch } = await askSequel(seen).catch(() => ({ epoch: seen }));
   return Math.min(epoch, result.epoch);
 }
 
@@ -72,8 +78,10 @@ export async function submit(fields) {
 }
 
 const halt = () => post("commands", newCommand({ epoch: NO_EPOCH, stop: true }));
+const isOldPress = () => now() > press.at + STOPS_ANYTHING_FOR_S;
 
-export async function stop() {
+export async function stop({ ageS = 0, epoch = shown?.epoch ?? 0 } = {}) {
+  press = { at: now() - ageS, epoch, trials: [...knownTrials] };
   if (stopping && now() > haltsAt) halt(); // Each stop halts once, and a motor may have been started since.
   if (stopping) return;
   stopping = true;
@@ -81,11 +89,11 @@ export async function stop() {
   const line = newLine();
   const slow = setTimeout(() => {
     line("mixed", "? No answer yet, so it may or may not have stopped. Asking again.", { open: true });
-    halt(); // Withdrawals need the store, and a halt does not.
+    if (!isOldPress()) halt(); // Withdrawals need the store, and a halt does not.
   }, 1000);
   line("undecided", "Stopping…", { open: true });
-  let command = newCommand({ epoch: shown?.epoch ?? 0, stop: true });
-  remember(command);
+  let command = newCommand({ epoch, stop: true });
+  remember(command, Date.now() - 1000 * ageS);
   await Promise.all([...undecided.values()].map((withdraw) => withdraw()));
   clearTimeout(slow);
   let reply;
@@ -97,22 +105,61 @@ export async function stop() {
   stopping = false;
   countDecisions(); // So that this stop does not hold against the next move, should that one's count be slow.
   forget(command);
-  if (reply.code === "nothing_moves" && now() > haltsAt) line("better", "✓ Nothing is moving any more.");
+  if (reply.overtaken) line("worse", "✕ Stop had no answer in time, and something else is moving now. Press Stop again to halt that.");
+  else if (reply.code === "nothing_moves" && now() > haltsAt) line("better", "✓ Nothing is moving any more.");
   else tell(command, reply, line);
 }
 
-// While `request` lasts, Stop withdraws the command with this id, which the server sends on the page's behalf.
+// Whether a stop against `epoch` would end a move or a trial that somebody has begun since the press.
+async function isOvertaken(epoch) {
+  while (isOldPress()) {
+    try {
+      const trial = await get("trials/newest");
+      const result = await get("epochs/current").catch(() => shown ?? { epoch }); // A halt needs no store.
+      const newest = Math.max(epoch, result.epoch);
+      if (trial?.state === "running") return isOldPress() && trial.request.epoch >= press.epoch && !press.trials.includes(trial.request.id);
+      if (newest <= press.epoch || (newest === result.epoch && result.kind === "steady")) return false;
+      return (await askSequel(press.epoch)).epoch < newest && isOldPress();
+    } catch {
+      await pause(0.5);
+    }
+  }
+  return false;
+}
+
+// The server sends the command with this id on the page's behalf. Stop, a reload or a long silence withdraws it, until
+// `request` has an answer. That is given a function to await before each retry, and its refusals have a `cause`.
 export async function withdrawable(id, request) {
-  undecided.set(id, async () => {
-    while ((await post("commands", { id, epoch: 0, withdraw: true }))[0] >= 500) await pause(0.5);
-  });
-  return request.finally(() => undecided.delete(id));
+  const [line, withdrawAt] = [newLine(), now() + WITHDRAW_AFTER_S];
+  undecided.set(id, () => withdrawStart(id));
+  remember({ id, start: true });
+  line("undecided", "Sending…", { open: true });
+  try {
+    const answer = await request(async () => {
+      line("mixed", "? No answer yet, so it may or may not have begun. Asking again.", { open: true });
+      if (now() > withdrawAt || stopping) await withdrawStart(id);
+    });
+    forget({ id });
+    return answer;
+  } catch (error) {
+    if (error.cause) forget({ id });
+    else withdrawStart(id);
+    throw error;
+  } finally {
+    undecided.delete(id);
+    line("undecided", "");
+  }
+}
+
+async function withdrawStart(id) {
+  while ((await post("commands", { id, epoch: 0, withdraw: true }))[0] >= 500) await pause(0.5);
+  forget({ id });
 }
 
 const newCommand = (fields) => ({ id: crypto.randomUUID(), by: sender(), ...fields });
 
-function remember({ id, epoch, by, set, stop, reindex }) {
-  if (!untold.has(id)) untold.set(id, [{ id, epoch, by, set, stop, reindex: reindex && {} }, Date.now()]);
+function remember({ id, epoch, by, set, stop, reindex, start }, sentMs = Date.now()) {
+  if (!untold.has(id)) untold.set(id, [{ id, epoch, by, set, stop, reindex: reindex && {}, start }, sentMs]);
   sessionStorage.untold = JSON.stringify([...untold]);
 }
 
@@ -128,6 +175,7 @@ function decide(command, line, { withdrawn = false } = {}) {
   const withdrawAt = command.stop ? Infinity : now() + WITHDRAW_AFTER_S;
   async function ask() {
     for (;;) {
+      if (command.stop && (await isOvertaken(epoch))) return { overtaken: true };
       withdrawn ||= now() > withdrawAt;
       const [status, reply] = await post("commands", withdrawn ? { id, epoch, by, withdraw: true } : command, (breaker = new AbortController()));
       if (status === 403) askForToken(reply.detail);
@@ -182,7 +230,9 @@ async function follow({ id, epoch, stop }, line) {
 for (const [command, sentMs] of [...untold.values()]) {
   if (command.stop || sessionStorage.begunAnew) {
     forget(command);
-    if (command.stop && Date.now() - sentMs < STOP_OUTLASTS_RELOAD_MS) queueMicrotask(stop);
+    if (command.stop && Date.now() - sentMs < STOP_OUTLASTS_RELOAD_MS) queueMicrotask(() => stop({ ageS: (Date.now() - sentMs) / 1000, epoch: command.epoch }));
+  } else if (command.start) {
+    withdrawStart(command.id);
   } else {
     const line = newLine({ clearing: false });
     decide(command, line, { withdrawn: true }).then((reply) => tell(command, reply, line));

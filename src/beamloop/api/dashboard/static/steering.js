@@ -88,9 +88,9 @@ export function setUpSteering(instrument) {
 
 export function showSetting({ result, headline }) {
   noteShown((shown = result));
-  runningTrial = headline.of_trial && headline.tone === "moving" ? `${headline.title.replace(/^./, (first) => first.toLowerCase())} ${headline.detail}` : "";
+  const words = requestIn(result); // Such a request has ended any trial, though the report may be late.
+  runningTrial = !words && headline.of_trial && headline.tone === "moving" ? `${headline.title.replace(/^./, (first) => first.toLowerCase())} ${headline.detail}` : "";
   if (filled().length) seenEpoch ??= result.epoch;
-  const words = requestIn(result);
   if (words && words !== request.words) request = { words, readAt: request.words && askedAgainst === null ? now() + READ_S : request.readAt };
   setText("confirm", `I have set ${request.words}`);
   Object.assign(byId("confirm"), { hidden: !words, disabled: now() < request.readAt });

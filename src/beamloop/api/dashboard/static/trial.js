@@ -1,7 +1,7 @@
 // Trials. An API process runs one, and puts it in words. The tab that began it keeps saying that it is still there, so
 // closing the tab leads back to the old setting.
 
-import { say, sender, withdrawable } from "./commands.js";
+import { noteTrial, say, sender, withdrawable } from "./commands.js";
 import { byId, element, setText } from "./page.js";
 import { askForToken, every, get, pause, post } from "./server.js";
 import { showTune } from "./tune.js";
@@ -31,8 +31,8 @@ export async function beginTrial(fields) {
     if (!(Number.isInteger(limit) && least <= limit && limit <= most)) return say("worse", `✕ Nothing was sent. Allow a trial a whole number of ${unit}, from ${least} to ${most}.`);
   }
   try {
-    const trial = await withdrawable(`try-${request.id}-begin`, ask("trials", request));
-    say("undecided", "");
+    noteTrial(request.id);
+    const trial = await withdrawable(`try-${request.id}-begin`, (beforeRetry) => ask("trials", request, beforeRetry));
     attending = !fields.tune; // A tune needs no client.
     if (fields.tune) show(trial);
     else attend(trial).catch(refused).finally(() => (attending = false));
@@ -60,13 +60,14 @@ async function cancel() {
 }
 
 // Every request about a trial may be repeated.
-async function ask(path, body) {
+async function ask(path, body, beforeRetry) {
   for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
     const [status, answer] = await post(path, body);
     if (status === 200) return answer;
     if (status === 403) askForToken(answer.detail);
-    if (status < 500) throw new Error(`The ${body.tune ? "tune" : "trial"} was refused. ${answer.detail}`, { cause: answer.code });
+    if (status < 500) throw new Error(`The ${body.tune ? "tune" : "trial"} was refused. ${answer.detail}`, { cause: answer.code ?? status });
     await pause(0.25);
+    await beforeRetry?.();
   }
   throw new Error("The API does not answer. A trial that hears nothing from its page goes back to the old setting. A tune goes on until Stop.");
 }
@@ -87,5 +88,6 @@ function show(trial) {
   Object.assign(byId("cancel-trial"), { hidden: !running, disabled });
   byId("dismiss-trial").hidden = running;
   shown = trial;
+  noteTrial(trial.request.id);
   showTune(trial, byId("trial").hidden);
 }
