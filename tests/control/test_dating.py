@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from beamloop.control.agent.counter import dating
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Dating
+from beamloop.control.agent.devices import Devices
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
 from beamloop.storage.client import LogClient
@@ -237,4 +238,25 @@ def test_the_transition_of_a_silent_gateway_is_dated_from_its_last_answer(fault)
             bench.times(bench.map.current)[0], abs=0.1
         )
 
+    bench.run(story)
+
+
+def test_a_reading_that_a_paused_agent_has_held_dates_no_frame(monkeypatch):
+    bench, read, stalls_s = Bench(agents=1), Devices.read_counter, [5.0]
+
+    async def stalling(*arguments):
+        listed = await read(*arguments)
+        if len(listed) > 1 and stalls_s:
+            await asyncio.sleep(stalls_s.pop())
+        return listed
+
+    async def story():
+        bench.instrument.end()
+        await asyncio.sleep(1)
+        bench.instrument.restart()
+        taken_s = bench.world.host("client").unix_time()
+        await asyncio.sleep(9)
+        assert bench.map.locate(2, 0).frame_times[0] == (0, pytest.approx(taken_s, abs=0.5))
+
+    monkeypatch.setattr(Devices, "read_counter", stalling)
     bench.run(story)

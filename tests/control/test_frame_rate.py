@@ -351,3 +351,20 @@ def test_a_starved_agents_few_readings_give_no_rate_by_chance():
             time += random.expovariate(1 / 0.08)
             rate.note(1, captured, time)
             assert rate.hz == pytest.approx(200, rel=0.05), seed
+
+
+def test_the_wait_for_each_run_does_not_make_short_series_look_faster():
+    bench = Bench(agents=1)
+
+    async def story():
+        for node in bench.cluster.nodes("edge"):
+            bench.world.disks[node.name].sync_s = 0.06
+        for _ in range(20):
+            bench.instrument.restart()
+            await asyncio.sleep(0.3)
+            bench.instrument.end()
+            await asyncio.sleep(0.2)
+        await asyncio.sleep(1)
+        assert {it.rate_hz for it in bench.map.epochs} == {None}
+
+    bench.run(story)

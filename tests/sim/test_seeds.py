@@ -8,6 +8,7 @@ import pytest
 
 from beamloop.sim.seeded.changes import CHANGES_FROM
 from beamloop.sim.seeded.faults import ROWS_FROM
+from beamloop.sim.seeded.gateways import GATEWAY_SEEDS
 from beamloop.sim.seeded.machines import MACHINES_FROM
 from beamloop.sim.seeded.run import HARSH_FROM
 from beamloop.sim.seeded.sweep import failures_of
@@ -20,6 +21,7 @@ SEEDS += [CHANGES_FROM, CHANGES_FROM + 1]  # Nodes are added and retired.
 SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # The edge may lack network or disk. In one, rows go ahead at once.
 SEEDS += [ROWS_FROM + 11]  # A node dies and is retired while its partner is still writing.
 SEEDS += [7100193]  # Every archive node comes back empty after the edge has repaired archived batches.
+SEEDS += [GATEWAY_SEEDS[1]]  # The gateway fails, and its counter gains.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

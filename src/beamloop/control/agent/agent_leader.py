@@ -23,7 +23,7 @@ from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer, Stored
 from beamloop.control.agent.counter import saved_frames
-from beamloop.control.agent.counter.dating import Dating
+from beamloop.control.agent.counter.dating import MAX_ERROR_S, Dating
 from beamloop.control.agent.counter.forgotten_series import ForgottenSeries
 from beamloop.control.agent.counter.numbering import SeriesNumbering
 from beamloop.control.agent.counter.timestamps import OutageDating
@@ -154,6 +154,7 @@ class AgentLeader:
         self._term = term
         self._devices = devices
         self._committed_run = 0
+        self._dropped_reading = False
         devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
         self._read_now = asyncio.Event()  # A command waits for the next reading.
@@ -305,7 +306,11 @@ class AgentLeader:
             return await self._read_counter(mover, outages, numbering, forgotten)
         self._note("counter", None)
         await outages.prepare(whole, span)
-        sequencer.counting.on_counter(whole, span)
+        # So old a reading would date its frames late. The next is counted anyway, since all may be as slow.
+        self._dropped_reading = self._host.now() > sent + MAX_ERROR_S and not self._dropped_reading
+        if self._dropped_reading:
+            return await self._read_counter(mover, outages, numbering, forgotten)
+        sequencer.counting.on_counter(whole, span, self._host.now() - span.received)
         numbering.on_counted()
         self._devices.images.rate_hz = max(self._devices.images.rate_hz, sequencer.timeline.dating.rate.hz)
         self._note("step", sequencer.counting.counter_trouble)

@@ -71,7 +71,7 @@ class Counting:
         self._head = epochs.head
         self._timeline = timeline = epochs.timeline
         self._config = config
-        self._counted_at = now
+        self._counted_at, self._held_s = now, 0.0
         self.series_ended = self._counted = False
         self._inherited_count_at = now - timeline.count_age_s()
         self._uncounted_s = 0.0  # For so long the counter has answered, but without the run's true count.
@@ -136,8 +136,9 @@ class Counting:
         reach = max(self.gains.vouched(count, now, rate_hz), self._timeline.frame)
         return (count - reach) / rate_hz if self._is_live and self._epochs.steady else 0.0
 
-    def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
-        timeline = self._timeline
+    def on_counter(self, listed: tuple[Series, ...], span: Span, held_s: float = 0.0) -> None:
+        """The reading has been `held_s` since it arrived, as while a new series gets its run."""
+        timeline, self._held_s = self._timeline, held_s
         before = timeline.counts.captured
         is_after_gap = span.received > self._counted_at + TIMED_WITHIN_S
         still_listed = may_grow = False
@@ -355,6 +356,7 @@ class Counting:
         elif late_s:
             counts.retract()
         counts.add(Span(span.sent - late_s, span.received), series.captured)
+        ended = ended._replace(least_s=ended.least_s + self._held_s, most_s=ended.most_s + self._held_s)
         redated = not series.recorded and self._timeline.date(captured_before, ended)
         if redated and not (self._epochs.steady and self._head.move):
             self._timeline.make_room_for_dates()

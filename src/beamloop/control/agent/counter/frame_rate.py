@@ -47,7 +47,7 @@ def _fit(stretch: list[tuple[int, float]]) -> _Line | None:
     stray = float(max(np.ptp(across_s[prompt]), unseen_s) / seconds[-1])
     if period_s <= 0 or stray >= _MOST_UNEVEN:
         return None
-    if len(stretch) < _ENOUGH_RISES:
+    if len(stretch) < _ENOUGH_RISES or len(prompt) < _PARTS:
         stray += 1 / (len(stretch) - 1)
     return _Line(1 / period_s, 2 * stray, float(seconds[-1]), float(np.ptp(across_s)))
 
