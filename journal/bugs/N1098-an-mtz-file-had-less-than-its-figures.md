@@ -20,5 +20,7 @@ old file alone.
 
 **Test.** `tests/ledger/test_merge_plans.py`: `test_a_merge_that_has_begun_again_gives_no_file_of_less_than_was_shown` and
 `test_a_client_takes_no_file_of_less_than_an_earlier_ledger_showed`. Both fail without the fix, the second only for want of the keyword.
+On real processes, with `--wait 10`, the file had 36,048 of 898,232 observations before. Now the command exits with 1, names 2,436 of 8,258
+frames, and keeps the whole file. The case of 45,000 crystals was not run again.
 
 **Cost.** After a broker's restart there is no file until the merge has caught up. No message changed.

@@ -17,7 +17,8 @@ very file of the newest epoch keeps its own, as it did before.
 
 **Test.** `test_an_earlier_data_set_is_merged_in_the_space_group_of_the_samples_newest_cell_file` in `tests/ledger/test_merge_plans.py`,
 and `test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample` in `tests/ledger/test_completeness.py`. Both fail without the fix.
+On real processes the tester's case gave P 4 for the earlier delay before, and P 43 21 2 now, in both answers.
 
 **Cost.** A new space group merges the sample's earlier data sets again, when they are next asked about.
 
-**What is left.** The export's scripts.
+**What is left.** The export's scripts: `test_an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_file` is expected to fail.

@@ -16,3 +16,7 @@ until 16,000 frames.
 **Test.** `tests/refine/test_merged_truth.py`, `test_a_weak_beginning_does_not_leave_the_indexing_unresolved`.
 
 **Cost.** All is merged again at each doubling, so a frame is merged two or three times in place of one or two. Nothing is integrated again.
+
+**A test changed.** `test_the_seed_depends_only_on_the_set_and_changes_seldom` had one seed from 2,000 to 15,999 frames, which is this bug.
+The fix narrowed those ranges and left 4,000 to 15,999 and 32,000 on unchecked. The test now pins every step up to 40,000, and has the
+original ranges again for a growth of eight.

@@ -13,7 +13,8 @@ peaks, and then without those of five or more. Of 1,500 new plates, 215 fail wit
 now. All are indexed without the salt. [N1705](N1705-a-second-search-fitted-plates-to-a-wrong-cell.md) came of the first form.
 
 **Attempts.** A fourth search, among the inner half of the peaks, left 10 of the 14. But a doubled edge then indexed 237 of 480 salted
-plates in place of 94, so it was dropped. Rings of 0.4% or 0.1% of the radius did no better than 0.2%.
+plates in place of 94, so it was dropped. Rings of 0.4% or 0.1% of the radius did no better than 0.2%. Of another 900 plates one fails, and still
+does with three further searches, without the rings of four, six and seven peaks. With them a doubled edge indexed 59 of 240 in place of 52.
 
 **Test.** `tests/ledger/test_rechecks.py`: `test_every_weak_plate_with_salt_in_the_same_frame_is_a_hit` failed before.
 `test_a_weak_plate_with_full_circles_is_indexed_beside_salt` is expected to fail. It was not run on real processes.

@@ -1,6 +1,6 @@
 # N804: pixels on a silent node were called lost
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested saving and had not written the code.
 
@@ -15,5 +15,6 @@ slices are awaited again, which covers a ledger that started during the silence.
 
 **Cost.** An epoch whose first copies lie on a dead node is final only once that node is back or retired.
 
-**What is left.** A ledger that starts during the silence calls those pixels lost after 61 s, until the node answers.
-`test_a_ledger_that_starts_while_their_node_is_silent_calls_no_pixels_lost` is expected to fail: 118 of 180.
+**A new ledger.** The first fix left a ledger that started during the silence calling them lost after 61 s: 118 of 180 in
+`test_a_ledger_that_starts_while_their_node_is_silent_calls_no_pixels_lost`. Now nothing more expires until every node has answered this
+ledger once, or is retired. The cost is the same wait, also for a dead node that held nothing. This part was run only in virtual time.

@@ -15,3 +15,6 @@
 **Test.** `tests/refine/test_merged_truth.py`, `test_a_crystal_that_stays_in_the_beam_does_not_agree_with_itself`.
 
 **Cost.** The halves are equal in size only on average.
+
+**A sweep.** In 80 simulated shifts with mean stays of 1, 5, 20 and 200 frames, equal tags were never said to differ. None of the 40 with
+unrelated intensities was enough. With only 30 crystals, their overall CC1/2 still came to 0.35 in one.

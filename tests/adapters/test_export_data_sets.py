@@ -108,6 +108,18 @@ def exported(tmp_path_factory):
     return SimpleNamespace(**locals())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It takes the cell of its own last epoch.")
+def test_an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_file(exported, tmp_path):
+    folder, lower = (
+        shutil.copytree(exported.folder, tmp_path / "out"),
+        CELL.text().replace("P 43 21 2", "P 4"),
+    )
+    (folder / "epoch_0004.cell").write_text(lower)
+    epochs = [*EPOCHS[:4], replace(EPOCHS[4], cell=lower)]
+    first, *_ = write_data_sets(folder, epochs, exported.cluster.instrument, None)
+    assert "symmetry=4" in (first / "crystfel.sh").read_text().splitlines()
+
+
 def test_a_data_set_lists_each_hit_once_with_its_tag_geometry_and_orientations(exported):
     assert [it.name for it in exported.data_sets] == ["0000_a", "0003__b", "0004_a"]
     folder = exported.data_sets[0]

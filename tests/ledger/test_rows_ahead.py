@@ -211,9 +211,6 @@ def test_pixels_on_a_node_that_is_silent_for_a_while_are_not_lost(monkeypatch, l
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A new ledger has never heard what that node holds."
-)
 def test_a_ledger_that_starts_while_their_node_is_silent_calls_no_pixels_lost(monkeypatch):
     hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
     monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
@@ -225,7 +222,11 @@ def test_a_ledger_that_starts_while_their_node_is_silent_calls_no_pixels_lost(mo
         hutch.world.kill("ledger0")
         hutch.world.start("ledger0")
         await asyncio.sleep(75)
-        assert hutch.seen.results[0].edge.pixels.lost == 0
+        hutch.world.resume(writers[0]._host.name)
+        for _ in range(100):
+            assert (pixels := hutch.seen.results[0].edge.pixels).lost == 0
+            await asyncio.sleep(0.1)
+        assert pixels.one == len(AHEAD_HITS)
 
     hutch.run(story)
 

@@ -105,7 +105,7 @@ def test_a_seed_of_large_crystals_is_cut_short_whatever_its_order(monkeypatch):
     assert one == other and 90 < one.seed_crystals < 110 and one.ambiguity == "resolved"
 
 
-def test_the_seed_depends_only_on_the_set_and_changes_seldom():
+def test_the_seed_depends_only_on_the_set_and_changes_seldom(monkeypatch):
     random, runs, frames = np.random.default_rng(0), np.arange(40_000) // 9000, np.arange(40_000) % 9000 * 3
 
     def seed(count):
@@ -113,7 +113,13 @@ def test_the_seed_depends_only_on_the_set_and_changes_seldom():
         return set(order[choose_seed(runs[order], frames[order])].tolist())
 
     assert seed(500) == set(range(500)) and seed(2000) == seed(3999) == set(range(2000))
-    assert seed(16_000) == seed(31_999) and len(seed(16_000)) == 2000 and max(seed(16_000)) > 15_000
+    for first, last in (4000, 7999), (8000, 15_999), (16_000, 31_999), (32_000, 40_000):
+        assert seed(first - 1) != seed(first) == seed(last)
+        assert len(seed(first)) == 2000 and max(seed(first)) > first - 1000
+
+    monkeypatch.setattr(seeds, "SEED_GROWTH", 8)
+    assert seed(500) == set(range(500)) and seed(2000) == seed(15_999) == set(range(2000))
+    assert seed(16_000) == seed(40_000) and len(seed(16_000)) == 2000 and max(seed(16_000)) > 15_000
 
 
 @pytest.mark.parametrize("group", ["P4", "P422"])

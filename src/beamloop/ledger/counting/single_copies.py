@@ -4,6 +4,7 @@ A node whose network is full keeps whole records, and makes their second copies 
 only one node holds. So while rows wait for their pixels, it asks the nodes what they hold, and reads their tables.
 
 A node that is silent is neither empty nor a copy. What it last held alone is pending, until it answers or is retired.
+One that has never answered this ledger may hold any pixels that are awaited.
 """
 
 import asyncio
@@ -106,7 +107,8 @@ class SingleCopies:
         enough = enough_answered(
             [name for name in accounts.following.nodes if name not in holdings], dispensable=()
         )
-        return before if enough and not lasting - self._read else None
+        all_known = not self._newly_heard and all(name in self._held for name in accounts.following.nodes)
+        return before if enough and all_known and not lasting - self._read else None
 
     async def _note(self, batch: BatchId, records: Records) -> None:
         frames = records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0]
