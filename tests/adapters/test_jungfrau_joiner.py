@@ -19,6 +19,7 @@ class Bench:
         self.joiner = Joiner(n_ports, (4 * n_ports, 1), 8 * n_ports * buffer_frames)
         self.acquisitions = Acquisitions(Random(0), n_ports, None)
         self.clock_lead_s = 0  # Of each port over the one before it.
+        self.unix_lead_s = 0
         self.wait(1)
 
     def send(self, port, index, first=1):
@@ -44,7 +45,7 @@ class Bench:
                 self.joiner.watch(self.now)
                 continue
             for frame in self.joiner.take(self.now, math.inf):
-                messages = self.acquisitions.messages(frame, self.now, self.now)
+                messages = self.acquisitions.messages(frame, self.now, self.now + self.unix_lead_s)
                 self.images += [it for it in messages if isinstance(it, Image)]
 
     def captured(self):
@@ -275,3 +276,13 @@ def test_a_port_that_is_an_acquisition_ahead_in_a_backlog_gives_neither_pixels_n
     assert it.captured() == [30]
     assert all("port 1" in " ".join(image.warnings) for image in it.images)
     assert [image.time_s for image in it.images] == pytest.approx([PERIOD_S * n for n in range(1, 31)])
+
+
+@pytest.mark.parametrize("step_s", [0, -30, 30])
+def test_a_gateway_that_restarts_after_a_step_of_the_clock_carries_on_the_run(step_s):
+    before, after = Bench(), Bench()
+    before.shots(range(100))
+    after.acquisitions = Acquisitions(Random(1), 2, before.acquisitions.latest)
+    after.now, after.unix_lead_s, after.images = before.now + 50 * PERIOD_S, step_s, before.images
+    after.shots(range(150, 200))
+    assert after.captured() == [200]

@@ -48,6 +48,7 @@ class Acquisition(msgspec.Struct, frozen=True):
     serial: int
     first_number: int
     began_at: float  # Unix time, as its first frame showed it.
+    origin: float | None = None  # The same by the machine's monotonic clock, which no step moves.
 
 
 class Acquisitions:
@@ -89,11 +90,11 @@ class Acquisitions:
         origin, warnings = frame.arrived_at - time_s, list[str]()
         if last and goes_on:
             warnings += [_SKIPPED] * (number > last[1] + 1)
-        elif last or not self._resumes(firsts, origin + unix_s - now, time_s):
+        elif last or not self._resumes(firsts, origin + unix_s - now, origin, time_s):
             if any(it.ended for it in self._senders):
                 yield from self.end()
             yield from self._passed_over(frame)
-            yield self._begin(min(firsts), origin + unix_s - now)
+            yield self._begin(min(firsts), origin + unix_s - now, origin)
         self._last, self._senders, self._ended, self._unclaimed = frame.position, frame.stretches, False, {}
         self._earliest_origin = min(
             self._earliest_origin + TICK_DRIFT * abs(time_s - self._last_time_s), origin
@@ -102,9 +103,9 @@ class Acquisitions:
         self._prompt_origin = origin if frame.prompt else self._prompt_origin
         yield self._image(frame, time_s, self._masked(frame, warnings), warnings, now)
 
-    def _begin(self, first_number: int, began_at: float) -> Start:
+    def _begin(self, first_number: int, began_at: float, origin: float | None = None) -> Start:
         name = f"jungfrau-{self._random.getrandbits(62):x}"
-        self.latest = Acquisition(name, self.latest.serial + 1, first_number, began_at)
+        self.latest = Acquisition(name, self.latest.serial + 1, first_number, began_at, origin)
         self._prompt_origin = -math.inf
         return Start(self.latest.serial, name)
 
@@ -167,9 +168,11 @@ class Acquisitions:
         origin = frame.arrived_at - ticks / TICKS_HZ
         return origin > max(self._last_origin + JUMP_S, self._earliest_origin + self._last_time_s)
 
-    def _resumes(self, firsts: set[int], began_at: float, time_s: float) -> bool:
+    def _resumes(self, firsts: set[int], began_at: float, origin: float, time_s: float) -> bool:
         """Numbers alone do not show it, since each acquisition may begin with the same one."""
         apart_s = abs(began_at - self.latest.began_at)
+        if self.latest.origin is not None:
+            apart_s = min(apart_s, abs(origin - self.latest.origin))
         return self.latest.first_number in firsts and apart_s < min(
             _SAME_START_S + TICK_DRIFT * time_s, time_s
         )
