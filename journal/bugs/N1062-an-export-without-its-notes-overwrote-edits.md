@@ -8,13 +8,12 @@
 
 **Cause.** Without a note, the fix of N1054 took every file with one of its names for its own.
 
-**Fix.** It then claims only the lists, the masters and a geometry that equals an epoch's. Anything else that differs from what is to be
-written is kept under another name.
+**Fix.** It then claims only a geometry that equals an epoch's. Anything else that differs from what is to be written is kept under another
+name. The first fix still claimed the lists and masters, since their event numbers may no longer hold. Renaming them serves as well.
 
-**Test.** `adapters/export_data_sets::without_its_notes_an_export_keeps_edits_and_sets_nothing_else_aside` fails without the fix. The
-finder's case passes on real processes.
+**Test.** `adapters/export_data_sets::without_its_notes_an_export_keeps_edits_and_sets_nothing_else_aside` and
+`an_edited_master_or_list_is_kept_where_no_script_reads_it` fail without the fix. The finder's case passes on real processes.
 
-**Cost.** The unedited scripts of 0.5.0 are kept too. Without a note, an edited list is still replaced, since its event numbers may no
-longer hold.
+**Cost.** Without a note, files that are merely out of date are kept too.
 
 **Rank.** 1

@@ -363,3 +363,43 @@ def test_an_export_that_ends_after_its_cxi_file_leaves_no_stream_of_other_events
     with ThreadPoolExecutor(1) as pool, pytest.raises(InterruptedError):
         asyncio.run(write_files(exported.subject, exported.groups(), tmp_path, Team(pool, 1), id, id))
     assert frames_in(tmp_path / "epoch_0004.cxi")[0] == 16 and not (tmp_path / "epoch_0004.stream").exists()
+
+
+@pytest.mark.parametrize("suffix", ["1", "001", "20270109"])
+def test_the_users_copy_of_an_epoch_is_in_no_data_set(exported, tmp_path, suffix):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    for ending in "cxi", "stream":
+        shutil.copy(export / f"epoch_0000.{ending}", export / f"epoch_0000_{suffix}.{ending}")
+    folder = write_data_sets(export, EPOCHS, exported.cluster.instrument, None)[0]
+    assert len((folder / "hits.lst").read_text().splitlines()) == 12
+
+
+@pytest.mark.parametrize("noted", [True, False])
+@pytest.mark.parametrize("left_out", [{}, {0: (0, 4)}])
+def test_an_edited_master_or_list_is_kept_where_no_script_reads_it(exported, tmp_path, noted, left_out):
+    export, mask = (
+        shutil.copytree(exported.folder, tmp_path / "export"),
+        "entry/instrument/detector/pixel_mask",
+    )
+    folder = export / "data_sets/0000_a"
+    with h5py.File(master := folder / "masters/tag_on/epoch_0000_master.h5", "r+") as file:
+        file[mask][100] = 256
+    (folder / "hits.lst").write_text("mine")
+    if not noted:
+        shutil.rmtree(export / ".progress/data_sets")
+    write_data_sets(export, EPOCHS, exported.cluster.instrument, Sensor(), [Exclusion(1, left_out, "", "")])
+    with h5py.File(master.with_stem("epoch_0000_master_yours_1")) as file:
+        assert (file[mask][100] == 256).all()
+    assert master.exists() != bool(left_out) and "/*_master.h5" in (folder / "dials.sh").read_text()
+    assert (folder / "hits_yours_1.lst").read_text() == "mine"
+
+
+@pytest.mark.parametrize("noted", [True, False])
+@pytest.mark.parametrize("text", ["# mine", "{}"])
+def test_facts_that_were_edited_into_something_else_stop_no_export(exported, tmp_path, noted, text):
+    export = shutil.copytree(exported.folder, tmp_path / "export")
+    (folder := export / "data_sets/0000_a").joinpath("data_set.json").write_text(text)
+    if not noted:
+        shutil.rmtree(export / ".progress/data_sets")
+    withdraw_data_set(export, 0, EPOCHS)
+    assert not (folder / "hits.lst").exists() and (folder / "data_set_yours_1.json").read_text() == text

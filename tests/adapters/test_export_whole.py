@@ -17,6 +17,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.export.cxi import PHOTON_ENERGY
 from beamloop.adapters.export.receipts import receipts_in
 from beamloop.adapters.export.tables import read_csv
 from beamloop.config.file import read_cluster, write_cluster
@@ -558,14 +559,34 @@ def test_an_export_of_the_last_epoch_has_the_hits_that_may_yet_be_counted_in_it(
     assert unplaced_in(folder / "export") == {"run_0001_from_5000": [5000]}
 
 
-@pytest.mark.parametrize("pixels", ["--pixels", "--no-pixels"])
-def test_an_export_of_one_epoch_renews_those_that_the_folder_has_at_an_older_indexing(folder, pixels):
+def export_and_reindex_the_first_epoch(folder):
     run(folder, "export", "--epoch", "0")
     accept_a_reindexing(folder)
     stored = [it.records for it in read_folder(folder / "data/edge0", [Kind.OUTCOMES])]
     with served(folder):
         save(folder, *(at_version_1(it) for it in stored))
     with_store(folder, {result_key(0): None})
+
+
+def test_an_export_without_pixels_renews_the_cxi_file_beside_a_stream_that_it_renews(folder):
+    export_and_reindex_the_first_epoch(folder)
+    with h5py.File(path := folder / "export/epoch_0000.cxi", "r+") as file:
+        file[PHOTON_ENERGY][:] = 1.0  # Stands for the energy of the older indexing.
+    run(folder, "export", "--epoch", "0", "--no-pixels")
+    with h5py.File(path) as file:
+        assert file[PHOTON_ENERGY][0] > 1000
+
+
+def test_an_export_of_one_epoch_renews_those_whose_receipts_were_deleted(folder):
+    export_and_reindex_the_first_epoch(folder)
+    shutil.rmtree(folder / "export/.progress")
+    run(folder, "export", "--epoch", "2")
+    assert json.loads((folder / "export/epoch_0000.json").read_text())["indexing"]["version"] == 1
+
+
+@pytest.mark.parametrize("pixels", ["--pixels", "--no-pixels"])
+def test_an_export_of_one_epoch_renews_those_that_the_folder_has_at_an_older_indexing(folder, pixels):
+    export_and_reindex_the_first_epoch(folder)
     run(folder, "export", "--epoch", "2", pixels)
     assert dict(receipts_in(folder / "export"))["0000"].basis.pixels
     assert json.loads((folder / "export/epoch_0000.json").read_text())["indexing"]["version"] == 1

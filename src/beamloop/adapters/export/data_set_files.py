@@ -7,7 +7,7 @@ import logging
 import math
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import compress, count, takewhile
 from pathlib import Path
@@ -20,8 +20,8 @@ from xxhash import xxh3_128_hexdigest as _digest
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.cxi import frames_in, has_flags
 from beamloop.adapters.export.folder import locked, put
-from beamloop.adapters.export.nxmx import Sensor, write_master
-from beamloop.adapters.export.render import TRANSITIONS
+from beamloop.adapters.export.holding import streams_in
+from beamloop.adapters.export.nxmx import Sensor, master_at
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger.data_sets import are_kept, divided_into_data_sets, separating_knobs
@@ -53,6 +53,13 @@ _LINES = (
 _LATTICE_LETTERS = {"triclinic": "a"}  # The others go by their first letter.
 
 
+class _Facts(msgspec.Struct):
+    """What an export reads back from `data_set.json`."""
+
+    epochs: list[int]
+    hits: dict[str, int]
+
+
 class _Hit(NamedTuple):
     event: int
     frame: int
@@ -71,14 +78,13 @@ def write_data_sets(
     """Write them, and return their folders. With a `sensor`, the files with flagged pixels get masters."""
     with locked(folder / receipts.FOLDER / _LOCK, wait=True):
         streams = defaultdict[int, list[Path]](list)
-        for path in sorted([*folder.glob("epoch_*.stream"), *folder.glob(f"{TRANSITIONS}/*.stream")]):
-            match = re.fullmatch(r"(?:epoch|transition)_(\d+)(_\d+)?", path.stem)
-            cxi = path.with_suffix(".cxi")
-            if match and int(match[1]) < len(epochs) and cxi.exists() and _geometry_of(cxi).exists():
-                streams[int(match[1])].append(path)
-                if sensor:
-                    events = range(len(frames_in(cxi)))
-                    _master(path.with_suffix(".nxs"), cxi, events, epochs[int(match[1])], sensor)
+        for number, paths in streams_in(folder).items():
+            for path in paths:
+                cxi, master = path.with_suffix(".cxi"), path.with_suffix(".nxs")
+                if number < len(epochs) and cxi.exists() and _geometry_of(cxi).exists():
+                    streams[number].append(path)
+                    if sensor and has_flags(cxi):
+                        put(master, _master(master, cxi, range(len(frames_in(cxi))), epochs[number], sensor))
         written = [
             _write_one(folder, members, streams, instrument, sensor, exclusions, polarisation)
             for members in divided_into_data_sets(epochs, instrument)
@@ -94,61 +100,72 @@ def withdraw_data_set(folder: Path, epoch: int, epochs: Sequence[Epoch]) -> None
     """Remove the lists and masters of this epoch's data set, before its hits get other files or event numbers."""
     with locked(folder / receipts.FOLDER / _LOCK, wait=True):
         ours = {_folder_of(folder, it) for it in epochs}  # The user may keep copies beside them.
-        for path in list((folder / FOLDER).glob(f"*/{_FACTS}")):
-            if path.parent in ours and epoch in msgspec.json.decode(path.read_bytes())["epochs"]:
-                _make_way(path.parent, {})
+        for data_set in ours.intersection((folder / FOLDER).glob("*")):
+            if not (facts := _facts_in(data_set)) or epoch in facts.epochs:
+                _make_way(data_set, {})
 
 
-def _make_way(folder: Path, texts: Mapping[str, str], masters: Collection[str] = ()) -> None:
+def _facts_in(folder: Path) -> _Facts | None:
+    """None if the user has removed them, or edited them into something else."""
+    with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode((folder / _FACTS).read_bytes(), type=_Facts)
+    return None
+
+
+def _make_way(folder: Path, files: Mapping[str, bytes]) -> None:
     """Note what is about to be written into a data set's folder, and remove the rest of what was noted before.
 
-    A text is ours only with the content that was noted. Any other is the user's, and is renamed if it is in the way.
+    A file is ours only with the content that was noted. Any other under one of those names is renamed.
     Folders that this leaves empty go too.
     """
     note = folder.parents[1] / receipts.FOLDER / FOLDER / f"{folder.name}.json"
     if note.exists():
         noted = msgspec.json.decode(note.read_bytes(), type=set[tuple[str, str]])
     else:
-        noted = {(name, _digest_at(folder / name)) for name in _unnoted(folder)}
-    ours = {name: digest for name, digest in noted if _digest_at(folder / name) == digest}
-    coming = {name: _digest(text.encode()) for name, text in texts.items()} | dict.fromkeys(masters, "")
-    for name in texts.keys() - ours.keys():
-        if _digest_at(path := folder / name) not in ("", coming[name]):
+        noted = set(_unnoted(folder))
+    coming = {name: _digest(content) for name, content in files.items()}
+    names = sorted(coming.keys() | dict(noted).keys(), key=_FACTS.__eq__)  # The facts lead a next try here.
+    present = {name: digest for name in names if (digest := _digest_at(folder / name))}
+    for name, digest in present.items():
+        path = folder / name
+        if (name, digest) not in noted and digest != coming.get(name):
             spare = (path.with_stem(f"{path.stem}_yours_{number}") for number in count(1))
             log.warning("Your %s is now %s.", name, path.rename(next(it for it in spare if not it.exists())))
-    for name in sorted(ours.keys() - coming.keys(), key=_FACTS.__eq__):  # The facts lead a next try here.
-        (folder / name).unlink(missing_ok=True)
+        elif name not in coming:
+            path.unlink()
     for path in *folder.glob("masters/tag_*"), folder / "masters", folder:
         with suppress(OSError):
             path.rmdir()
     note.parent.mkdir(exist_ok=True)
-    kept = {(name, digest) for name, digest in ours.items() if name in coming}  # Until they are replaced.
+    kept = {it for it in noted & present.items() if it[0] in coming}  # Until they are replaced.
     put(note, msgspec.json.encode(sorted(kept | coming.items())))
 
 
 def _digest_at(path: Path) -> str:
-    """Empty if there is no such file, and for a master, which nobody edits."""
-    return _digest(path.read_bytes()) if path.suffix != ".h5" and path.exists() else ""
+    """Empty if there is no such file."""
+    return _digest(path.read_bytes()) if path.exists() else ""
 
 
-def _unnoted(folder: Path) -> Iterator[str]:
-    """The files of a data set that release 0.5.0 wrote, which kept no note of them.
+def _unnoted(folder: Path) -> Iterator[tuple[str, str]]:
+    """Stands in for a note that was deleted, or that release 0.5.0 did not keep.
 
-    Its scripts and cell may have been edited, and so may a geometry that is no epoch's.
+    Only a geometry that equals an epoch's is known not to have been edited. The lists and masters get no digest, so
+    they are renamed once they no longer hold.
     """
     if not (folder / _FACTS).exists():
         return
-    yield from _FIXED_NAMES
-    if msgspec.json.decode((folder / _FACTS).read_bytes())["hits"].keys() - {_NO_TAG}:
-        yield "split.lst"
+    names, facts = [*_FIXED_NAMES], _facts_in(folder)
+    if not facts or facts.hits.keys() - {_NO_TAG}:
+        names.append("split.lst")
     for path in folder.glob("masters/tag_*/*.h5"):
         if re.fullmatch(r"epoch_\d+(_\d+)?_master", path.stem):
-            yield str(path.relative_to(folder))
+            names.append(str(path.relative_to(folder)))
     geometries = set(map(_digest_at, folder.parents[1].glob("epoch_*.geom")))
     for stem in takewhile(lambda it: (folder / f"{it}.geom").exists(), _geometry_stems(folder)):
-        yield f"{stem}.lst"
-        if _digest_at(folder / f"{stem}.geom") in geometries:
-            yield f"{stem}.geom"
+        names.append(f"{stem}.lst")
+        if (digest := _digest_at(folder / f"{stem}.geom")) in geometries:
+            yield f"{stem}.geom", digest
+    yield from ((name, "") for name in names)
 
 
 def _geometry_stems(folder: Path) -> Iterator[str]:
@@ -228,27 +245,23 @@ def _write_one(
         }
         if sum(len(its) for _, its, _ in masters.values()) == len(lines["hits.lst"]):
             texts["dials.sh"] = dials_script(cell, polarisation)
-    _make_way(folder, texts, masters)
-    folder.mkdir(parents=True, exist_ok=True)
-    if sensor:
-        for name, master in masters.items():
-            _master(folder / name, *master, sensor)
-    for name, text in texts.items():
-        put(folder / name, text.encode())
+    files = {name: _master(folder / name, *master, sensor) for name, master in masters.items() if sensor}
+    files |= {name: text.encode() for name, text in texts.items()}
+    _make_way(folder, files)
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        put(folder / name, content)
     return folder
 
 
-def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor) -> None:
-    """Write a master, unless the file was exported without flags."""
-    if has_flags(cxi):
-        geometry = parse_geometry(_geometry_of(cxi).read_text())
-        path.parent.mkdir(parents=True, exist_ok=True)
-        ends = frames_in(cxi)[[events[0], events[-1]]].tolist()
-        times = [unix_time_of(epoch.frame_times, it, epoch.rate_hz or math.inf) for it in ends]
-        known = [it for it in times if it and abs(it) < _LATEST_UNIX_S]
-        write_master(
-            path, cxi, np.array(events), geometry, str(epoch.setting.get("sample", "unknown")), sensor, known
-        )
+def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor) -> bytes:
+    """The content of a master of a file that was exported with flags."""
+    geometry = parse_geometry(_geometry_of(cxi).read_text())
+    ends = frames_in(cxi)[[events[0], events[-1]]].tolist()
+    times = [unix_time_of(epoch.frame_times, it, epoch.rate_hz or math.inf) for it in ends]
+    known = [it for it in times if it and abs(it) < _LATEST_UNIX_S]
+    sample = str(epoch.setting.get("sample", "unknown"))
+    return master_at(path, cxi, np.array(events), geometry, sample, sensor, known)
 
 
 def _geometry_of(cxi: Path) -> Path:

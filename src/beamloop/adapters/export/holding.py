@@ -1,6 +1,7 @@
 """Which hits the files in an export's folder hold, going by the files themselves."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -8,11 +9,25 @@ from pathlib import Path
 import numpy as np
 
 from beamloop.adapters.export.cxi import frames_in, run_in
+from beamloop.adapters.export.render import TRANSITIONS
 from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
 
 _RUN_LINE = re.compile(rb"header/int/run = (\d+)\n")
 _FRAME_LINE = re.compile(rb"header/int/frame = (-?\d+)\n")
+_IMAGE_LINE = re.compile(rb"Image filename: (.*)\.cxi\n")
+
+
+def streams_in(folder: Path) -> defaultdict[int, list[Path]]:
+    """The streams of each epoch. A copy that the user keeps is none of them: it names the original's CXI file."""
+    streams = defaultdict[int, list[Path]](list)
+    for path in sorted([*folder.glob("epoch_*.stream"), *folder.glob(f"{TRANSITIONS}/*.stream")]):
+        if match := re.fullmatch(r"(?:epoch|transition)_(\d+)(_\d{3,5})?", path.stem):
+            with suppress(FileNotFoundError), path.open("rb") as file:  # Another export may be replacing it.
+                image = next(filter(None, map(_IMAGE_LINE.fullmatch, file)), None)
+                if image and image[1] == path.stem.encode():
+                    streams[int(match[1])].append(path)
+    return streams
 
 
 def frames_held(paths: Iterable[Path]) -> Array:

@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from beamloop.adapters.export.cxi import ALWAYS_DEAD, DATA, PHOTON_ENERGY
-from beamloop.adapters.export.folder import put
 from beamloop.adapters.export.pixel_flags import DEAD, TRUSTED
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
@@ -39,7 +38,7 @@ def parse_sensor(text: str) -> Sensor:
     )
 
 
-def write_master(
+def master_at(
     path: Path,
     cxi: Path,
     events: Array,
@@ -47,8 +46,8 @@ def write_master(
     sample: str,
     sensor: Sensor,
     unix_times: Sequence[float] = (),
-) -> None:
-    """Write a master of these `events` of `cxi`, which are in rising order. There is at least one.
+) -> bytes:
+    """The content for `path` of a master of these `events` of `cxi`, which are in rising order. There is at least one.
 
     `unix_times` are those of the first and the last, if they are known.
     """
@@ -68,12 +67,13 @@ def write_master(
         )
         frames = h5py.VirtualSource(os.path.relpath(cxi, path.parent), DATA, source[DATA].shape)
         layout = h5py.VirtualLayout((len(events), *geometry.shape), "<i4")
+        layout.dcpl.set_obj_track_times(False)  # So the same master has the same bytes.
         for places in np.split(np.arange(len(events)), np.flatnonzero(np.diff(events) != 1) + 1):
             layout[places[0] : places[-1] + 1] = frames[events[places[0]] : events[places[-1]] + 1]
         data = _group(entry, "data", "NXdata")
         data.attrs["signal"] = "data"
         data.create_virtual_dataset("data", layout, fillvalue=DEAD)
-    put(path, content.getvalue())
+    return content.getvalue()
 
 
 def _detector(instrument: Any, geometry: Geometry, sensor: Sensor) -> Any:

@@ -23,6 +23,7 @@ from beamloop.adapters.export.data_set_files import FOLDER as DATA_SETS
 from beamloop.adapters.export.data_set_files import write_data_sets
 from beamloop.adapters.export.folder import locked, put, whole_file
 from beamloop.adapters.export.helpers import open_helpers
+from beamloop.adapters.export.holding import streams_in
 from beamloop.adapters.export.nxmx import Sensor
 from beamloop.adapters.export.ownership import (
     claim_folder,
@@ -164,8 +165,10 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
         unplaced = [unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers]
         try:
             flags = pixels and (nxmx or _sensor_of(folder, False, None) is not None)
-            wanted = {it.number for it in chosen} | _outdated(epochs, earlier, flags)
-            had_pixels = {name for name, it in earlier if it.basis.pixels}
+            files = _files_by_epoch(folder)
+            wanted = {it.number for it in chosen} | _outdated(epochs, earlier, files, flags)
+            had_pixels = {name for name, it in earlier if it.basis.pixels and it.written}
+            had_pixels |= {f"{n:04d}" for n, its in files.items() if any(it.endswith(".cxi") for it in its)}
             listed = [it for it in epochs if it.number in wanted]
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             claim_folder(folder, snapshot.host.membership.experiment)
@@ -178,11 +181,11 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
             exporter = PartExporter(source, folder, pixels, helpers, progress, flags=sensor is not None)
             if not (tables_kept := counts_more(table, epochs, source.results)):
                 _write_tables(source, listed, folder)
-            # An epoch that nobody asked for is written again as it was, whatever this command leaves out.
+            # A CXI file holds energies and counts of lattices, so it is renewed whenever its stream is.
             as_before = {
                 it.number: PartExporter(source, folder, True, helpers, progress, flags=sensor is not None)
                 for it in listed
-                if not pixels and it not in chosen and f"{it.number:04d}" in had_pixels
+                if not pixels and f"{it.number:04d}" in had_pixels
             }
             exporters = defaultdict(lambda: exporter, as_before)
             done, failures = await _export_parts(exporters, parts, progress)
@@ -383,10 +386,29 @@ def _may_join(stretch: Stretch, epochs: list[Epoch]) -> int | None:
     return max(before, default=None)
 
 
-def _outdated(epochs: list[Epoch], earlier: list[tuple[str, Receipt]], flags: bool) -> set[int]:
-    """The folder's epochs that are of an older indexing, or lack the `flags` for NXmx. Data sets cover them too."""
-    by_name = {f"{it.number:04d}": it for it in epochs}
+def _files_by_epoch(folder: Path) -> dict[int, set[str]]:
+    """The streams, and the CXI files beside them, as receipts name them."""
     return {
+        number: {
+            str(path.relative_to(folder))
+            for stream in streams
+            for path in (stream, stream.with_suffix(".cxi"))
+            if path.exists()
+        }
+        for number, streams in streams_in(folder).items()
+    }
+
+
+def _outdated(
+    epochs: list[Epoch], earlier: list[tuple[str, Receipt]], files: dict[int, set[str]], flags: bool
+) -> set[int]:
+    """The folder's epochs that are of an older indexing, or lack the `flags` for NXmx. Data sets cover them too.
+
+    Any of the `files` that no receipt lists may be so.
+    """
+    by_name = {f"{it.number:04d}": it for it in epochs}
+    listed = {name for _, receipt in earlier for name in receipt.files}
+    return {number for number, its in files.items() if its - listed} | {
         epoch.number
         for name, receipt in earlier
         if (epoch := by_name.get(name))

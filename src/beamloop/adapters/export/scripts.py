@@ -26,7 +26,7 @@ cores=${{CORES:-$(nproc)}}
 _DIALS = """mkdir -p dials
 cd dials
 rm -f integrated_* tag_*.expt tag_*.refl
-dials.import ../masters/*/*.h5 polarization_normal=0,1,0 polarization_fraction={polarisation:g}
+dials.import ../masters/*/*_master.h5 polarization_normal=0,1,0 polarization_fraction={polarisation:g}
 dials.find_spots imported.expt nproc="$cores"
 dials.ssx_index imported.expt strong.refl unit_cell={cell} space_group="$symmetry" nproc="$cores"
 dials.ssx_integrate indexed.expt indexed.refl nproc="$cores"
