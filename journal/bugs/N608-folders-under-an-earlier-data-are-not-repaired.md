@@ -1,17 +1,24 @@
-# N608: folders under an earlier `data` or name are not repaired
+# N608: Folders under an earlier `data` or name are not repaired
 
 **State.** Open.
 
 **Found by.** A model that gathered the known bugs by reading.
 
-**How it shows.** After `data` is changed or a node is renamed, earlier experiments are not repaired, counted or handed over.
+**How it showed.** After `data` was changed or a node renamed, earlier experiments were not repaired, counted or handed over, and `retire`
+called the node safe.
 
-**Cause.** A node looks for them under its present name, below the present `data`.
+**Cause.** A node looked for them under its present name, below the present `data`.
 
-**Fix.** None. A link to the old folder below the new `data` is enough for the hand-over, as the test shows, and the manual now gives it. Making that link
-unasked needs a note of the last `data` outside it, and the shipped service cannot write beside the cluster file. Refusing a changed `data` would take away what the manual offers.
+**Fix.** Nodes note each `data` with the credentials, where the shipped service may write, and link the earlier experiments below the new
+one. Release 0.5.0 noted nothing, so `retire` also looks beside the cluster file and beside `data`. It waits, and names the folder, if it
+finds records of the node that it cannot hand over. It does so for an earlier name too.
 
-**Test.** `test_an_experiment_under_an_earlier_data_folder_is_handed_over` in `tests/members/test_earlier_experiments.py`, an expected failure without the link.
-It stands for the one that commit 92e26a42 removed.
+**Test.** In `members/earlier_experiments`, `an_experiment_under_an_earlier_data_folder_is_handed_over` and
+`a_node_is_not_retired_with_records_under_a_data_folder_that_nothing_has_noted` fail without the fix. N1093's case, without its link, passes
+on real processes. `an_experiment_under_a_nodes_earlier_name_is_repaired` is an expected failure.
 
-**Cost and limits.** None.
+**Cost.** Such experiments are now scrubbed and repaired, which takes disk time and room. Delete one on every machine together.
+
+**Left.** A renamed node's folders are not repaired. A `data` that 0.5.0 left somewhere else is named by nothing on the machine, so `retire`
+still says which folders it covered. Linking what is only found nearby was dropped: in a rolling upgrade, repair would give the nodes of
+0.5.0 new folders, which would then hide their own.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.earlier.folders import RealEarlierFolders
+from beamloop.control.earlier.links import note_data
 from beamloop.control.log import watermarks
 from beamloop.control.members.client import begin
 from beamloop.control.members.protocol import AddNode, RetireNode
@@ -71,7 +72,8 @@ class SecondBeamTime(ChangingSite):
         write_whole(self.cluster, machine / "cluster.toml")
         cluster, members = replace(self.cluster, folder=str(machine)), host.membership.members
         as_it_ran = partial(chosen_cluster, machine / "cluster.toml")
-        host.earlier_folders = RealEarlierFolders(cluster, node.name, as_it_ran, KEPT_FILE)
+        earlier_data = note_data(machine / "cluster.toml", cluster)
+        host.earlier_folders = RealEarlierFolders(cluster, node.name, as_it_ran, KEPT_FILE, earlier_data)
         members.earlier_experiments = earlier_experiments(cluster, node.name)
         await super()._run(node, host)
 
@@ -314,16 +316,16 @@ def test_a_node_is_not_called_safe_if_its_earlier_records_lie_under_another_name
     site.world.run(story())
 
 
-UNNAMED = pytest.mark.xfail(strict=True, reason="Nothing names the old data folder.")
-
-
-@pytest.mark.parametrize("linked", [True, pytest.param(False, marks=UNNAMED)])
-def test_an_experiment_under_an_earlier_data_folder_is_handed_over(tmp_path, monkeypatch, linked):
+@pytest.mark.parametrize("link", ["first", "default", None])
+def test_an_experiment_under_an_earlier_data_folder_is_handed_over(tmp_path, monkeypatch, link):
     site = SecondBeamTime(tmp_path, monkeypatch)
+    for machine in (tmp_path / node.name for node in site.cluster.node):
+        if link:
+            (experiments := machine / "elsewhere/experiments").mkdir(parents=True)
+            (experiments / link).symlink_to(site.folder(machine.name).parent)
+        else:  # As its node did when it ran there.
+            note_data(machine / "cluster.toml", replace(site.cluster, folder=str(machine)))
     site.cluster = replace(site.cluster, data="elsewhere")
-    for node in site.cluster.node if linked else ():
-        (experiments := tmp_path / node.name / "elsewhere/experiments").mkdir(parents=True)
-        (experiments / "first").symlink_to(site.folder(node.name).parent)
 
     async def story():
         await site.start()
@@ -331,6 +333,43 @@ def test_an_experiment_under_an_earlier_data_folder_is_handed_over(tmp_path, mon
 
     site.world.run(story())
     assert site.copies_of_the_first("edge1", "edge2") == 2
+
+
+def test_a_node_is_not_retired_with_records_under_a_data_folder_that_nothing_has_noted(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    site.cluster = replace(site.cluster, data="elsewhere")
+    shutil.copytree(tmp_path / "edge0/data", tmp_path / "edge0/backup")
+
+    async def story():
+        await site.start()
+        await begin(site.world.host("operator"), site.cluster, RetireNode("edge0"))
+        await asyncio.sleep(20)
+        assert site.world.host("agent0").membership.members.known.stage("edge0") == Stage.DRAINING
+        assert f"in {site.folder('edge0')} lie" in site.stewards["agent0"].progress["edge0"].waits_for
+        for node in site.cluster.node:
+            (experiments := tmp_path / node.name / "elsewhere/experiments").mkdir(parents=True)
+            (experiments / "default").symlink_to(tmp_path / node.name / "data")
+        await site.retire("edge0")
+
+    site.world.run(story())
+    assert site.copies_of_the_first("edge1", "edge2") == 2
+
+
+@pytest.mark.xfail(strict=True, reason="A node looks after only the folders that bear its present name.")
+def test_an_experiment_under_a_nodes_earlier_name_is_repaired(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    site.folder("edge0").rename(site.folder("edge0").with_name("old0"))
+    for kept in tmp_path.glob(f"*/data/experiments/first/{KEPT_FILE}"):
+        kept.write_text(kept.read_text().replace('name = "edge0"', 'name = "old0"'))
+    shutil.rmtree(site.folder("edge1"))
+    shutil.rmtree(site.folder("edge2"))
+
+    async def story():
+        await site.start()
+        await asyncio.sleep(30)
+
+    site.world.run(story())
+    assert site.folder("edge1").exists() and site.copies_of_the_first("edge1", "edge2")
 
 
 def test_a_silent_retired_node_is_not_called_safe_though_it_had_another_port_in_that_experiment(

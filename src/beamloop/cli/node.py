@@ -39,6 +39,7 @@ def node(
     from beamloop.config.file import read_cluster
     from beamloop.config.members import Stage
     from beamloop.control.earlier.folders import RealEarlierFolders
+    from beamloop.control.earlier.links import note_data
     from beamloop.deploy.allocation import with_brokers
     from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
     from beamloop.deploy.joining import as_member, found_if_alone
@@ -76,11 +77,15 @@ def node(
     host = host_in(everyone, chosen.name, chosen.role in REMOTE_ROLES)
     host.membership.members.learn(known)
     host.membership.members.listed = (*cluster.nodes("edge"), *cluster.nodes("archive"))
-    host.membership.members.earlier_experiments = earlier_experiments(cluster, chosen.name)
+    left = list[str]()
     if not log_only:
-        host.earlier_folders = RealEarlierFolders(
-            cluster, chosen.name, partial(chosen_cluster, cluster_file), KEPT_FILE
+        earlier_data = [] if role in ("broker", "worker") else note_data(cluster_file, cluster)
+        host.earlier_folders = folders = RealEarlierFolders(
+            cluster, chosen.name, partial(chosen_cluster, cluster_file), KEPT_FILE, earlier_data
         )
+        if role in ("edge", "archive"):
+            left = folders.out_of_reach()
+    host.membership.members.earlier_experiments = (*earlier_experiments(cluster, chosen.name), *left)
     run = reader_of(cluster, chosen.role) if log_only else program_of(chosen.role)
     starts = starts_of(cluster, chosen.name) if chosen in everyone.node else None
     folder = None if role == "worker" else host.folder

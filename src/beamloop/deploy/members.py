@@ -1,15 +1,12 @@
 """How a machine finds out which nodes were added or retired since its cluster file was written."""
 
-from pathlib import Path
-
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
-from beamloop.control.earlier.folders import folders_of_earlier
+from beamloop.control.earlier.folders import folders_of_earlier, has_batches
 from beamloop.control.members.client import discover
 from beamloop.net.access import folder_of, host_in
-from beamloop.net.stamps import files_in
 
 
 async def present_members(cluster: Cluster) -> MemberList:
@@ -32,15 +29,11 @@ def to_run(cluster: Cluster, known: MemberList) -> Cluster:
         for node in known.with_all(cluster).node
         if known.stage(node.name) != Stage.RETIRED
         or any(node.name == listed.name for listed in cluster.node)
-        or _has_batches(folder_of(cluster, node.name))
+        or has_batches(folder_of(cluster, node.name))
     )
     return replace(cluster, node=tuple(nodes))
 
 
 def earlier_experiments(cluster: Cluster, name: str) -> tuple[str, ...]:
     """The others in which this node has stored something on this machine."""
-    return tuple(it for it, folder in folders_of_earlier(cluster, name).items() if _has_batches(folder))
-
-
-def _has_batches(folder: Path) -> bool:
-    return any(name.endswith(".segment") for name in files_in(folder))
+    return tuple(it for it, folder in folders_of_earlier(cluster, name).items() if has_batches(folder))

@@ -104,6 +104,9 @@ class EarlierFolders(Protocol):
     def under_other_names(self) -> list[str]:
         """The experiments in which a node of another name had this one's address, and left a folder on this machine."""
 
+    def out_of_reach(self) -> list[str]:
+        """This node's folders with records under an earlier `data`, which cannot be linked below today's."""
+
     def deleted(self) -> list[str]:
         """The identities of those that were deleted on this machine."""
 

@@ -3,7 +3,7 @@
 import fcntl
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
 from beamloop.config.file import read_cluster
 from beamloop.config.members import MemberList
+from beamloop.control.earlier.links import experiments_nearby, experiments_under, link_below
 from beamloop.errors import InputError, Refused
 from beamloop.net.access import experiments_here, folder_of, host_in, members_here
 from beamloop.net.disk import FolderDisk
@@ -19,6 +20,7 @@ from beamloop.net.host import Opened
 from beamloop.net.members import EarlierList
 from beamloop.net.members_file import FILE, decode_members, encode_members, members_in
 from beamloop.net.stamps import DELETED_PREFIX, STAMP_SUFFIX, experiments_of, files_in, stamp_among
+from beamloop.storage.offline import segment_names
 
 
 def folders_of_earlier(cluster: Cluster, name: str) -> dict[str, Path]:
@@ -27,6 +29,12 @@ def folders_of_earlier(cluster: Cluster, name: str) -> dict[str, Path]:
     folders = {it: data / EXPERIMENTS_FOLDER / it for it in sorted(files_in(data / EXPERIMENTS_FOLDER))}
     folders[DEFAULT_EXPERIMENT] = data
     return {it: folder / name for it, folder in folders.items() if it != cluster.experiment}
+
+
+def has_batches(folder: Path) -> bool:
+    with suppress(OSError):
+        return bool(segment_names(folder))
+    return False
 
 
 def handed_over_folders(cluster: Cluster, name: str) -> tuple[str, ...]:
@@ -38,11 +46,39 @@ class RealEarlierFolders:
     """See `EarlierFolders`."""
 
     def __init__(
-        self, running: Cluster, node: str, as_it_ran: Callable[[str], Cluster], kept_file: str
+        self,
+        running: Cluster,
+        node: str,
+        as_it_ran: Callable[[str], Cluster],
+        kept_file: str,
+        earlier_data: Sequence[Path] = (),
     ) -> None:
-        """`as_it_ran` gives an experiment's cluster, from the file in its folder that `kept_file` names."""
+        """`as_it_ran` gives an experiment's cluster, from the file in its folder that `kept_file` names.
+
+        The experiments under `earlier_data` are linked at once, before a peer can take them for lost here.
+        """
         self._running, self._node, self._as_it_ran, self._kept_file = running, node, as_it_ran, kept_file
         self._writing = threading.RLock()
+        self._data = running.path(running.data)
+        # A link of this name is hidden by the experiment that lies in `data` itself.
+        self._earlier_data = *earlier_data, self._data / EXPERIMENTS_FOLDER / DEFAULT_EXPERIMENT
+        self._link()
+
+    def _link(self) -> list[Path]:
+        """Returns the experiments under every earlier `data`, which a link that the user made may lead to as well."""
+        linked = (it for it in experiments_under([self._data]) if it != self._data and it.is_symlink())
+        link_below(self._data, found := list(experiments_under([*self._earlier_data, *linked])))
+        return found
+
+    def out_of_reach(self) -> list[str]:
+        found = *self._link(), *experiments_nearby(self._running, self._address(), self._kept_file)
+        own = folder_of(self._running, self._node), *folders_of_earlier(self._running, self._node).values()
+        holding = {(it / self._node).resolve() for it in found if has_batches(it / self._node)}
+        return sorted(map(str, holding - {it.resolve() for it in own}))
+
+    def _address(self) -> str | None:
+        nodes = members_here(self._running).with_all(self._running).node
+        return next((it.address for it in nodes if it.name == self._node), None)
 
     def names(self) -> list[str]:
         folders = folders_of_earlier(self._running, self._node)
@@ -50,8 +86,7 @@ class RealEarlierFolders:
         return [name for name, folder in folders.items() if folder in used]
 
     def under_other_names(self) -> list[str]:
-        address = next((it.address for it in self._running.node if it.name == self._node), None)
-        found = []
+        address, found = self._address(), []
         for name in folders_of_earlier(self._running, self._node):
             with suppress(InputError):
                 cluster = self._cluster(name)

@@ -106,13 +106,7 @@ class HandOver:
                 await self._members.changed_from(known)
                 continue
             try:
-                if others := await self._host.offload(folders.under_other_names):
-                    self._members.earlier_experiments = tuple(
-                        sorted({*self._members.earlier_experiments, *others})
-                    )
-                    raise Refused(
-                        f"Its records of {', '.join(others)} lie under another name, which no node has now."
-                    )
+                await self._require_all_in_reach(folders)
                 await self._peers.asked_again()
                 async with self._turn:
                     names = await self._host.offload(folders.names)
@@ -122,6 +116,15 @@ class HandOver:
                 reason = f"its earlier experiments: {error} Mend that, or retire it with --keep-disk"
                 self._progress = {entry: HandedOver(reason)}
                 await asyncio.sleep(AGAIN_AFTER_S)
+
+    async def _require_all_in_reach(self, folders: EarlierFolders) -> None:
+        for look, trouble in (
+            (folders.out_of_reach, "in {} lie under an earlier `data`, and are not linked below today's."),
+            (folders.under_other_names, "of {} lie under another name, which no node has now."),
+        ):
+            if left := await self._host.offload(look):
+                self._members.earlier_experiments = tuple(sorted({*self._members.earlier_experiments, *left}))
+                raise Refused(f"Its records {trouble.format(', '.join(left))}")
 
     def _due(self) -> Member | None:
         entry = self._members.known.entry(self._node.name)

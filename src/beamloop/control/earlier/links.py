@@ -1,0 +1,88 @@
+"""Experiments that lie under an earlier `data` of the cluster file.
+
+Repair and hand-over see only what lies below today's `data`, so a node links each such experiment there. The link is
+named after the experiment's identity, which is the same on every machine and is no other experiment's name.
+"""
+
+import logging
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from beamloop.config.cluster import EXPERIMENTS_FOLDER, Cluster
+from beamloop.config.file import read_cluster, sync_path
+from beamloop.errors import InputError
+from beamloop.net.stamps import DELETED_PREFIX, experiments_of, files_in, prevailing
+
+log = logging.getLogger(__name__)
+
+_USES_FILE = "data.uses"  # A line for each change of `data`: the cluster file, a tab, and the folder.
+
+
+def note_data(cluster_file: Path, cluster: Cluster) -> list[Path]:
+    """Note this cluster file's `data`, and return those that it had before on this machine, the newest first.
+
+    The note lies with the credentials, since a service may write nowhere else outside `data`.
+    """
+    path, key = cluster.path(cluster.credentials or ".") / _USES_FILE, f"{cluster_file.resolve()}\t"
+    used = list[str]()
+    try:
+        with suppress(FileNotFoundError):
+            lines = path.read_text("utf-8", "replace").splitlines()
+            used = [line.removeprefix(key) for line in reversed(lines) if line.startswith(key)]
+        if used[:1] != [cluster.data]:
+            with path.open("a", encoding="utf-8") as file:
+                file.write(f"\n{key}{cluster.data}\n")  # The line before may have been cut short.
+            sync_path(path)
+    except OSError as error:
+        log.warning(
+            "Cannot write %s: %s. If `data` changes, link the old folder yourself.", path, error.strerror
+        )
+    return [cluster.path(it) for it in dict.fromkeys(used) if it != cluster.data]
+
+
+def experiments_under(data_folders: Iterable[Path]) -> Iterator[Path]:
+    """The folders that may each hold an experiment's node folders."""
+    for data in data_folders:
+        yield data
+        yield from (data / EXPERIMENTS_FOLDER / it for it in sorted(files_in(data / EXPERIMENTS_FOLDER)))
+
+
+def link_below(data: Path, experiments: Iterable[Path]) -> None:
+    """Link each of these experiments, unless `data` has it already or it was deleted there."""
+    below = data / EXPERIMENTS_FOLDER
+    for folder in experiments:
+        if (identity := _identity_of(folder)) and not (
+            identity in map(_identity_of, experiments_under([data]))
+            or DELETED_PREFIX + identity in files_in(below)
+        ):
+            try:
+                below.mkdir(parents=True, exist_ok=True)
+                with suppress(FileExistsError):  # Another node of this machine was faster.
+                    (below / identity[-64:].lstrip("_-")).symlink_to(folder.resolve())
+            except OSError as error:
+                log.warning("Cannot link %s in %s, so it is not repaired: %s.", folder, below, error.strerror)
+
+
+def experiments_nearby(cluster: Cluster, address: str | None, kept_file: str) -> Iterator[Path]:
+    """Those beside the cluster file or its `data` that ran where they lie, with a node at this address.
+
+    Release 0.5.0 noted no change of `data`. A backup does not lie where it ran.
+    """
+    places = {Path(cluster.folder), cluster.path(cluster.data).parent}
+    for data in (place / it for place in places for it in files_in(place)):
+        for folder in experiments_under([data]):
+            with suppress(InputError):
+                kept = read_cluster(folder / kept_file)
+                if cluster.path(kept.data).resolve() == data.resolve() and any(
+                    node.address == address for node in kept.node
+                ):
+                    yield folder
+
+
+def _identity_of(folder: Path) -> str:
+    """Going by its nodes' folders. An export bears a stamp too, but has a table of epochs."""
+    nodes = (folder / it for it in files_in(folder) if "epochs.csv" not in files_in(folder / it))
+    with suppress(InputError):
+        return prevailing(experiments_of(nodes, ""))
+    return ""
