@@ -9,7 +9,8 @@ wrong beam centre.
 
 **Cause.** The fix of N859 went by receipts, but data sets go by the files.
 
-**Fix.** An epoch with a stream or CXI file that no receipt lists is written again too.
+**Fix.** An epoch with a stream or CXI file that no receipt lists is written again too. That alone left the old geometry in the data
+set as `geometry_1_yours_1.geom`. So a missing note is now made up before the epochs' files change.
 
 **Test.** `adapters/export_whole::an_export_of_one_epoch_renews_those_whose_receipts_were_deleted` fails without the fix. The finder's case
 failed on real processes before the fix, and passes after it.

@@ -608,3 +608,16 @@ def test_the_first_export_for_dials_gives_earlier_epochs_their_masters(folder):
     run(folder, "export", "--epoch", "2", "--format", "nxmx")
     masters = {it.name for it in folder.glob("export/data_sets/*/masters/*/*")}
     assert masters == {"epoch_0000_master.h5", "epoch_0002_master.h5"}
+
+
+@pytest.mark.parametrize("edited", [True, False])
+def test_an_epochs_geometry_and_cell_are_kept_only_if_the_user_has_edited_them(folder, edited):
+    run(folder, "export", "--epoch", "0")
+    stream, texts = folder / "export/epoch_0000.stream", set()
+    for path in map(stream.with_suffix, (".geom", ".cell")):
+        path.write_text(text := (old := path.read_text()) + "; another\n")
+        texts.add(text)
+        if not edited:  # As an earlier export has written them.
+            stream.write_text(stream.read_text().replace(old, text))
+    run(folder, "export", "--epoch", "0")
+    assert {it.read_text() for it in folder.glob("export/*_yours_*")} == (texts if edited else set())

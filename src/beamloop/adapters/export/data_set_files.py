@@ -3,7 +3,6 @@
 All of it is derived from the epochs' files, so it covers every epoch that the export's folder holds.
 """
 
-import logging
 import math
 import re
 from collections import defaultdict
@@ -19,19 +18,17 @@ from xxhash import xxh3_128_hexdigest as _digest
 
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.cxi import frames_in, has_flags
-from beamloop.adapters.export.folder import locked, put
+from beamloop.adapters.export.folder import locked, put, set_aside
 from beamloop.adapters.export.holding import streams_in
 from beamloop.adapters.export.nxmx import Sensor, master_at
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.ledger.data_sets import are_kept, divided_into_data_sets, separating_knobs
+from beamloop.ledger.data_sets import are_kept, divided_into_data_sets, newest_of_sample, separating_knobs
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Exclusion, spans_by_epoch
-from beamloop.science.cell import Cell, read_cell
+from beamloop.science.cell import Cell, parse_cell, read_cell
 from beamloop.science.geometry import parse_geometry
-
-log = logging.getLogger(__name__)
 
 FOLDER = "data_sets"
 _LATEST_UNIX_S = 1e11  # Earlier releases could store a time that is no date.
@@ -86,7 +83,16 @@ def write_data_sets(
                     if sensor and has_flags(cxi):
                         put(master, _master(master, cxi, range(len(frames_in(cxi))), epochs[number], sensor))
         written = [
-            _write_one(folder, members, streams, instrument, sensor, exclusions, polarisation)
+            _write_one(
+                folder,
+                members,
+                newest_of_sample(members[-1], epochs),
+                streams,
+                instrument,
+                sensor,
+                exclusions,
+                polarisation,
+            )
             for members in divided_into_data_sets(epochs, instrument)
             if any(streams[epoch.number] for epoch in members)
         ]
@@ -99,10 +105,30 @@ def write_data_sets(
 def withdraw_data_set(folder: Path, epoch: int, epochs: Sequence[Epoch]) -> None:
     """Remove the lists and masters of this epoch's data set, before its hits get other files or event numbers."""
     with locked(folder / receipts.FOLDER / _LOCK, wait=True):
-        ours = {_folder_of(folder, it) for it in epochs}  # The user may keep copies beside them.
-        for data_set in ours.intersection((folder / FOLDER).glob("*")):
+        for data_set in _data_sets_in(folder, epochs):
             if not (facts := _facts_in(data_set)) or epoch in facts.epochs:
                 _make_way(data_set, {})
+
+
+def note_data_sets(folder: Path, epochs: Sequence[Epoch]) -> None:
+    """Give each data set a note if it lacks one, while the epochs still have the files that it was made from."""
+    with locked(folder / receipts.FOLDER / _LOCK, wait=True):
+        for data_set in _data_sets_in(folder, epochs):
+            _note_of(data_set)
+
+
+def _data_sets_in(folder: Path, epochs: Sequence[Epoch]) -> set[Path]:
+    """The user may keep copies beside them."""
+    return {_folder_of(folder, it) for it in epochs}.intersection((folder / FOLDER).glob("*"))
+
+
+def _note_of(folder: Path) -> Path:
+    """The note of what an export has written into a data set's folder. It is made if there is none."""
+    note = folder.parents[1] / receipts.FOLDER / FOLDER / f"{folder.name}.json"
+    if not note.exists():
+        note.parent.mkdir(exist_ok=True)
+        put(note, msgspec.json.encode(sorted(_unnoted(folder))))
+    return note
 
 
 def _facts_in(folder: Path) -> _Facts | None:
@@ -118,25 +144,19 @@ def _make_way(folder: Path, files: Mapping[str, bytes]) -> None:
     A file is ours only with the content that was noted. Any other under one of those names is renamed.
     Folders that this leaves empty go too.
     """
-    note = folder.parents[1] / receipts.FOLDER / FOLDER / f"{folder.name}.json"
-    if note.exists():
-        noted = msgspec.json.decode(note.read_bytes(), type=set[tuple[str, str]])
-    else:
-        noted = set(_unnoted(folder))
+    noted = msgspec.json.decode((note := _note_of(folder)).read_bytes(), type=set[tuple[str, str]])
     coming = {name: _digest(content) for name, content in files.items()}
     names = sorted(coming.keys() | dict(noted).keys(), key=_FACTS.__eq__)  # The facts lead a next try here.
     present = {name: digest for name in names if (digest := _digest_at(folder / name))}
     for name, digest in present.items():
         path = folder / name
         if (name, digest) not in noted and digest != coming.get(name):
-            spare = (path.with_stem(f"{path.stem}_yours_{number}") for number in count(1))
-            log.warning("Your %s is now %s.", name, path.rename(next(it for it in spare if not it.exists())))
+            set_aside(path)
         elif name not in coming:
             path.unlink()
     for path in *folder.glob("masters/tag_*"), folder / "masters", folder:
         with suppress(OSError):
             path.rmdir()
-    note.parent.mkdir(exist_ok=True)
     kept = {it for it in noted & present.items() if it[0] in coming}  # Until they are replaced.
     put(note, msgspec.json.encode(sorted(kept | coming.items())))
 
@@ -160,7 +180,11 @@ def _unnoted(folder: Path) -> Iterator[tuple[str, str]]:
     for path in folder.glob("masters/tag_*/*.h5"):
         if re.fullmatch(r"epoch_\d+(_\d+)?_master", path.stem):
             names.append(str(path.relative_to(folder)))
-    geometries = set(map(_digest_at, folder.parents[1].glob("epoch_*.geom")))
+    geometries = {
+        _digest_at(it)
+        for it in folder.parents[1].glob("epoch_*.geom")
+        if it == _geometry_of(it.with_suffix(".cxi"))
+    }
     for stem in takewhile(lambda it: (folder / f"{it}.geom").exists(), _geometry_stems(folder)):
         names.append(f"{stem}.lst")
         if (digest := _digest_at(folder / f"{stem}.geom")) in geometries:
@@ -183,17 +207,20 @@ def _folder_of(export: Path, first: Epoch) -> Path:
 def _write_one(
     export: Path,
     epochs: list[Epoch],
+    newest: Epoch,
     streams: defaultdict[int, list[Path]],
     instrument: InstrumentConfig,
     sensor: Sensor | None,
     exclusions: Sequence[Exclusion],
     polarisation: float,
 ) -> Path:
-    """Write one data set, and return its folder."""
+    """Write one data set, and return its folder. The cell file of `newest` gives its space group."""
     folder = _folder_of(export, epochs[0])
     exported = [epoch for epoch in epochs if streams[epoch.number]]
     cell_path = export / f"epoch_{exported[-1].number:04d}.cell"
-    cell = read_cell(cell_path) if cell_path.exists() else None
+    cell = None
+    if cell_path.exists():  # An epoch of an earlier release may store none, and have the cluster file's.
+        cell = parse_cell(newest.cell) if newest.has_cell and newest.cell else read_cell(cell_path)
     lines, stems, masters = (
         defaultdict[str, list[str]](list),
         dict[str, str](),

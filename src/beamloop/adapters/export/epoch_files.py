@@ -12,7 +12,7 @@ import numpy as np
 from beamloop.adapters.export.cxi import CxiWriter, frames_in
 from beamloop.adapters.export.folder import put, whole_file
 from beamloop.adapters.export.helpers import Team
-from beamloop.adapters.export.holding import frames_held
+from beamloop.adapters.export.holding import frames_held, set_aside_if_edited
 from beamloop.adapters.export.render import HITS_THAT_SHOW_DEAD_PIXELS, Rendered, Subject, render, renderer_of
 from beamloop.adapters.export.source import Hits
 from beamloop.errors import InputError
@@ -73,12 +73,13 @@ async def write_files(
                 f"{cxi_path} holds other hits than this export, so the stream would point at the wrong frames. "
                 "Export with pixels, or into another folder."
             )
+        geometry_path = folder / f"{subject.epoch_stem}.geom"
+        set_aside_if_edited(geometry_path, renderer.geometry_text if known else "")
         before_naming(np.concatenate(frames))
         if subject.pixels:
             held = frames_held([cxi_path])
             if not np.array_equal(held, np.concatenate(frames)[: len(held)]):
                 stream_path.unlink(missing_ok=True)  # If this process ends, its events would be other frames.
-        geometry_path = folder / f"{subject.epoch_stem}.geom"
         if known:
             put(geometry_path, renderer.geometry_text.encode())
         else:

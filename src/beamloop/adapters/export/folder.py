@@ -2,12 +2,16 @@
 
 import errno
 import fcntl
+import logging
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import count
 from pathlib import Path
 
 from beamloop.config.file import rename_durably
+
+log = logging.getLogger(__name__)
 
 UNFINISHED = ".unfinished"
 _NO_LOCKS = (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP)
@@ -29,6 +33,12 @@ def put(path: Path, content: bytes) -> None:
     if not path.exists() or path.read_bytes() != content:
         with whole_file(path) as unfinished:
             unfinished.write_bytes(content)
+
+
+def set_aside(path: Path) -> None:
+    """Keep a file of the user's under a name that no export needs."""
+    spare = (path.with_stem(f"{path.stem}_yours_{number}") for number in count(1))
+    log.warning("Your %s is now %s.", path.name, path.rename(next(it for it in spare if not it.exists())))
 
 
 @contextmanager

@@ -4,11 +4,13 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
 
 from beamloop.adapters.export.cxi import frames_in, run_in
+from beamloop.adapters.export.folder import set_aside
 from beamloop.adapters.export.render import TRANSITIONS
 from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
@@ -28,6 +30,21 @@ def streams_in(folder: Path) -> defaultdict[int, list[Path]]:
                 if image and image[1] == path.stem.encode():
                     streams[int(match[1])].append(path)
     return streams
+
+
+def set_aside_if_edited(path: Path, coming: str) -> None:
+    """For an epoch's geometry or cell that is to be replaced. Its streams begin with the text that was written."""
+
+    def head_of(stream: Path) -> bytes:
+        with stream.open("rb") as file:
+            return b"".join(takewhile(lambda line: not _IMAGE_LINE.fullmatch(line), file))
+
+    with suppress(FileNotFoundError):
+        heads = map(head_of, path.parent.glob(f"{path.stem}*.stream"))
+        if (text := path.read_bytes()) != coming.encode() and not any(
+            b"-\n%b\n-" % text.rstrip() in it for it in heads
+        ):
+            set_aside(path)
 
 
 def frames_held(paths: Iterable[Path]) -> Array:

@@ -15,7 +15,7 @@ from beamloop.adapters.export.data_set_files import withdraw_data_set
 from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import UNFINISHED, put
 from beamloop.adapters.export.helpers import Helpers
-from beamloop.adapters.export.holding import frames_held
+from beamloop.adapters.export.holding import frames_held, set_aside_if_edited
 from beamloop.adapters.export.pixel_scale import PixelScales
 from beamloop.adapters.export.receipts import Basis, Receipt, Receipts, opening_of
 from beamloop.adapters.export.render import DISPUTED, UNPLACED, Subject, is_complete
@@ -61,6 +61,10 @@ class PartExporter:
             if older and older.basis.flags:  # Another export may have asked for masters since this one began.
                 self._flags = self.pixels
             subject = self.subject_of(part := self._as_far_as(older, part))
+            if cell := subject.cell():
+                set_aside_if_edited(
+                    self._folder / subject.subfolder / f"{subject.epoch_stem}.cell", cell.text()
+                )
             held = await self._source.locate(part)
             basis = Basis(
                 self._meaning(subject),

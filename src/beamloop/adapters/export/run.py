@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.data_set_files import FOLDER as DATA_SETS
-from beamloop.adapters.export.data_set_files import write_data_sets
+from beamloop.adapters.export.data_set_files import note_data_sets, write_data_sets
 from beamloop.adapters.export.folder import locked, put, whole_file
 from beamloop.adapters.export.helpers import open_helpers
 from beamloop.adapters.export.holding import streams_in
@@ -179,6 +179,7 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
             sensor = _sensor_of(folder, nxmx, sensor)
             helpers = stack.enter_context(open_helpers())
             exporter = PartExporter(source, folder, pixels, helpers, progress, flags=sensor is not None)
+            note_data_sets(folder, epochs)
             if not (tables_kept := counts_more(table, epochs, source.results)):
                 _write_tables(source, listed, folder)
             # A CXI file holds energies and counts of lattices, so it is renewed whenever its stream is.
@@ -200,7 +201,7 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
             if isinstance(error, BeamloopError):
                 raise
             raise InputError(
-                f"Cannot write into {folder}: {error.strerror or error}. Check the disk."
+                f"Cannot write into {folder}: {error.strerror or error}. Check the disk, and that of TMPDIR."
             ) from None
     used = [exporter, *as_before.values()]
     _require_whole(
