@@ -134,6 +134,7 @@ class RealEarlierFolders:
 
     def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
         with self._writing:
+            self._link()  # A new folder would hide one that can be linked.
             cluster = self._cluster(name)
             if Path(identity).name != identity or {*experiments_here(cluster).values()} - {identity}:
                 raise Refused(f"{cluster.experiment_folder} belongs to another experiment of that name.")

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from beamloop.config.cluster import EXPERIMENTS_FOLDER, Cluster
+from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
 from beamloop.config.file import read_cluster, sync_path
 from beamloop.errors import InputError
 from beamloop.net.stamps import DELETED_PREFIX, experiments_of, files_in, prevailing
@@ -51,9 +51,10 @@ def experiments_under(data_folders: Iterable[Path]) -> Iterator[Path]:
 def link_below(data: Path, experiments: Iterable[Path]) -> None:
     """Link each of these experiments, unless `data` has it already or it was deleted there."""
     below = data / EXPERIMENTS_FOLDER
+    hidden = below / DEFAULT_EXPERIMENT  # That name means `data` itself.
     for folder in experiments:
         if (identity := _identity_of(folder)) and not (
-            identity in map(_identity_of, experiments_under([data]))
+            identity in map(_identity_of, {*experiments_under([data])} - {hidden})
             or DELETED_PREFIX + identity in files_in(below)
         ):
             try:
