@@ -223,15 +223,7 @@ def test_copies_that_were_made_in_one_rack_get_another_once_the_experiment_has_e
     site.world.run(story())
 
 
-@pytest.mark.parametrize(
-    "together",
-    [
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="Nobody knows what a dead node held.")
-        ),
-        True,
-    ],
-)
+@pytest.mark.parametrize("together", [False, True])
 def test_dead_nodes_leave_an_earlier_experiment_unless_they_may_have_shared_batches(
     tmp_path, monkeypatch, together
 ):
@@ -250,6 +242,26 @@ def test_dead_nodes_leave_an_earlier_experiment_unless_they_may_have_shared_batc
     for machine in "edge2", "agent0", "archive0":
         assert site.nodes_of_the_first(machine, "edge") == (names if together else names[2:])
     assert together or site.copies_of_the_first("edge2", "edge3") == 2
+
+
+@pytest.mark.xfail(strict=True, reason="What a dead node held is known only to the processes that heard it.")
+def test_a_dead_node_leaves_an_earlier_experiment_though_the_others_have_restarted(tmp_path, monkeypatch):
+    site, others = SecondBeamTime(tmp_path, monkeypatch), ["edge1", "edge2"]
+
+    async def story():
+        await site.start()
+        await repaired(site, others)
+        for name in "edge0", *others:
+            site.world.kill(name)
+        for name in others:
+            site.world.start(name)
+        await asyncio.sleep(3)
+        await site.change(RetireNode("edge0", powered_off=True))
+        await repaired(site, others)
+        await asyncio.sleep(1)
+
+    site.world.run(story())
+    assert site.nodes_of_the_first("edge2", "edge") == others
 
 
 def test_a_dead_node_stays_in_an_earlier_experiment_if_its_partners_disk_was_replaced(tmp_path, monkeypatch):

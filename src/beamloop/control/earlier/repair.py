@@ -9,11 +9,13 @@ wait for its answer.
 import asyncio
 import hashlib
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import NamedTuple, NoReturn
 
+from msgspec.structs import replace
+
 from beamloop.config.cluster import Node
-from beamloop.config.members import MemberList
+from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.earlier.scrub import EarlierScrub
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller
@@ -261,6 +263,39 @@ class EarlierRepair:
         staying = {it.name: it.address for it in self._members.known.active(self._peers.tier)}
         self._singles = singles_among(stocks, self._node.role, staying, self._places())
         self._compared = {name: it.digest for name, it in stocks.items()}
+        for part in self._stock.parts if self._node.role == "edge" else ():
+            if dead := self._spare_dead(part, stocks):
+                with suppress(BeamloopError, OSError):  # They stay members, which is safe.
+                    await self._host.offload(self._folders.learn, part.experiment, MemberList().merged(dead))
+                    self.changed(part.experiment)
+
+    def _spare_dead(self, own: EarlierPart, stocks: Mapping[str, EarlierStock]) -> list[Member]:
+        """Entries that retire dead nodes from this experiment too, if all that was ever seen of it has two copies.
+
+        Only for a node whose last stock this one remembers.
+        """
+        key, known = (own.experiment, own.identity), self._members.known
+        members, parts = _parts_among(stocks, *key)
+        seen = {
+            name: it
+            for name, stock in self._heard.items()
+            for it in stock.parts
+            if (it.experiment, it.identity) == key
+        }
+        dead = [
+            replace(members.entry(name) or Member(it.node, Stage.ACTIVE), stage=Stage.RETIRED, undrained=True)
+            for it in known.entries
+            if it.stage == Stage.RETIRED
+            and it.undrained
+            and (name := it.node.name) in seen.keys() - stocks.keys()
+            and own.addresses.get(name) == it.node.address
+        ]
+        if not dead:
+            return []
+        nodes = {name: name for name in parts}
+        twice = held_apart({name: it.batches for name, it in parts.items()}, nodes)
+        whole = held_apart({name: it.whole for name, it in parts.items()}, nodes)
+        return dead * all(it.batches <= twice and it.whole <= whole for it in (own, *seen.values()))
 
     def _places(self) -> dict[str, str]:
         devices = {name: it.holdings.device for name, it in self._peers.by_name.items() if it.holdings}
