@@ -8,6 +8,7 @@ Then the dialler, and after it the listener, shows its badge, which says what ex
 
 import asyncio
 import hmac
+import os
 import secrets
 import socket
 from typing import NamedTuple
@@ -58,6 +59,8 @@ async def introduce(
     await loop.sock_sendall(sock, hello)
     said = hello + await _read(sock, _NONCE_BYTES)
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
+    if credentials is None and os.geteuid():  # Root may work on any user's cluster.
+        _require_own_user(sock)
     await loop.sock_sendall(sock, _proof(secret, b"dialler", said) + _shown(badge, secret, b"dialler", said))
     return await _read_badge(sock, secret, b"listener", said)
 
@@ -69,10 +72,8 @@ async def admit(
     hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
-    if credentials is None and not is_own_user(*(ends := (sock.getpeername(), sock.getsockname()))):
-        if not is_held(*ends):
-            raise Unreachable("it closed the connection")
-        raise Stranger("it belongs to another user, and the cluster has no credentials")
+    if credentials is None:
+        _require_own_user(sock)
     _, rank = asked
     if rank < least or (credentials and rank not in credentials.secrets):
         raise Stranger(f"this port does not take the {rank.name.lower()}'s secret")
@@ -83,6 +84,13 @@ async def admit(
     theirs = await _read_badge(sock, secret, b"dialler", hello + nonce)
     await asyncio.get_running_loop().sock_sendall(sock, _shown(badge, secret, b"listener", hello + nonce))
     return *asked, theirs
+
+
+def _require_own_user(sock: socket.socket) -> None:
+    if not is_own_user(*(ends := (sock.getpeername(), sock.getsockname()))):
+        if not is_held(*ends):
+            raise Unreachable("it closed the connection")
+        raise Stranger("it belongs to another user, and the cluster has no credentials")
 
 
 def _shown(badge: Badge, secret: bytes, side: bytes, said: bytes) -> bytes:
