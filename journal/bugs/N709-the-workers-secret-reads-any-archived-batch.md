@@ -12,6 +12,6 @@ outcomes and intensities.
 **Fix.** None was built. It needs a new feature: the broker would sign each job's list, and the archive serve only that. Whoever does the
 work can always lie about its result.
 
-**Test.** None of its own.
+**Test.** `control/foreign_batches::the_archive_gives_a_worker_only_the_frames_of_its_jobs` is an expected failure.
 
 **Cost.** None.

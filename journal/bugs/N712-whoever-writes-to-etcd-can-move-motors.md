@@ -11,6 +11,6 @@ run with the node's rights.
 
 **Fix.** None was built. It needs a new feature, signed entries, and a new format of the control store.
 
-**Test.** None of its own.
+**Test.** `control/etcd_harm::a_value_that_was_written_without_the_hutchs_secret_is_not_believed` is an expected failure.
 
 **Cost.** None.

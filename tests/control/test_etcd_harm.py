@@ -129,3 +129,11 @@ def test_a_restarted_node_has_itself_vouched_for_before_any_client_needs_it(tmp_
         assert SEAL_KEY not in await patiently(partial(stores.client(restoring=True).scan, ""))
 
     stores.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A stored value has a checksum, which takes no secret, and no signature."
+)
+def test_a_value_that_was_written_without_the_hutchs_secret_is_not_believed():
+    with pytest.raises(Corrupt):
+        checked(b"key", with_checksum(b"key", b"a move"))

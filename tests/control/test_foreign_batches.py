@@ -7,14 +7,18 @@ from functools import partial
 import numpy as np
 import pytest
 
+from beamloop.errors import Refused
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records
 from beamloop.net.calls import Caller, Done
 from beamloop.net.experiment import Membership
 from beamloop.storage import writer
 from beamloop.storage.batch import Batch
-from beamloop.storage.protocol import CopyFromArchive
+from beamloop.storage.client import LogClient
+from beamloop.storage.hits import FetchHits
+from beamloop.storage.protocol import CopyFromArchive, Fetched
 from beamloop.storage.signatures import marked, short_signature
 from tests.control.test_signed_witness import EDGES, HUTCH, SigningBench
+from tests.storage.site import Site
 
 
 def hit(fs=50.0, n_peaks=1, cut=None):
@@ -103,3 +107,23 @@ def test_a_signature_holds_only_for_what_was_signed(fs):
         assert (name in bench.storages["edge0"].log.batches) == (fs == 50.0)
 
     bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="The archive does not know what the brokers hand out."
+)
+def test_the_archive_gives_a_worker_only_the_frames_of_its_jobs():
+    site = Site(archives=2)
+
+    async def story():
+        await site.start()
+        with closing(LogClient(site.world.host("saver"), site.cluster.nodes("edge"))) as log:
+            batch = await log.save(hit())
+        await asyncio.sleep(3)
+        with (
+            closing(Caller(site.world.host("worker"), site.archives[0].address)) as caller,
+            pytest.raises(Refused),
+        ):
+            await caller.call(FetchHits(batch, [0]), Fetched, timeout_s=1)
+
+    site.world.run(story())

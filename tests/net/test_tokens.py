@@ -66,6 +66,16 @@ def test_a_new_api_machine_gets_no_earlier_tokens_from_a_machine_without_an_api(
     assert tokens[0] == tokens[1] != tokens[2]
 
 
+@pytest.mark.xfail(
+    strict=True, reason="Nothing on a new machine says that the cluster has had another `data`."
+)
+def test_credentials_that_were_never_used_do_not_bring_back_the_first_teams_tokens(tmp_path):
+    shutil.copytree(make_credentials(tmp_path / "unused").folder, tmp_path / "used")
+    for keys, data in ("used", "first"), ("used", "next"), ("unused", "next"):
+        renew_tokens(replace(Site().cluster, credentials=str(tmp_path / keys), data=data))
+    assert (tmp_path / "unused/steer.token").read_text() == (tmp_path / "used/steer.token").read_text()
+
+
 def test_the_shipped_service_may_write_the_tokens_beside_its_cluster_file():
     lines = (Path(__file__).parents[2] / "deploy/beamloop.service").read_text().splitlines()
     unit = dict(it.split("=", 1) for it in lines if "=" in it)
