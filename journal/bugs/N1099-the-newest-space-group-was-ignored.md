@@ -1,6 +1,6 @@
 # N1099: earlier data sets ignored the sample's newest space group
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 2
 
@@ -21,4 +21,5 @@ On real processes the tester's case gave P 4 for the earlier delay before, and P
 
 **Cost.** A new space group merges the sample's earlier data sets again, when they are next asked about.
 
-**What is left.** The export's scripts: `test_an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_file` is expected to fail.
+**The export** goes by the same epoch. `adapters/export_data_sets::an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_file`
+fails without that. The finder's case passes on real processes.

@@ -108,7 +108,6 @@ def exported(tmp_path_factory):
     return SimpleNamespace(**locals())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It takes the cell of its own last epoch.")
 def test_an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_file(exported, tmp_path):
     folder, lower = (
         shutil.copytree(exported.folder, tmp_path / "out"),
@@ -403,13 +402,3 @@ def test_facts_that_were_edited_into_something_else_stop_no_export(exported, tmp
         shutil.rmtree(export / ".progress/data_sets")
     withdraw_data_set(export, 0, EPOCHS)
     assert not (folder / "hits.lst").exists() and (folder / "data_set_yours_1.json").read_text() == text
-
-
-def test_an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_file(exported, tmp_path):
-    export = shutil.copytree(exported.folder, tmp_path / "export")
-    epochs = [
-        *EPOCHS[:-1],
-        replace(EPOCHS[-1], cell=Cell.from_space_group(SCENARIO.sample.cell, "P4").text()),
-    ]
-    folder = write_data_sets(export, epochs, exported.cluster.instrument, None)[0]
-    assert "symmetry=4\n" in (folder / "crystfel.sh").read_text()
