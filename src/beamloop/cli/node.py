@@ -77,15 +77,12 @@ def node(
     host = host_in(everyone, chosen.name, chosen.role in REMOTE_ROLES)
     host.membership.members.learn(known)
     host.membership.members.listed = (*cluster.nodes("edge"), *cluster.nodes("archive"))
-    left = list[str]()
     if not log_only:
         earlier_data = [] if role in ("broker", "worker") else note_data(cluster_file, cluster)
-        host.earlier_folders = folders = RealEarlierFolders(
+        host.earlier_folders = RealEarlierFolders(
             cluster, chosen.name, partial(chosen_cluster, cluster_file), KEPT_FILE, earlier_data
         )
-        if role in ("edge", "archive"):
-            left = folders.out_of_reach()
-    host.membership.members.earlier_experiments = (*earlier_experiments(cluster, chosen.name), *left)
+    host.membership.members.earlier_experiments = earlier_experiments(cluster, chosen.name)
     run = reader_of(cluster, chosen.role) if log_only else program_of(chosen.role)
     starts = starts_of(cluster, chosen.name) if chosen in everyone.node else None
     folder = None if role == "worker" else host.folder
