@@ -1,22 +1,28 @@
 # N1059: A tune of two knobs took both to move the ring
 
-**State.** Open.
+**State.** Fixed.
 
-**Found by.** A model that had not written the code.
+**Rank.** 1
+
+**Found by** a model that had not written the code.
 
 **How it showed.** Three tunes of `jet_um` and `dilution` left 7, 7 and 25% of the best yield. One said that it had found the best setting.
 
-**Cause.** The fit gave ring and yield the same width along every alignment knob. A ring that is flat along the dilution made the yield's
-fit flat too.
+**Cause.** The fit gave ring and yield the same width along every alignment knob, so a ring that is flat along the dilution made the yield's fit flat too. The ring is also far more exact than the crystals, and left too few guesses for them to choose among.
 
-**Fix.** Each guess of the fit says whether the ring follows both knobs or either alone, and 3% draw that anew at each step. In a model,
-tunes that left under 70% fell from 18 in 20 to 6 in 100. Without drawing anew, they were at least 12 in 100.
+**Fix.** Each guess says whether the ring follows both knobs or either alone. With two knobs the ring counts as 20% noisier, and at each reading 3% of the widths above a quarter of the range try a far other value.
 
-**Test.** `tests/verdicts/test_tune_two_knobs.py` has a test of that share, which the old fit misses by far, and an expected failure for the
-rest.
+| Fit, in a model | Tunes that end under 70% | Hold of two knobs that both move the ring (24 runs) |
+|---|---|---|
+| 0.5.0 | 18 of 20 | |
+| Learns what the ring follows | 2 of 60 | 78.0% |
+| And a noisier ring | 3 of 400 | 77.3% |
+| Noisier by 25%, and no guess changes what the ring follows | 2 of 400 | |
+| That, and any width may jump | 0 of 800, but faint peaks at 500 Hz fall from 75 to 55% | 73.6% |
+| Chosen: a noisier ring, and only wide widths jump | 0 of 600, worst 93%. Faint peaks: 70% | 79.9% |
 
-The finder's case passed on real processes, before the drawing anew was added.
+An earlier count of 6 in 100 took the place that the tune was probing at its time limit. A real tune then goes to its best value.
 
-**Cost.** None.
+**Test.** `tests/verdicts/test_tune_two_knobs.py` asks for 90% in each seed. Seeds 12 and 29 were seen to miss with the second fit, and 22, 358 and 384 with the third. The finder's case passes on real processes.
 
-**Rank.** 1. Left to try: told that only the first knob moves the ring, the fit failed in none of 20.
+**Cost.** Perhaps a few percent on faint peaks of two knobs, which reach the time limit either way.

@@ -23,13 +23,9 @@ def share_after_a_tune(seed):
             place = target
         if tracker.has_ended:
             break
-    return bells(place).prod()
+    return bells(tracker.home).prod()  # It goes there also at its time limit.
 
 
-def test_a_tune_mostly_finds_the_peak_of_a_knob_that_the_ring_does_not_follow():
-    assert sum(share_after_a_tune(seed) > 0.7 for seed in range(12)) >= 9
-
-
-@pytest.mark.xfail(strict=True, reason="The fit may settle too soon on which knobs the ring follows.")
-def test_every_tune_finds_the_peak_of_a_knob_that_the_ring_does_not_follow():
-    assert all(share_after_a_tune(seed) > 0.7 for seed in range(200))
+@pytest.mark.parametrize("seed", [*range(13), 22, 29, 358, 384])
+def test_a_tune_finds_the_peak_of_a_knob_that_the_ring_does_not_follow(seed):
+    assert share_after_a_tune(seed) > 0.9

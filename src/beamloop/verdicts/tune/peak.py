@@ -19,6 +19,10 @@ JUMP_GAP_S = 120.0
 JUMPERS = 0.05  # The share of particles that try a jump at each reading. Their weights make up for it.
 DOUBT_S = 1500.0  # The ring's peak may part from the crystals' once in so long.
 MISFIT = 0.1  # Of the change that a particle predicts for a move, since no real curve is a bell.
+# With two knobs, the ring counts as so much noisier. An exact one would leave too few particles for the crystals to
+# choose among.
+RING_DOUBT = 0.2
+WIDE = 0.25  # A width above this may only be that of a ring which the knob does not move.
 SLACK = 0.1  # Of a move, up to two widths: by so much it may miss, as through backlash.
 SPREAD = 0.3  # In widths: how far copies are spread if only 15 particles have survived, as after a jump.
 HABIT_JITTER, OFFSET_JITTER = 0.12, 0.003  # How much the copies of one particle are made to differ.
@@ -113,6 +117,9 @@ class Peak:
             self._weights[jumpers] *= seconds / JUMP_GAP_S / JUMPERS
             self._weights /= self._weights.sum()
         self._doubt_what_the_ring_follows(0.03)
+        if len(self._place) > 1 and self._moves_ring.any():
+            doubted = (self._width > WIDE) & (random.random(self._width.shape) < 0.03)
+            self._width[doubted] *= random.lognormal(0, 0.7, np.count_nonzero(doubted))
         self._centre = self._centre.clip(-2 * self._width, 1 + 2 * self._width)
         self._heights[0] += np.log(self._curves(self._place) / before)
         self._heights[2] += np.exp(2 * self._habits[_DRIFTS]) * seconds
@@ -125,6 +132,7 @@ class Peak:
         for curve, count in (YIELD, reading.crystals), (RING, reading.ring):
             if count and (curve == YIELD or self._moves_ring.any()):
                 noise = np.exp(2 * self._habits[_NOISES][curve]) * math.sqrt(0.5 / reading.seconds)
+                noise += RING_DOUBT**2 * (curve == RING and len(self._place) > 1)
                 self._weights *= _update(self._heights[:, curve], count, upset, noise)
                 self._weights /= self._weights.sum()
 
