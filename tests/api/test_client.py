@@ -15,6 +15,10 @@ def test_steer_then_wait_gives_the_verdict_of_the_epoch_after_the_move(client):
     assert (result.epoch, result.setting, result["verdict"]["yield"]) == (2, {"jet_um": 5.0}, "better")
 
 
+def test_an_epoch_may_be_a_numpy_integer(client):
+    assert client.steer(jet_um=5, epoch=np.int64(0)).status == "accepted"
+
+
 def test_a_command_is_issued_against_the_epoch_that_the_caller_last_saw(beamline, client):
     client.current()
     with beamloop.connect(beamline.urls) as other:

@@ -388,3 +388,16 @@ def test_a_start_without_an_answer_is_withdrawn_in_time_or_by_a_reload(hutch, op
     assert withdrawal.value.request.post_data_json["id"] == f"try-{json.loads(body)['id']}-begin"
     assert "state" not in deliver(hutch, body, "trials")
     assert hutch.instrument.orders == []
+
+
+def test_a_knob_may_have_the_name_of_a_property_of_the_form(hutch, page):
+    def add_knobs(route):
+        instrument = route.fetch().json()
+        instrument["knobs"] |= {"focus": [0, 1], "hidden": [0, 1]}
+        route.fulfill(json=instrument)
+
+    page.route("**/instrument", add_knobs)
+    page.goto(hutch.urls[0])
+    expect(page.locator("[name=focus]")).to_be_visible()
+    page.locator("[aria-label^='Use the setting']").first.dispatch_event("click")
+    expect(page.locator("#steer")).to_be_focused()

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from beamloop.api.sequel import sequel
+from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.devices import Devices
 from beamloop.control.lease import Lease
 from beamloop.errors import Unreachable
@@ -201,5 +202,30 @@ def test_a_move_does_not_undo_a_turn_within_the_readbacks_lag():
         await asyncio.sleep(0.4)
         bench.instrument.read = read
         await assert_turn_stands(bench)
+
+    bench.run(story)
+
+
+def test_a_rejection_does_not_call_silent_knobs_moved_by_hand():
+    bench = Bench()
+
+    async def story():
+        epoch = bench.map.current.number
+        bench.world.pause("instrument")
+        await bench.until(lambda: bench.map.current.number > epoch)
+        reason = (await bench.send(set={"jet_um": 5.0}, epoch=epoch)).reason
+        assert "not been answering" in reason and "by hand" not in reason
+
+    bench.run(story)
+
+
+def test_a_stop_that_withdraws_a_request_to_a_person_says_what_frames_count_as():
+    bench = Bench(more_knobs={"nozzle": KnobConfig(manual=True, start="A")})
+
+    async def story():
+        await bench.send(set={"nozzle": "B"})
+        await bench.until(lambda: bench.map.current.kind == "transition")
+        [warning] = (await bench.change(stop=True)).warnings
+        assert "to set nozzle to B was withdrawn, so frames count as A" in warning
 
     bench.run(story)

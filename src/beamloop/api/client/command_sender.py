@@ -135,6 +135,7 @@ class CommandSender:
         command = checked(
             fields | {"id": id or secrets.token_hex(8), "epoch": epoch or 0}, Command, "command"
         )
+        epoch = None if epoch is None else command.epoch
         if command.stop:
             self.stops += 1
         stops = self.stops

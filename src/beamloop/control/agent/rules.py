@@ -22,6 +22,7 @@ from beamloop.model.trials import trial_behind
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
 MAX_KNOBS = 32
 LATEST_RETURN_S = 60.0  # After a trial's last turn. By then people have got used to the setting.
+SILENT_KNOBS = "readback: The knobs do not answer."
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
 
@@ -98,7 +99,7 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
         raise Rejected(
             "wrong_epoch",
             f"Epoch {command.epoch} {problem}: the current epoch is {epoch.number}. {turn.changes}"
-            f"{'A knob is being moved by hand. ' * (epoch.kind == 'transition' and epoch.cause == 'hand')}"
+            f"{_by_hand_words(epoch)}"
             "Look at its setting, then send a new command against it.",
         )
     if turn.halted and not (command.stop or command.confirm):
@@ -123,6 +124,16 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
             "nothing_moves", f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop."
         )
     return epoch
+
+
+def _by_hand_words(epoch: Epoch) -> str:
+    if epoch.kind != "transition" or epoch.cause != "hand":
+        return ""
+    return (
+        "The knobs have not been answering. "
+        if SILENT_KNOBS in epoch.warnings
+        else "A knob is being moved by hand. "
+    )
 
 
 def knobs_to_stop(command: Command, turn: Turn, config: InstrumentConfig) -> tuple[str, ...]:

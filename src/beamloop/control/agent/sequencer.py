@@ -26,7 +26,14 @@ from beamloop.control.agent.counter.leaps import FALLEN
 from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.knob_energy import KnobEnergy
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
-from beamloop.control.agent.rules import Turn, check_form, check_size, knobs_to_stop, moves_motors
+from beamloop.control.agent.rules import (
+    SILENT_KNOBS,
+    Turn,
+    check_form,
+    check_size,
+    knobs_to_stop,
+    moves_motors,
+)
 from beamloop.control.agent.settle_detector import Rest, SettleDetector
 from beamloop.control.agent.settling import setting_at, settle
 from beamloop.control.agent.state import HEAD_KEY, AgentState, Change, Changes, Order
@@ -172,7 +179,7 @@ class Sequencer:
         self._rests.current, self._readback = None, {}
         self._clearance.see(None, Span(now, now))
         if self.steady and now - self._read_at > BLIND_S:
-            self.interrupt("hand", "readback: The knobs do not answer.")
+            self.interrupt("hand", SILENT_KNOBS)
             self.timeline.backdate(self.counting.unread_s(now))
             self.write(now)
         if not self.steady:

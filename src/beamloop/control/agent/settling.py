@@ -44,6 +44,12 @@ def settle(
     if not targets:
         motors = [name for name, knob in config.knobs.items() if not knob.manual]
         notes += _misses(config, {name: it for name, it in head.commanded.items() if name in motors}, values)
+        notes += [
+            f"The request to set {name} to {show(head.commanded[name])} was withdrawn, so frames count as "
+            f"{show(values.get(name))}. If it has been set, ask again and confirm."
+            for name in differing(config, head.commanded, values)
+            if name in config.knobs and name not in motors
+        ]
     subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
     is_unsent = move and move.failure_code == "given_up" and head.move_withheld
     commanded = () if is_unsent or (failure and failure.code == "outdated") else (*targets, *head.commanded)

@@ -83,7 +83,8 @@ export function setUpSteering(instrument) {
     rows.set(knob, { readback, input });
     if (!manual.includes(knob)) addTuneFields(knob, limits);
   }
-  byId("steer").hidden = !rows.size;
+  // A field hides the form's property of the same name, and a knob may have any name.
+  Element.prototype.toggleAttribute.call(byId("steer"), "hidden", !rows.size);
 }
 
 export function showSetting({ result, headline }) {
@@ -118,7 +119,7 @@ export function propose({ epoch, setting }) {
   const form = elsewhere ? `The form has the knobs of epoch ${epoch}. Press Move to go there.` : `The form's knobs are already as in epoch ${epoch}.`;
   say("same", others.length ? `${form} It also had ${others.join(", ")}: set that in a move of its own, here or with beamloop steer.` : form);
   // The form itself takes the focus, since a further Enter on Move or in a field would send it.
-  byId("steer").focus();
+  HTMLElement.prototype.focus.call(byId("steer"));
 }
 
 async function move() {
