@@ -10,7 +10,8 @@
 
 **Fix.** It is dated from the counter's last answer.
 
-**Test.** `control/dating::the_transition_of_a_silent_gateway_is_dated_from_its_last_answer`, which failed first.
+**Test.** `control/dating::the_transition_of_a_silent_gateway_is_dated_from_its_last_answer`, which failed first. In one run on real processes,
+the final date was right even without the fix: an error of over 2 s is corrected when the counter returns.
 
 **Cost.** None.
 

@@ -18,7 +18,8 @@ looks like lanes that are behind, as does a `time_s` that runs slow. Only sendin
 
 **Test.** `tests/control/test_counter_glitches.py`: the small gain, a counter that is high in a pause, a step at a change of agent, and a gain while
 nothing is saved. Each was seen failing without the fix. So were the tests of the series before, and of a stray
-beside a gain, which ran only in virtual time. The gain with no saved frame at all is the expected failure. The tester's case passes on real processes.
+beside a gain. On real processes, a gain in a new series with its lane paused mislabelled 99 frames before the fix, and none after.
+The gain with no saved frame at all is the expected failure. The tester's case passes on real processes.
 
 **Cost.** A steady epoch's watermark trails by one more beat (25 ms) and the quickest save. Those frames go to the next transition. The agent reads
 each edge node's newest rows twice a second, and twenty times while the watermark waits for them. A series that is faster than the one before,

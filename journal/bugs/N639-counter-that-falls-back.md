@@ -17,6 +17,6 @@ glitch and a lost burst give the same readings, and a lost burst must be reporte
 
 **Test.** `tests/control/test_counter_glitches.py`: `test_a_knob_can_be_moved_after_a_long_glitch` and
 `test_moves_after_a_long_glitch_put_no_frame_under_a_wrong_setting`, which both failed first. `test_frames_after_a_long_glitch_count_under_a_setting` is an
-expected failure.
+expected failure. On real processes the move was rejected before the fix. After it, it was made, and no frame had a wrong setting.
 
 **Cost.** The epoch after such a move has no frames until the counter has caught up. It has the warning `counter`.

@@ -352,9 +352,7 @@ def test_a_counter_that_gains_slowly_puts_no_frame_under_an_earlier_setting(step
 
     async def story():
         start_lane(bench)
-        for _ in range(steps):
-            bench.offset += round(0.08 * 0.05 * RATE_HZ)
-            await asyncio.sleep(0.05)
+        await gain(bench, for_s=0.05 * steps)
         await bench.change(set={"jet_um": 5.0})
 
     bench.run(story)
@@ -423,9 +421,7 @@ def test_a_counter_that_gains_while_nothing_is_saved_puts_no_frame_under_an_earl
         start_timed_lane(bench)
         await asyncio.sleep(saves_for_s)
         bench.world.kill("lane")
-        for _ in range(200):
-            bench.offset += round(0.08 * 0.05 * RATE_HZ)
-            await asyncio.sleep(0.05)
+        await gain(bench, for_s=10)
         bench.instrument.turn("jet_um", 5.0)
         await asyncio.sleep(1)
         assert len(bench.map.epochs) < 5
