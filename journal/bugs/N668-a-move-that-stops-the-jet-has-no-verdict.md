@@ -18,13 +18,12 @@ and stood after the ledger was killed and restarted. It was not run beside a led
 
 **Cost.** On six jets that drop out by themselves, at most 2% of 1,000 idle moves are blamed. Those are the rows of that test. A checkpoint grows by up to 12 kB for an epoch with dark frames.
 
-**A faint background.** Under 0.15 photons a pixel, a row [did not tell beam from a shutter](N1071-a-drifted-pedestal-passed-for-beam.md). The reducer now gives a blank without jet `RowFlag.BEAM`
-if it has photons that thin out away from the beam, within each panel. `tests/science/test_light.py::test_faint_scatter_from_the_air_shows_beam` has 0.03 photons a pixel, and failed before.
-On real processes with as little, the verdict came after 4.8 s and outlived a restart of the ledger.
+**A faint background.** Under 0.15 photons a pixel, a row [did not tell beam from a shutter](N1071-a-drifted-pedestal-passed-for-beam.md). A flag for photons that thin out away from the beam
+gave the verdict at 0.03 photons a pixel, after 4.8 s on real processes. It was [undone](N1153-a-step-of-the-pedestal-passed-for-beam.md), since it also called a closed shutter worse.
 
 **Not taken.** Trusting any photons, or any counting detector. A sender that rounds an integrating detector's noise to whole photons gives even light behind a closed shutter, which would be called worse.
 
-**What is left.** There is no verdict on faint light that is even, or whose fall is too small to show within a panel of one frame. The expected failure is `test_a_move_that_stops_the_jet_is_worse_on_a_faint_background`.
+**What is left.** There is no verdict on light under 0.15 photons a pixel. The expected failure is `test_a_move_that_stops_the_jet_is_worse_on_a_faint_background`.
 
 **What one move cannot show.** In vacuum a missed jet may give dark frames, like a shutter, and then stays undecided. A clog that begins well into a stay withdraws "Better" and lowers
 the setting's rank, but one spell of it is not called "Worse": it gives the frames of `test_dropouts_that_come_by_chance_are_seldom_put_down_to_a_move`. A trial counts both against the setting.

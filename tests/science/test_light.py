@@ -54,9 +54,8 @@ def test_a_closed_shutter_is_dark_under_a_calibration_that_has_drifted(drifts):
 
 
 @pytest.mark.parametrize("read", [counts, floats(), floats(0.2), floats(0.05, 0.2)])
-def test_faint_scatter_from_the_air_shows_beam(read):
+def test_faint_scatter_from_the_air_is_not_dark(read):
     records = after_a_jet(0.03 * AIR, read)
-    assert not may_be_dark(records.rows).any()
     assert is_dark(records) == (False, False)
 
 
@@ -97,3 +96,17 @@ def test_a_closed_shutter_is_dark_though_the_pedestal_is_uneven_within_panels(of
 def test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel():
     step = 0.9 * (np.arange(256) < 70)[:, None]
     assert is_dark(after_a_jet(0, lambda rng, photons: floats()(rng, photons + step))) == (True, True)
+
+
+@pytest.mark.parametrize("high", [slice(64, 192), slice(75, 170)])
+@pytest.mark.parametrize("rounded", [False, True])
+def test_a_pedestal_that_is_higher_in_the_middle_does_not_show_beam(high, rounded):
+    middle, warm = np.zeros((256, 1)), 1.2 * (np.random.default_rng(1).random(PANELS.shape) < 0.005)
+    middle[high] = 1
+
+    def read(rng, photons):
+        if rounded:
+            return np.rint(rng.normal(photons + 0.1 * middle, 0.2)).clip(0).astype("u2")
+        return rng.normal(photons + warm + 0.02 * middle, 0.05).astype("f4")
+
+    assert may_be_dark(after_a_jet(0, read).rows).all()

@@ -81,7 +81,6 @@ class RowFlag(IntFlag):
         64  # A module's pedestal has drifted apart from `offset`. That too is off the stored pixels.
     )
     FULL_TRIAL = 128  # With ARTEFACTS: two lines and long cell edges were tried too. 0.3.0 never sets it.
-    BEAM = 128  # In a blank with NO_SOLVENT: its background is scatter from the beam. 0.5.0 never sets it.
 
 
 class Status(IntEnum):

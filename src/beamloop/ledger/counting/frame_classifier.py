@@ -41,13 +41,10 @@ def distance_of(epoch: Epoch) -> float | None:
 
 
 def may_be_dark(rows: Table) -> Table:
-    """Which frames do not prove that there was beam.
-
-    Behind a closed shutter, a background may come from noise that was rounded to photons, or in a row of 0.5.0 from an
-    error of the pedestal.
-    """
-    faint = ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
-    return np.asarray(faint & (rows["flags"] & (RowFlag.HIT | RowFlag.BEAM).value != RowFlag.BEAM.value))
+    """Which frames have no more background than an error of the pedestal could give behind a closed shutter."""
+    return np.asarray(
+        ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
+    )
 
 
 class FrameClassifier:

@@ -31,7 +31,7 @@ from beamloop.science.reduction.peaks.drift import (
     pedestal_offset,
 )
 from beamloop.science.reduction.peaks.evenness import neighbours_in_sample, uneven_noise
-from beamloop.science.reduction.peaks.light import LIGHT, Regions, measure_light, tiles_and_panels
+from beamloop.science.reduction.peaks.light import LIGHT, Regions, measure_light, tiles_of
 from beamloop.science.reduction.peaks.local_measure import Surroundings, measure_locally, new_surroundings
 from beamloop.science.reduction.peaks.local_scan import (
     Boxes,
@@ -69,7 +69,7 @@ class _Workspace(NamedTuple):
     tops: Scan  # Candidates that may lie on a broad spot.
     blocks: Blocks
     modules: ModuleSamples
-    regions: tuple[Regions, Regions]
+    regions: Regions
 
 
 def _new_workspace(geometry: Geometry, plan: Plan, n_modules: int) -> _Workspace:
@@ -86,7 +86,7 @@ def _new_workspace(geometry: Geometry, plan: Plan, n_modules: int) -> _Workspace
         new_scan(plan)[0],
         new_blocks(),
         module_samples(plan, n_modules),
-        tiles_and_panels(plan, of_slots(geometry.panel_map, plan)),
+        tiles_of(plan, of_slots(geometry.panel_map, plan)),
     )
 
 

@@ -11,18 +11,16 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from beamloop.model.live import DARK_PHOTONS
-from beamloop.model.records import RowFlag, Table
+from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel, step
 from beamloop.science.reduction.peaks.background import Background
 from beamloop.science.reduction.peaks.plan import Plan
 from beamloop.science.reduction.photons import Array
-from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 LIGHT = np.dtype(
     [
         ("variance", "<f4"),  # Of the pixels within a radial bin.
         ("most_photons", "<f4"),  # A pixel. Infinite unless the background is mostly the pedestal's.
-        ("from_the_beam", "?"),  # There are photons, and they thin out away from the beam.
     ],
     align=True,
 )
@@ -31,10 +29,8 @@ _MOST_READ_VARIANCE = 1.0
 _SHELLS = 16
 _TILES = 8  # Along each side of the frame.
 _CHANCE_CHI_SQUARED = 50  # Of so many shells, once in 100,000 frames.
-_CHANCE_SIGMAS = 3.0  # One frame in 700 passes this by chance, and a verdict needs most frames.
 _SMALL_SHARE = 0.1  # Of the background. Photons that are shared between pixels still show a third of it.
-_LEAST_FALL = 0.2  # Of the photons, from the inner shells to the outer ones.
-_GLANCE_SAMPLES, _DARK_SAMPLES, _BEAM_SAMPLES = 512, 4096, 8192
+_GLANCE_SAMPLES, _DARK_SAMPLES = 512, 4096
 
 
 class Regions(NamedTuple):
@@ -45,36 +41,27 @@ class Regions(NamedTuple):
     shells: Array  # (shells, 2): the same, less the regions' means.
 
 
-def tiles_and_panels(plan: Plan, panel: Array) -> tuple[Regions, Regions]:
+def tiles_of(plan: Plan, panel: Array) -> Regions:
     """`panel` is that of each place in the sample, or -1."""
-
-    def regions(labels: Array) -> Regions:
-        numbers = np.where(panel < 0, -1, np.unique(labels, return_inverse=True)[1]).astype(np.int32)
-        return Regions(numbers, np.zeros((numbers.max() + 1, 2)), np.zeros((_SHELLS, 2)))
-
     n_rows, n_columns = plan.bins.shape
     row, column = np.divmod(plan.slot_pixel, n_columns)
-    tile = row * _TILES // n_rows * _TILES + column * _TILES // n_columns
-    return regions(panel * _TILES**2 + tile), regions(panel)
+    labels = panel * _TILES**2 + row * _TILES // n_rows * _TILES + column * _TILES // n_columns
+    numbers = np.where(panel < 0, -1, np.unique(labels, return_inverse=True)[1]).astype(np.int32)
+    return Regions(numbers, np.zeros((numbers.max() + 1, 2)), np.zeros((_SHELLS, 2)))
 
 
 @step()
-def measure_light(background: Background, row: Any, regions: tuple[Regions, Regions], light: Any) -> None:
+def measure_light(background: Background, row: Any, tiles: Regions, light: Any) -> None:
     """Fill in a LIGHT that has its variance, for a row that has its background and ring."""
-    light["most_photons"], light["from_the_beam"] = np.inf, False
+    light["most_photons"] = np.inf
     if not light["variance"] < _MOST_READ_VARIANCE:
         return
-    tiles, panels = regions
     noise, small = math.sqrt(abs(light["variance"])), max(_SMALL_SHARE * abs(row["background"]), DARK_PHOTONS)
     _, photons = _moments(background, _GLANCE_SAMPLES, noise, tiles)
     if photons < small + noise**3 / 2:  # That is five times what chance gives at a glance.
         variance, photons = _moments(background, _DARK_SAMPLES, noise, tiles)
         if photons < small and _is_flat(tiles.shells, variance, small / _TILES):
             light["most_photons"] = max(photons, 0.0)
-    # A brighter background shows beam by itself.
-    if photons >= small and row["background"] <= DRIFT_PHOTONS and 2 * row["solvent"] <= noise:
-        variance, photons = _moments(background, _BEAM_SAMPLES, noise, panels)
-        light["from_the_beam"] = _falls(panels.shells, variance, _LEAST_FALL * photons)
 
 
 @step()
@@ -84,17 +71,6 @@ def _is_flat(shells: Array, variance: float, within: float) -> bool:
         count += shells[shell, 0]
         between += shells[shell, 1] ** 2 / max(shells[shell, 0], 1.0)
     return bool(between <= _CHANCE_CHI_SQUARED * variance + within**2 * count)
-
-
-@step()
-def _falls(shells: Array, variance: float, least: float) -> bool:
-    """Whether the inner half lies surely above the outer, and by at least so much."""
-    inner = outer = excess = 0.0
-    for shell in range(_SHELLS // 2):
-        inner, outer = inner + shells[shell, 0], outer + shells[shell + _SHELLS // 2, 0]
-        excess += shells[shell, 1]
-    weight = 1 / max(inner, 1.0) + 1 / max(outer, 1.0)
-    return bool(excess * weight > max(_CHANCE_SIGMAS * math.sqrt(variance * weight), least))
 
 
 @step()
@@ -122,10 +98,8 @@ def _moments(background: Background, n_samples: int, noise: float, room: Regions
 
 @kernel(nogil=False)
 def note_light(rows: Table, lights: Table) -> None:
-    """Leave only light in the rows' background and ring, and flag the blanks that show beam."""
+    """Leave only light in the rows' background and ring."""
     for number, row in enumerate(rows):
         light = lights[number]
         row["background"] = min(row["background"], light["most_photons"])
         row["solvent"] = min(row["solvent"], light["most_photons"])
-        if light["from_the_beam"] and not row["n_peaks"] and row["flags"] & RowFlag.NO_SOLVENT.value:
-            row["flags"] |= RowFlag.BEAM.value
