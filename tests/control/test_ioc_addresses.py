@@ -9,6 +9,7 @@ import os
 import subprocess
 import sys
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -54,6 +55,16 @@ def gateway(request, beamline, monkeypatch):
 
 
 @asynccontextmanager
+async def channel_at(address):
+    channels = Channels()
+    try:
+        await channels.open(["test:plain.VAL"], address)
+        yield channels
+    finally:
+        await channels.close()
+
+
+@asynccontextmanager
 async def devices_and_a_client_of(gateway, beamline):
     host, router, config = beamline.stores.host("agent"), Router(), beamline.cluster.instrument
     serve_counter(router, list, print)
@@ -96,6 +107,23 @@ def test_the_ioc_is_used_though_a_gateway_answers_first_and_its_loss_is_not_hidd
             await asyncio.sleep(2)
             with pytest.raises(Unreachable):
                 await devices.read_knobs(1)
+
+    uvloop.run(story())
+
+
+@pytest.mark.parametrize("gateway", [IOC], indirect=True)
+def test_an_address_without_a_port_is_refused_if_two_servers_there_answer(beamline, gateway):
+    async def story():
+        beamline.start_ioc()
+        for address in gateway, beamline.cluster.instrument.counter_ioc:
+            async with channel_at(address) as channels:
+                await patiently(partial(channels.read, "test:plain.VAL"))
+        async with channel_at(IOC) as channels, asyncio.timeout(30):
+            while True:
+                [answer] = await asyncio.gather(channels.read("test:plain.VAL"), return_exceptions=True)
+                if "Add the IOC's port" in str(answer):
+                    return
+                await asyncio.sleep(0.05)
 
     uvloop.run(story())
 

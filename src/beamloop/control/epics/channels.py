@@ -18,6 +18,7 @@ TIMEOUT_S = 0.5
 LOOK_EVERY_S = 0.5
 AFRESH_AFTER_S = 5.0
 DELIVER_WITHIN_S = 1.0
+SEARCHES_KEPT = 4096  # Far fewer than it takes for an id to be used again.
 
 
 class Channels:
@@ -29,6 +30,9 @@ class Channels:
         self._contexts: list[Any] = []  # Each connects to one IOC.
         self._newest_context: dict[str, Any] = {}  # By IOC.
         self._refused_server: dict[str, str] = {}  # By IOC: the latest other server that answered a search.
+        self._two_ports: dict[
+            str, tuple[int, int]
+        ] = {}  # By IOC: two of its machine that answered one search.
         self._ioc_of: dict[str, str] = {}  # By channel.
         self._channels: dict[str, Any] = {}
         # By channel: what gets its values, and what hears of its connection. caproto holds them only weakly.
@@ -55,7 +59,7 @@ class Channels:
         self._subscribe(name, value, connection)
 
     def connected(self, name: str) -> bool:
-        return bool(self._channels[name].connected)
+        return bool(self._channels[name].connected) and self._ioc_of[name] not in self._two_ports
 
     async def read(self, *names: str) -> list[float]:
         """Fresh from the server, since a monitor is silent both at rest and when its server hangs."""
@@ -85,6 +89,11 @@ class Channels:
     def _require_connected(self, *names: str) -> None:
         if absent := [name for name in names if not self.connected(name)]:
             ioc = self._ioc_of[absent[0]]
+            if ports := self._two_ports.get(ioc):
+                raise Unreachable(
+                    f"Two servers at {ioc} have the same PV, on ports {min(ports)} and {max(ports)}, and one may "
+                    "be a gateway. Add the IOC's port to its address, and restart the agents."
+                )
             words = f"{absent[0]} is not connected. Check its name, its IOC at {ioc} and EPICS_CA_ADDR_LIST."
             if server := self._refused_server.get(ioc):
                 words += f" The server at {server} has answered, and is refused because it may be a gateway."
@@ -95,11 +104,16 @@ class Channels:
         host, port = split_ioc(ioc)
         context = self._client.Context(timeout=TIMEOUT_S)
         accept = context.broadcaster.results.received_search_response
+        first_port: dict[int, int] = {}  # By the id of each recent search.
 
         def accept_only_the_ioc(search: int, server: tuple[str, int]) -> Any:
             if server != (host, port or server[1]):
                 self._refused_server[ioc] = f"{server[0]}:{server[1]}"
                 raise self._client.UnknownSearchResponse
+            if first_port.setdefault(search, server[1]) != server[1]:
+                self._two_ports[ioc] = first_port[search], server[1]
+            if len(first_port) > SEARCHES_KEPT:
+                del first_port[next(iter(first_port))]
             return accept(search, server)
 
         context.broadcaster.results.received_search_response = accept_only_the_ioc
