@@ -286,3 +286,16 @@ def test_a_gateway_that_restarts_after_a_step_of_the_clock_carries_on_the_run(st
     after.now, after.unix_lead_s, after.images = before.now + 50 * PERIOD_S, step_s, before.images
     after.shots(range(150, 200))
     assert after.captured() == [200]
+
+
+def test_a_port_that_is_always_a_little_late_is_joined_though_it_has_lost_count():
+    it = Bench()
+    it.end(0)
+    for index in range(54):
+        if index < 50:
+            it.send(0, index)
+        if index >= 4:
+            it.send(1, index - 4)
+        it.wait(PERIOD_S)
+    assert it.captured() == [50]
+    assert not any(image.warnings for image in it.images)

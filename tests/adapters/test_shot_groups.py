@@ -53,3 +53,13 @@ def test_frames_that_swissfel_marks_as_incomplete_are_left_out(tmp_path):
     path = write_cxi(tmp_path / "a.h5", **{"entry_1/data_1/is_good_frame": [[1], [0], [1]]})
     (file,) = prepared(path, geometry="clen = 0.1\nphoton_energy = 9000\n" + GEOMETRY)[1]
     assert [frame[0, 0] for frame in file.frames()] == [1, 3]
+
+
+def test_one_shot_whose_mask_hides_most_pixels_does_not_refuse_the_file(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        for number, frame in enumerate(frames(3)):
+            file.create_group(f"tag-{number}").update(data=frame, mask=0 * frame + (number == 1))
+    (file,) = prepared(
+        tmp_path / "a.h5", geometry="clen = 0.1\nphoton_energy = 9000\ndata = /%/data\n" + GEOMETRY
+    )[1]
+    assert [bool(flagged_at(frame)) for frame in file.frames()] == [False, True, False]

@@ -120,3 +120,18 @@ def test_the_drift_of_a_part_of_a_module_hides_no_weak_spots():
     part = np.indices(mean.shape)[0] < 45
     found, level = (sum(map(len, reducer.find_peaks(read + it * part))) for it in (0.9, 0))
     assert found == pytest.approx(level, rel=0.05)
+
+
+FEW_EMPTY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A module's sample has too few pixels without a photon."
+)
+
+
+@pytest.mark.parametrize(
+    "drifts", [(0.6,) * 4, (-0.6,) * 4, (-0.4,) * 4, (0,) * 4, pytest.param((0.6, 0, 0, 0), marks=FEW_EMPTY)]
+)
+def test_a_drift_is_rounded_the_right_way_on_a_bright_background(drifts):
+    rng = np.random.default_rng(0)
+    mean = np.full(MODULES.shape, 2.8)
+    photons = rng.poisson(add_spots(mean, scattered(rng, MODULES.shape, 30), 300))
+    assert np.array_equal(decompress(reduced(rng, [photons], drifts).bulk, MODULES.shape), photons)

@@ -10,6 +10,7 @@ from beamloop.adapters.files import nexus
 from beamloop.adapters.files.fields import Fields, refusal
 from beamloop.adapters.files.frame_file import flagged
 from beamloop.adapters.files.series import Series, Stack
+from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
 
 _STAGE_SHIFT = 14
@@ -62,15 +63,20 @@ class Companions:
             self.sign_of_stages = fields.first("daq_rec")
         self.absent = fields.absent
 
-    def require_usable_masks(self, numbers: list[int]) -> None:
-        """Refuses an unknown writer's mask that has unknown bits in any of these frames, or hides most pixels in each.
+    def doubted_masks(self, numbers: list[int]) -> list[InputError]:
+        """A refusal for each unknown writer's mask that hides most pixels in all these frames. It may mark good ones.
 
-        The latter may mark good ones.
+        Raises `InputError` for one that has unknown bits in any of them.
         """
-        for mask, convention in self._masks.items():
-            each = numbers if self._is_for_each_frame(mask) and len(mask) > 1 else numbers[:1]
-            if convention == _OTHER_WRITER and min(self._rejected(mask, it).mean() for it in each) > 0.5:
-                raise refusal(mask, "hides most pixels if 0 marks the good ones", _name_it(mask))
+        return [
+            refusal(mask, "hides most pixels if 0 marks the good ones", _name_it(mask))
+            for mask, convention in self._masks.items()
+            if convention == _OTHER_WRITER and self._least_hidden(mask, numbers) > 0.5
+        ]
+
+    def _least_hidden(self, mask: Any, numbers: list[int]) -> float:
+        each = numbers if self._is_for_each_frame(mask) and len(mask) > 1 else numbers[:1]
+        return min(float(self._rejected(mask, it).mean()) for it in each)
 
     def apply(self, frame: Array, number: int) -> Array:
         """The stack's frame of this number, with its gain stages in the top two bits and its masked pixels flagged."""

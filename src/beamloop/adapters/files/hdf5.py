@@ -76,8 +76,12 @@ class _PartReader:
         """Reads the first frame and the masks in doubt, so that a refusal comes early. Yields notes for the user."""
         frame = next(self.stored(events[:1]))
         if self.companions.has_mask:
-            for stack, places in groupby(self._part.series.places(events), lambda it: it[0]):
-                self._companions_of(stack).require_usable_masks([number for _, number in places])
+            doubts = [
+                self._companions_of(stack).doubted_masks([number for _, number in places])
+                for stack, places in groupby(self._part.series.places(events), lambda it: it[0])
+            ]
+            if all(doubts):
+                raise doubts[0][0]
         yield from self.scaling.notes
         geometry = self._geometry
         if frame.dtype.kind != "i" or self._is_signed or self._part.corrections != "all":

@@ -157,14 +157,10 @@ class Stretch:
         self.tally.seen += 1
 
     def is_surely_with(self, other: "Stretch") -> bool:
-        """For two that share a position: whether numbers that ran on, or their times, show one acquisition."""
+        """For two of one position: whether numbers that ran on, or the lack of a backlog, show one acquisition."""
         ran_on = any(it.follows > START and it.round == it.follows[0] for it in (self, other))
-        if ran_on and self.first_number == other.first_number:
-            return True
-        one, two = self.pace, other.pace
-        # Where their latest parts can be compared, their clocks need not agree.
-        apart_s = one.heard_at - two.heard_at if self.number == other.number else one.origin - two.origin
-        return one.keeps_time and two.keeps_time and abs(apart_s) < _IN_STEP_S
+        in_time = self.pace.keeps_time and other.pace.keeps_time
+        return in_time or (ran_on and self.first_number == other.first_number)
 
     def is_forgotten(self, front: Position) -> bool:
         """Whether the port's next stretch is placed as if this one had not been sent."""

@@ -17,6 +17,7 @@ from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 _SAMPLES, _SAMPLES_A_MODULE, _LEAST_SAMPLES = 4096, 384, 128
+_SURE_SAMPLES = 30  # Chance does not make or hide so many.
 _LEAST_DRIFT = 0.04
 _FEW_PHOTONS = 2.5  # Beyond these, an error in a module's gain would shift the phase too.
 _SPILL = 0.07  # Noise puts up to this share of the pixels with no photon into the count below.
@@ -51,7 +52,7 @@ def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
     # Only on a faint background are there sure to be pixels with no photon.
     _, _, variance = pooled(background.running, 0, len(background.mean))
     if variance > 2:
-        return fraction
+        return _offset_in_bright_light(samples, fraction)
     whole, spill = 0, _SPILL * count
     while whole > -MOST_DRIFT and _count_below(samples, whole + fraction - 0.5) > spill:
         whole -= 1
@@ -65,6 +66,17 @@ def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
     ):
         whole += 1
     return whole + fraction if abs(whole) < MOST_DRIFT else fraction
+
+
+@step()
+def _offset_in_bright_light(samples: Array, fraction: float) -> float:
+    """The fraction, or a photon more if the lowest counts prove that."""
+    none = _count_below(samples, fraction + 0.5)
+    one = _count_below(samples, fraction + 1.5) - none
+    two = _count_below(samples, fraction + 2.5) - one - none
+    # Any light leaves at least so many pixels empty: Poisson's law, with the Cauchy-Schwarz inequality.
+    least_empty = one**2 / (2 * two + 2)
+    return fraction + (fraction < -DRIFT_PHOTONS and least_empty > max(_SURE_SAMPLES, 3 * none))
 
 
 @step()
