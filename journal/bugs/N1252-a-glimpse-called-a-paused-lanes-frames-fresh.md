@@ -17,3 +17,5 @@ still dated by its arrival. So is one whose `time_s` is no clock.
 `test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh` is an expected failure. The tester's case was not run again.
 
 **Cost.** If `time_s` steps back in an outage, or stands still while the detector pauses, glimpses look too old until the outage or the series ends.
+
+**Seen since.** In two of ten storms on overloaded cores, glimpses were 0.6 and 1.6 s older than they said, within 3 s of an edge node's return. That is not traced.

@@ -9,11 +9,8 @@ of rate after its first hour or a change of agent.
 
 **Cause.** `frame_rate.py`, `epoch_rate.py` and `train_gaps.py` in `control/agent/counter/` have only the rises of the counter to go by.
 
-**Fix.** In part. Single frames that come at even intervals are no pauses, however far apart, so rates under 0.5 Hz are measured.
+**Attempt that failed.** Taking single frames at even intervals for no pauses measured rates down to 0.05 Hz. But the next series inherited the rate of a few
+test shots, and was misdated (N1157), so it was undone. Times from the rows' `time_s` would replace most of those three files, but only where frames are
+saved and `time_s` is a clock.
 
-**What is left.** The rest. Times from the rows' `time_s` would replace most of those three files, but only where frames are saved and `time_s` is a clock.
-
-**Test.** `tests/control/test_slow_frame_rates.py`. The rate of 0.3 Hz was an expected failure, and passes. A change of rate within a series is one now.
-Not run on real processes.
-
-**Cost.** Single test shots at even intervals are taken for the frame rate.
+**Test.** `tests/control/test_slow_frame_rates.py` has expected failures for a rate of 0.3 Hz, and for a change of rate within a series.

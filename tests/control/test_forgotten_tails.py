@@ -41,3 +41,22 @@ def test_the_tail_of_the_last_series_gets_a_transition_without_another_arming(ta
         await bench.change(set={"jet_um": 3.0})
 
     bench.run(story)
+
+
+def test_a_series_whose_end_was_reported_gets_no_tail_from_a_stray():
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.instrument.end()
+        await take_away(bench, AWAY[1])
+        end = bench.map.watermark.frame
+        log = LogClient(bench.world.host("stray"), bench.cluster.nodes("edge"))
+        await log.save(frame_records(np.array([end + RATE_HZ]), hit=False))
+        await lose_counter(bench)
+        for name in AWAY[1]:
+            bench.world.start(name)
+        await asyncio.sleep(8)
+        assert bench.map.watermark.frame == end
+
+    bench.run(story)

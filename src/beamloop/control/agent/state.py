@@ -107,6 +107,7 @@ class AgentState(msgspec.Struct):
     unstopped: tuple[str, ...] = ()  # The knobs whose records that stop has found away.
     stop_refusals: tuple[str, ...] = ()  # Why others have ignored it.
     counter_rests: bool = False  # So its last rise does not tell a successor when it was last read.
+    ended_run: int = 0  # The newest whose end the counter has reported.
     series_unlisted: bool = (
         False  # The counter has left out the current series, so its count may be of any age.
     )

@@ -163,6 +163,8 @@ class Counting:
                     return
                 self._reopen_if_grown(span.received)
                 still_listed, self.series_ended, may_grow = True, series.ended, series.may_grow
+                if series.ended and not series.remembered:
+                    self._head.ended_run = timeline.run
         self._uncounted_s += span.sent - self._counted_at
         if still_listed:  # A count that stands still may be as far behind as it says.
             self._uncounted_s = min(

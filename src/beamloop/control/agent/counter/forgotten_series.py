@@ -124,7 +124,10 @@ class ForgottenSeries:
         sequencer, timeline, before = self._sequencer, self._sequencer.timeline, list[Series]()
         while True:
             await asyncio.sleep(SEARCH_EVERY_S)
-            if not (timeline.epoch and self._is_current_forgotten):
+            if (
+                not (timeline.epoch and self._is_current_forgotten)
+                or sequencer.head.ended_run == timeline.run
+            ):
                 continue
             run, count = timeline.run, timeline.counts.captured
             its = (it for it in reversed(sequencer.catalogue.epochs) if it.run == run and not it.out_of_turn)

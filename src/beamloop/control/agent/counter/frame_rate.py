@@ -21,7 +21,6 @@ _ENOUGH_RISES = 2 * _PARTS  # Of fewer, even the least late may be late by the t
 _FEW_STRAY_S = 0.1  # A few readings may lie on a line by chance, so they are taken to stray by this much.
 _MOST_UNEVEN = PAUSE_S / _FULL_STRETCH_S  # How far the count may stray, as a share of the stretch.
 _TOLERANCE = 0.02  # The declared rate stands if it is off by less. A measured one gets no such allowance.
-_SAME_WAIT = 0.05
 _CHANGED_S = _FULL_STRETCH_S / 4  # A sender that stalls and catches up gains or loses less.
 
 
@@ -64,7 +63,6 @@ class FrameRate:
         self._stretch = [(0, 0.0)]  # The frames and seconds from its start to each rise.
         self._resumed_at = 1  # Its length after the latest pause.
         self._due_s = _FIRST_STRETCH_S
-        self._lone_wait_s = math.nan  # For the latest rise, if that was by one frame.
 
     @property
     def hz(self) -> float:
@@ -81,10 +79,6 @@ class FrameRate:
         before = captured if last is None else last[1] if last[0] == run else first_frame
         # A wait that the new frames fill is no pause: the counter was not read, or rises in large blocks.
         paused = last is None or abs(time_s - last[2]) - (captured - before) / self.hz > PAUSE_S
-        lone_wait_s = time_s - last[2] if last and captured == before + 1 else math.nan
-        # Nor is that for a single frame, if the one before took as long.
-        paused &= not math.isclose(lone_wait_s, self._lone_wait_s, rel_tol=_SAME_WAIT)
-        self._lone_wait_s = lone_wait_s
         self.gaps.note(captured - before, time_s, paused=paused)
         if self.gaps.fitted_s:
             self.measured_hz, self._measured = None, (self.gaps.fitted_s, 0.0)
@@ -102,11 +96,9 @@ class FrameRate:
         self._stretch.append((frames := frames + captured - last[1], seconds := seconds + time_s - last[2]))
         # A detector that is far faster is measured sooner, since every wait that is counted in frames is too short.
         due = seconds >= self._due_s or frames / self.hz >= 2 * self._due_s
-        if len(self._stretch) <= _LEAST_RISES:
-            return
         if seconds >= _FULL_STRETCH_S or len(self._stretch) >= _MOST_RISES:
             self._begin_stretch(_FULL_STRETCH_S if self._measure() else _FIRST_STRETCH_S)
-        elif due:
+        elif due and len(self._stretch) > _LEAST_RISES:
             self._measure()
             self._due_s *= 2
 
