@@ -26,6 +26,9 @@ BEAM_UM, JET_WIDTH_UM = 12.0, 7.0
 SPEEDS = {"distance_mm": 40.0, "dilution": 30.0, "jet_um": 100.0}  # A second.
 DURATION_S = 7 * 24 * 3600.0
 POOL_BYTES = 32 << 20
+LANE_TICK_S = (
+    0.05  # Small frames cost by the block. With a drill's many blocks, two cores have no time to spare.
+)
 MAX_RATE_HZ = 4000  # The demo keeps every copy of every hit on one disk, which sets this limit.
 CORES_FOR_AN_ARCHIVE = 4  # On fewer, an archive and merging would make verdicts late.
 
@@ -101,7 +104,7 @@ async def simulated_beamline(
         replace(node, address=address) if node.role == "api" else node
         for node in scenario_nodes(scenario, addresses, standbys=False)
     ]
-    cluster_file = write_site(folder, Secrets(scenario, POOL_BYTES), nodes, next(addresses))
+    cluster_file = write_site(folder, Secrets(scenario, POOL_BYTES, LANE_TICK_S), nodes, next(addresses))
     async with staged(cluster_file, addresses, progress, respond) as stage:
         stage.instrument.begin()
         try:

@@ -21,6 +21,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
 from beamloop.deploy.layout import WORKERS_PER_BROKER, local_nodes
 from beamloop.science.geometry import Geometry
+from beamloop.sim.beamline.lane import TICK_S
 from beamloop.sim.beamline.motors import cell_text, starting_knobs
 from beamloop.sim.physics.camera import POOL_BYTES
 from beamloop.sim.physics.sensor import Sensor
@@ -37,6 +38,7 @@ class Secrets(msgspec.Struct, frozen=True):
 
     scenario: Scenario
     pool_bytes: int = POOL_BYTES
+    tick_s: float = TICK_S  # How often a lane sends.
 
 
 def is_site(folder: Path) -> bool:

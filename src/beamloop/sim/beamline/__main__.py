@@ -20,7 +20,9 @@ def _main(cluster_file: str, number: str) -> None:
     keep_freed_memory(2000 << 20)  # Each thread may hold 128 MiB of drawn frames.
     run_process(
         name,
-        SimulatedLane(host_in(cluster, name), cluster, int(number), camera.truth, camera.render_to_send).run,
+        SimulatedLane(
+            host_in(cluster, name), cluster, int(number), camera.truth, camera.render_to_send, secrets.tick_s
+        ).run,
     )
 
 

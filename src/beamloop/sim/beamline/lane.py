@@ -42,10 +42,12 @@ def frames_a_block(frame_bytes: int, rate_hz: float) -> int:
 
 
 class SimulatedLane:
-    def __init__(self, host: Host, cluster: Cluster, number: int, truth: Truth, render: Render) -> None:
+    def __init__(
+        self, host: Host, cluster: Cluster, number: int, truth: Truth, render: Render, tick_s: float = TICK_S
+    ) -> None:
         """`truth` must be this lane's own, and the one that `render` draws from."""
         self._host, self._number, self._truth, self._render = host, number, truth, render
-        detector = truth.scenario.detector
+        self._tick_s, detector = tick_s, truth.scenario.detector
         frame_bytes = math.prod(detector.shape) * np.dtype(detector.dtype).itemsize
         self._block_frames = frames_a_block(frame_bytes, detector.rate_hz)
         self._instrument = Caller(host, cluster.instrument.counter)
@@ -81,7 +83,7 @@ class SimulatedLane:
     def _pause_s(self) -> float:
         """Frames wait for a tick, unless they fill a block sooner."""
         first_s, full_s = (self._dispatch.due_s(count) - self._now_s() for count in (1, self._block_frames))
-        return min(max(TICK_S, min(first_s, 2 * TICK_S)), max(LEAST_TICK_S, full_s + _TIMER_S))
+        return min(max(self._tick_s, min(first_s, 2 * self._tick_s)), max(LEAST_TICK_S, full_s + _TIMER_S))
 
     def _now_s(self) -> float:
         return self._host.now() + self._clock_offset_s
