@@ -8,7 +8,16 @@
 
 **Cause.** A jump is unknown until readings show it, and the fit is a bell.
 
-**Fix.** None, and no new attempt. No limits narrower than a jump can hold before its first frames are read. The flat top would need a fit with a shape of its own.
+**Fix.** None. Wider margins were tried in the model, with four holds that jump every 30 s, and eight holds of 120 s on a flat top:
+
+| Margin, in widths | Right in the 2 s after a jump | Right on a flat top |
+|---|---|---|
+| 0.4, as now | 78% | 97% |
+| 0.8 | 82% | 99% |
+| 1.6 | 96% | 100% |
+
+Only the last reaches 90%. Its limits would always take in values that give under a third of the best yield, so it was not kept. No limits narrower than a jump can hold before its first frames are read.
+The flat top's 75% did not show in these short holds. Longer ones were not run.
 
 **Test.** Expected to fail: `tests/verdicts/test_tune.py::test_the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump`.
 

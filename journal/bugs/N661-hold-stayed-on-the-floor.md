@@ -12,6 +12,9 @@
 
 Faint and wide peaks are left. At 500 Hz, 2% hits and no ring, 3 of 24 tunes miss. Looks of 4 s and 1,000 frames, in place of 2 s and 400, made that 21, since most then reach the limit of 120 s.
 
+In 40 such tunes, six reached that limit while away from the peak, and one ended as `no_peak`. With three surveys of the flanks in place of six, those were one and one. With looks of 250 frames as well, two and two.
+Neither cures the false `no_peak`, and their cost to other tunes was not measured, so neither was kept.
+
 **Test.** `tests/verdicts/test_tune.py::test_a_hold_does_not_take_the_return_of_the_jet_for_a_peak`, which again asks for 80% at the end. A median over the last 10 s was tried too: seed 79 has 78% there, as it reads its flanks then. Expected to fail: `test_a_tune_finds_a_faint_peak_without_a_ring`.
 
 **Cost.** A jet that returns elsewhere and ten times weaker may cost another search.

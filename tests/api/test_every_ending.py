@@ -1,14 +1,22 @@
-"""Each way to end a tune or a trial, at each stage of a move. Nothing moves afterwards, but a trial's way back."""
+"""Each way to end a tune, a trial or a plan, at each stage of a move. Then only a trial's way back moves."""
 
 import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import patch
 
 import pytest
+from bluesky import RunEngine
+from bluesky.plan_stubs import mv
+from bluesky.utils import FailedStatus, RunEngineInterrupted
 
+import beamloop
+from beamloop.adapters.scans import Verdicts
 from beamloop.api.trials.trial_store import EndRequest
 from beamloop.control.agent.devices import Devices
 from beamloop.errors import Unreachable
 from beamloop.verdicts.trial.alternation import Alternation, Turn
+from tests.api.support import wait_until
 from tests.api.test_trial_runner import TrialBench
 from tests.api.test_tuner import TuneBench
 
@@ -103,3 +111,45 @@ def test_a_turn_that_waits_for_the_gateway_ends_with_its_trial(ending, by_hand, 
 
     with patch.object(Alternation, "next_turn", lambda *_: Turn(True, 1.0)):
         bench.run(story)
+
+
+@pytest.mark.parametrize("stage", ["unsent", "moving", "arrived"])
+@pytest.mark.parametrize("how", ["pause", "abort", "stop", "hand"])
+def test_a_plan_moves_nothing_after_its_end(hutch, how, stage, monkeypatch):
+    instrument, tried, waiting = hutch.instrument, threading.Event(), threading.Event()
+    engine = RunEngine(context_managers=[])
+    engine.msg_hook = lambda message: message.command == "wait" and waiting.set()
+
+    async def unheard(*_):
+        tried.set()
+        raise Unreachable("The gateway does not answer.")
+
+    def end_plan():
+        wait_until(lambda: waiting.is_set() and (tried.is_set() or instrument.targets))
+        if stage == "arrived":  # It has yet to settle.
+            instrument.values["jet_um"] = 5.0
+        instrument.move_s = 0.0
+        {
+            "pause": engine.request_pause,
+            "abort": engine.abort,
+            "stop": lambda: colleague.steer(stop=True),
+            "hand": lambda: instrument.turn({"jet_um": 9.0}),
+        }[how]()
+
+    instrument.move_s = 1000.0
+    if stage == "unsent":
+        monkeypatch.setattr(Devices, "move", unheard)
+    with (
+        beamloop.connect(hutch.urls) as client,
+        beamloop.connect(hutch.urls) as colleague,
+        ThreadPoolExecutor() as pool,
+    ):
+        verdicts, ending = Verdicts(client), pool.submit(end_plan)
+        with pytest.raises((FailedStatus, RunEngineInterrupted)):
+            engine(mv(verdicts.knobs["jet_um"], 5, verdicts.knobs["dilution"], 3))
+        ending.result()
+        assert verdicts.begin(lambda: None).exception(60) is None  # No move waits any more.
+        if engine.state == "paused":
+            engine.abort()
+        assert hutch.settled(0).setting["dilution"] == 2
+    assert [*filter(None, instrument.orders)] == [{"jet_um": 5}] * (stage != "unsent")
