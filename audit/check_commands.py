@@ -131,10 +131,13 @@ def _is_due_halt(record, told):
     if told["targets"] is not None or not told["id"].startswith(HALT_PREFIX):
         return False
     tries = [each for each in record["tries"] if HALT_PREFIX + each["command"]["id"] == told["id"]]
-    if not any(each["command"].get("stop") for each in tries):
-        return False
-    reply_t = min(each.get("reply_t", math.inf) for each in tries)
-    return min(each["sent_t"] for each in tries) + HALT_AFTER_S <= told["t"] <= reply_t + HALT_S
+    # Another stop may have used the same id, and its reply says nothing of this one.
+    for stop in (each["command"] for each in tries if each["command"].get("stop")):
+        its = [each for each in tries if each["command"] == stop]
+        reply_t = min(each.get("reply_t", math.inf) for each in its)
+        if min(each["sent_t"] for each in its) + HALT_AFTER_S <= told["t"] <= reply_t + HALT_S:
+            return True
+    return False
 
 
 def moves_happen_once_and_in_order(record):

@@ -1,6 +1,6 @@
 # N1050: a restarted node's first copies counted as two
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** A model that tested the core and had not written the code.
 
@@ -19,6 +19,7 @@ case then passed once on real processes.
 
 **Cost.** Such a takeover reads the tables of the batches that have one copy, if any row is counted without its pixels. A batch of
 the last moment before the restart, whose rows had not gone ahead, cannot be told from one whose other copy is out of reach. It
-counts as two until repair has made that true.
+counts as two until repair has made that true. So does what a node kept while it reached no other (N623). That is what is left:
+`test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_restarts` is expected to fail.
 
 **Rank.** 2

@@ -6,10 +6,16 @@
 
 **How it showed.** Offered 750 large hits a second, two machines of 14 cores saved 152 and 183 each, against 237 with lanes that wait.
 
-**Cause.** Unproved: fresh memory for the records that a lane holds, and second reductions.
+**Cause.** Unproved. The 40 to 48 ms a saved hit are just 11 ms for each of 750 offered. So the lanes probably spent the machine
+on records that they then dropped, and left too little to the edge nodes.
 
-**Fix.** None was tried.
+**Fix.** None. An attempt to reproduce it on two machines of three cores failed, so there was nothing to time a fix against. Lanes
+that waited saved 189 and 203 hits a second each. Offered 350 and 400, they saved 188 and 207. One more run at 350 saved 134,
+while tests ran on its cores. With eight lanes on each machine it was 159 waiting, and 175 at 400. The runs at 400 held records
+for 15 s, not 60. On so few cores the lanes are the bottleneck, and do not get ahead of their node. A lower priority for the
+lanes' threads was tried earlier, and cost frames (1.26).
 
-**Test.** None. It shows only in real processor time: `python -m benchmarks.storage.pixel_path --lanes-per-edge 4 --hits-per-s 750`.
+**Test.** `test_a_machine_saves_no_less_under_more_load` in `tests/edge/test_short_machines.py` is expected to fail. It models the
+supposed cause. The real case is `python -m benchmarks.storage.pixel_path --lanes-per-edge 4 --hits-per-s 750`, on 28 cores.
 
 **Cost.** None.

@@ -8,8 +8,10 @@
 
 **Cause.** Not proved. Twelve of those faults passed once on a quiet machine.
 
-**Fix.** None. The whole matrix has not been run again.
+**Fix.** None was tried. The matrix has not been run again: it needs up to 50 GB, and six cores did not hold 10 kHz even without a
+fault.
 
-**Test.** None but `python -m benchmarks.faults.fault_matrix`.
+**Test.** `test_every_frame_is_saved_while_the_cores_wait_for_their_host` in `tests/edge/test_short_machines.py` is expected to
+fail. It models only the supposed cause. The real case is `python -m benchmarks.faults.fault_matrix`.
 
 **Cost.** None.

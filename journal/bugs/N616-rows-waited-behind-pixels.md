@@ -25,13 +25,19 @@ The last two lines are what is left. With the brief's hits, of 2 KB in 1.15 MB, 
 
 An export and an audit also took the link from the ledgers. Nodes now hold such readers to an eighth of what second copies get.
 
-**The audit's plans still fail**, against their limit of 2 s. These are single runs, with the whole cluster on four cores of a busy host:
+**The audit's plans failed after that**, against their limit of 2 s. These are single runs, with the whole cluster on four cores of a busy host:
 
 | Plan | Longest wait | When |
 |---|---|---|
 | `slow-disks`, SQLite | 2.05 s; 5.97 s and 44 blocks uncounted before N617's fix | After the sender itself had stalled for 1 s, during the export. Tests ran on the same cores |
 | `slow-disks`, etcd | 2.20 s, and 11 blocks uncounted | At 10 s, unexplained, and during the export, when the lane could not reduce in time |
 | `narrow-network`, etcd | 2.29 s; 3.30 s before readers were held back | The earlier run: during the export |
+
+On six cores they gave 3.6 s (`slow-disks`), 4.7 and 3.6 s, and 16.9 s in a run whose nodes were still compiling. A trace of each
+block showed raw ones waiting 2.5 s in their lane. A full network shrank their window, though their node was on the same machine.
+It no longer does (`test_a_full_network_holds_back_only_the_raw_blocks_that_cross_it`). `slow-disks` then gave 1.70 s on etcd and
+1.74 s on SQLite. **`narrow-network` still fails**, with 2.19 and 2.86 s. These are single runs, and the host's load varied. The
+trace also showed a lane's one lot of rows taking 1 to 2.4 s to cross, while all later rows waited. That is not mended.
 
 **What failed.** Starting no second copy for a while after rows were late gave 3.0 and 6.0 s, and was removed.
 

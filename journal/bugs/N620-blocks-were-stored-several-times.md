@@ -1,6 +1,6 @@
 # N620: a lane sent again before its answer came
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that read the code and the journal of 0.5.0.
 
@@ -13,9 +13,14 @@ that its disk was saturated.
 **Fix.** A record is not sent again while its node is short of network or disk and goes on saving others. Nodes say when they are
 `behind`, and while all are, a lane waits 1 s. A late raw block becomes a record (N617). No block was stored again in 16 seeds.
 
-**What is left.** In one of two audits of `narrow-network` on etcd, results again showed two copies before the lane had its
-acknowledgement: one hit in each of three epochs, up to 17 s early. The cause is not known, nor is it proved that those copies were
-there. Dropping the answer to one second copy in virtual time did not reproduce it, so no test shows it.
+**A second cause.** In one audit of `narrow-network`, results showed two copies of three hits up to 17 s before their
+acknowledgement. That record was not kept. A traced run then showed a lane closing a connection on which 491 kept blocks awaited
+their answers: it needs fewer connections 10 s after its last raw block. Their second copies are made, and count truly. But the
+lane never hears of them, and sends the blocks again, to the end of the queue. A surplus connection now gets no more blocks, and
+is closed once all are answered. That explains the symptom, but is not proved to be that run's cause. The four shortage audits
+since had no such breach. One before, whose nodes were compiling their kernels, had one of 2 to 4 s that was not traced.
+`test_a_lane_that_needs_fewer_connections_closes_none_that_is_owed_an_answer` in `tests/edge/test_narrow_network.py` sends 87
+blocks again without the fix.
 
 **Test.** `tests/edge/test_outbox.py`, `test_a_record_is_not_sent_again_while_its_node_saves_others_over_a_full_network`, and
 that of N617.

@@ -13,10 +13,12 @@ disks, acknowledged pixels used as little as 46% of the disks.
 room. Slow disks are now used to 79% or more.
 
 **What is left.** Slow disks keep two copies of fewer hits, where they could keep one of twice as many. Both cannot be had from
-the same writes, and only two copies can be acknowledged. After a node fails on a full network, others may share a partner,
-which delays second copies. No first copy is kept by a node that reaches no other at all. No fix was tried for that.
+the same writes, and only two copies can be acknowledged. After a node restarts on a full network, second copies flow at about
+half the rate for 5 s or more, probably because nodes share a partner. Going back to the old partner had been tried before 0.5.0.
+A node that reaches no other now keeps first copies (N623).
 
 **Test.** `tests/edge/test_rows_ahead.py`, `test_pixels_get_a_first_copy_while_only_one_disk_has_room`, seen failing without
-the fix. It was not run on real processes. `test_pixels_get_a_first_copy_while_only_one_node_runs` is expected to fail.
+the fix. It was not run on real processes. `test_every_link_carries_second_copies_soon_after_a_restart` in
+`test_short_machines.py` is expected to fail.
 
 **Cost.** The last disk with room fills too.

@@ -8,7 +8,9 @@
 
 **Cause.** The lane cannot tell that from a block that crashes the reducer, and would end every node.
 
-**Fix.** None was tried. It needs reducers in processes of their own (N624), or a stored format for unreduced blocks.
+**Fix.** A fourth try was run. It saves the block of the test, but a deadly block then kills four nodes, and four unlucky deaths would
+still cost a good one. So it was not kept. A word from the node that it has reduced the block was built earlier, and failed too
+([poisonous-frames.md](../poisonous-frames.md)). It needs reducers in processes of their own (N624), or a stored format for unreduced blocks.
 
 **Test.** The expected failure in `tests/edge/test_poisonous_frames.py`.
 

@@ -127,3 +127,18 @@ def test_a_full_lane_gives_up_a_record_that_was_synced_before_one_that_was_not(u
         held.records.discard(1)
     assert not held.release_a_kept()
     assert held.next_to_drop(0.2) is blocks[1]
+
+
+@pytest.mark.parametrize("same_machine", [False, True])
+def test_a_full_network_holds_back_only_the_raw_blocks_that_cross_it(same_machine):
+    outbox, channel = (
+        Outbox(5.0, 1 << 30),
+        Channel(0, credit_bytes=1, troubled=False, same_machine=same_machine),
+    )
+    outbox.channels.append(channel)
+    outbox.hear(0, 0.0, 0.0, saturated=False, crossing=True)
+    outbox.routes[0].saturated = True  # So a slow answer is not put down to a long way.
+    outbox.add(Block(0, 1, info_for(0, 1), np.zeros((1, 2, 2)), 1000, 0.0))
+    assert outbox.assign([channel], 0.0)
+    outbox.returned(channel, 0, Packed(None, [memoryview(bytes(100))]), 0.5)
+    assert (outbox.routes[0].raw.size_bytes >= 1000) == same_machine

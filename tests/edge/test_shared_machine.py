@@ -2,11 +2,10 @@
 
 import pytest
 
-from beamloop.edge.core_shares import CoreShares
-from beamloop.edge.protocol import LaneState
 from tests.edge.overload import Overload
 
 CORES = 3
+UNAWARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lanes do not know of each other.")
 
 
 class SharedMachine(Overload):
@@ -22,8 +21,7 @@ class SharedMachine(Overload):
             lane._host.compute = self._counted(lane._host.compute)
 
     def _prepare(self, node):
-        host = self.world.host(node.name.replace("edge", "lane"))
-        host.cores, host.core_numbers = CORES, tuple(range(CORES))
+        self.world.host(node.name.replace("edge", "lane")).cores = CORES
 
     def _counted(self, compute):
         async def counted(*arguments):
@@ -36,24 +34,7 @@ class SharedMachine(Overload):
         return counted
 
 
-@pytest.mark.parametrize("threads", [1, CORES])
+@pytest.mark.parametrize("threads", [1, pytest.param(CORES, marks=UNAWARE)])
 def test_results_stay_fresh_when_lanes_that_share_a_machine_are_overloaded(threads):
     run = SharedMachine("lanes", lambda t: 1 / 3 if t < 8 else 2, 8, block_frames=64, threads=threads)
     assert (run.ages_s() < 1).mean() >= 0.99
-
-
-@pytest.mark.parametrize(
-    ("lanes", "shares"),
-    [
-        ([(4, range(4)), (4, range(4, 8))], [4, 4]),
-        ([(1, range(8)), (7, range(8))], [1, 7]),
-        ([(8, range(8))] * 3, [3, 3, 3]),
-        ([(4, range(4)), (4, range(2, 6))], [3, 3]),
-    ],
-)
-def test_lanes_give_up_threads_only_while_they_compete_for_the_same_cores(lanes, shares):
-    machine, states = CoreShares(), [LaneState(0, threads=n, cores=tuple(cores)) for n, cores in lanes]
-    for _ in range(2):
-        told = [machine.claim(lane, state, 0.0) for lane, state in enumerate(states)]
-    assert told == shares
-    assert machine.claim(0, states[0], 2.0) == states[0].threads

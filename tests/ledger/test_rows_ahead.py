@@ -277,6 +277,33 @@ def test_first_copies_do_not_count_as_two_when_their_node_cannot_name_them_to_a_
     hutch.run(story)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A new leader takes a batch with one report for one that had two.",
+)
+def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_restarts(monkeypatch):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))  # As on a full network.
+
+    async def story():
+        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+        await hutch.until(lambda: hutch.captured > AHEAD[-1])
+        hutch.change()
+        await asyncio.sleep(1)
+        two = hutch.seen.results[0].edge.pixels.two
+        await writers[0].keep([frame_records(AHEAD)], apart=False)
+        hutch.world.kill(holder := writers[0]._host.name)
+        hutch.world.kill("store0")
+        hutch.world.start(holder)
+        await hutch.restart_sealed_store()
+        await asyncio.sleep(4)
+        assert hutch.seen.results[0].edge.pixels.two == two
+
+    hutch.run(story)
+
+
 def test_no_pixels_are_called_lost_while_two_nodes_that_may_have_saved_them_are_silent():
     hutch = Hutch(edges=4, ledgers=1)
 

@@ -24,7 +24,6 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.edge.core_shares import CLAIM_LASTS_S
 from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, pixel_checksum, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
@@ -126,7 +125,6 @@ class Lane:
         self._rows = RowsAhead(host, self._outbox, self._nodes, self._number, rows_after_s)
         self._losses = Losses(self._number, self._outbox, self._nodes)
         self._threads = min(home.threads if threads is None else threads, host.cores)
-        self._busy_threads = 0
         self._sharing = CallSharing(self._threads, window_s)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._outbox.in_doubt_from = self._reducer.in_doubt_from
@@ -296,7 +294,6 @@ class Lane:
                 self._offered.clear()
                 await self._offered.wait()
             began_at = self._host.now()
-            self._busy_threads += 1
             try:
                 async with asyncio.timeout(self._sharing.patience_s if len(blocks) > 1 else None):
                     for reducer, alike in (groups := self._reducer.reducers_for(blocks)):
@@ -309,8 +306,6 @@ class Lane:
                 self._offered.set()
             else:
                 self._sharing.note_call(len(blocks), self._host.now() - began_at)
-            finally:
-                self._busy_threads -= 1
 
     async def _reduce(self, reducer: Any, blocks: list[Block]) -> None:
         """Reduce them in one call, and then empty the list. Without a reducer they go raw."""
@@ -331,13 +326,9 @@ class Lane:
     def _take_to_reduce(self) -> list[Block]:
         """One thread's share of the blocks that wait, up to about the size of the largest block."""
         now, waiting = self._host.now(), self._held.raw
-        shares = (it.core_share for it in self._connections)
-        threads = min((share for share, until in shares if now < until), default=self._threads)
-        if self._busy_threads >= threads:
-            return []
         if self._reducer.reducer is None or not (first := self._outbox.take_to_reduce(now)):
             return []
-        blocks, most = [first], min(self._sharing.most_blocks(now), threads, 1 + len(waiting) // threads)
+        blocks, most = [first], min(self._sharing.most_blocks(now), 1 + len(waiting) // self._threads)
         room_frames = MAX_BLOCK_BYTES // (self._outbox.frame_bytes or MAX_BLOCK_BYTES)
         while len(blocks) < most and (room_frames := room_frames - len(blocks[-1].info)) >= len(first.info):
             blocks.append(waiting.take(now))
@@ -399,17 +390,13 @@ class Lane:
             self._follow()
 
     def _tell_if_behind(self) -> None:
-        """The nodes on this machine then put off what can wait, and divide its cores among such lanes."""
+        """The nodes on this machine then put off what can wait."""
         now = self._host.now()
         if self._outbox.reducer_behind(now) and now >= self._told_behind_at + BEHIND_TOLD_EVERY_S:
             self._told_behind_at = now
-            local = [it for it in self._connections if it.same_machine]
-            claiming = {it.node: it for it in reversed(local)}.values()
-            for channel in local:
-                state = replace(channel.state, behind=True)
-                if channel in claiming:
-                    state = replace(state, threads=self._threads, cores=self._host.core_numbers)
-                self._connections[channel].send(state)
+            for channel, connection in self._connections.items():
+                if channel.same_machine:
+                    connection.send(replace(channel.state, behind=True))
 
     def _rank_again(self) -> None:
         """After a node was added or retired. What is under way to a node that changes its place is sent again."""
@@ -536,8 +523,6 @@ class Lane:
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
         channel.crowded, channel.takes_rows, channel.heard_at = answers.crowded, answers.takes_rows, now
         channel.behind, channel.keeps = answers.behind, answers.keeps
-        if answers.threads:
-            channel.core_share = answers.threads, now + CLAIM_LASTS_S
         self._members.learn(answers.members)
         if answers.rate_hz and (pace := (answers.rate_hz, answers.pattern_frames)) != self._pace:
             self._pace, period_s = pace, period_for(*pace)

@@ -30,7 +30,6 @@ from beamloop.control.earlier.spares import archived_twice
 from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
-from beamloop.edge.core_shares import CoreShares
 from beamloop.edge.intake import ReducedBlock, reduce_packet
 from beamloop.edge.packing import pack_records
 from beamloop.edge.protocol import (
@@ -124,7 +123,6 @@ class Edge:
         self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
         self._saving: dict[_Save, None] = {}  # Oldest first.
         self._disks_short_until = 0.0
-        self._core_shares = CoreShares()
         self._senders: list[_Sender] = []
         self._waiting: list[_Waiting] = []
         self._arrived = asyncio.Event()
@@ -180,9 +178,6 @@ class Edge:
                     if packet.message.behind:
                         self._crowded_until = self._host.now() + 2 * BEHIND_TOLD_EVERY_S
                         self._storage.log.precedence.note_shortage()
-                    if packet.message.threads:
-                        share = self._core_shares.claim(sender, packet.message, self._host.now())
-                        self._answer(sender, threads=share)
                     continue
                 block = expect(packet, ReducedBlock)
                 if sender.received_bytes >= sender.answered_bytes + WINDOW_BYTES:

@@ -129,9 +129,6 @@ class LaneState(Message, frozen=True):
     behind: bool = False  # Its reducer is, and it shares this node's machine.
     generation: Count = 0  # Of the settings that it follows.
     ring: RingHeight | None = None  # What its reducer has measured.
-    # With `behind`, on one of its connections: the threads that it reduces on, and the cores that they may use.
-    threads: Count = 0
-    cores: tuple[int, ...] = ()
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):
@@ -166,7 +163,6 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     ] = ()  # Records that are durable here. `saved` or `refused` follows, perhaps much later.
     ring: RingHeight | None = None  # The latest that it knows of. Only on connecting.
     generation_age_s: float = 0.0  # For so long the node has known the generation of its `news`.
-    threads: Count = 0  # In answer to a lane's `threads`: its share of the machine's cores.
 
 
 class CloseToLanes(Message, frozen=True):

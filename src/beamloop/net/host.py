@@ -133,7 +133,6 @@ Digest = Callable[[Packet], Packet]
 class Host(Protocol):
     name: str
     cores: int  # That this process may run on.
-    core_numbers: tuple[int, ...]  # Which those are.
     random: Random
     membership: Membership  # No connection is made or taken with a process of another experiment.
     earlier_folders: EarlierFolders | None  # Only a node that may write has them.

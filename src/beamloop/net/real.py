@@ -55,8 +55,7 @@ class RealHost:
         self.name = name
         self.folder = folder
         self.credentials = credentials
-        self.core_numbers = tuple(os.sched_getaffinity(0))
-        self.cores = len(self.core_numbers)
+        self.cores = len(os.sched_getaffinity(0))
         self.random = Random()
         self.membership = membership or Membership()
         self.earlier_folders: EarlierFolders | None = None

@@ -25,7 +25,6 @@ class Channel:
     same_machine: bool = False  # Whether the node shares the lane's processors.
     behind: bool = False  # The node says that it is late with whole records.
     crowded: bool = False  # The node says that a lane on its machine is behind with reducing.
-    core_share: tuple[int, float] = 0, -math.inf  # The threads that the node last allowed, and until when.
     number: int = 0  # Its place among the lane's connections to that node.
     surplus: bool = False  # It gets no more blocks, and is closed once the node has answered for all.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.

@@ -186,7 +186,8 @@ class Outbox:
         """The node has saved the rows of a raw block, and has no room for its record. The block, if that is news."""
         (route := self.routes[channel.node]).saved_at = now
         under_way = getattr(record.message, "under_way", False) and channel.owes_answer(ticket)
-        self._answered(channel, ticket, now, allowed_s=RETURNED_WITHIN_S * (not route.narrow(now)))
+        fills_the_network = route.narrow(now) and not channel.same_machine
+        self._answered(channel, ticket, now, allowed_s=RETURNED_WITHIN_S * (not fills_the_network))
         if ticket in self._awaited and ticket not in self.held.blocks:
             self.held.add(self._awaited.pop(ticket)[0])
         if block := self.held.unreduced.get(ticket):

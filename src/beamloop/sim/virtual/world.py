@@ -35,7 +35,7 @@ class VirtualHost:
 
     def __init__(self, world: "World", name: str) -> None:
         self.name = name
-        self.cores, self.core_numbers = 64, tuple(range(64))
+        self.cores = 64
         self.disk = world.disks[name]
         self.random = Random(world.random.getrandbits(64))
         self.membership = Membership(world.data)
