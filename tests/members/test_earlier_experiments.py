@@ -388,3 +388,12 @@ def test_a_silent_retired_node_is_not_called_safe_though_it_had_another_port_in_
         assert site.world.host("agent1").membership.members.known.entry("edge0").keep_disk
 
     site.world.run(story())
+
+
+def test_an_earlier_data_is_known_under_another_file_or_other_addresses_but_not_to_another_cluster(tmp_path):
+    first = replace(ChangingSite().cluster, folder=str(tmp_path))
+    moved = tuple(replace(it, address=f"new-{it.address}") for it in first.node)
+    note_data(tmp_path / "a.toml", first)
+    assert note_data(tmp_path / "b.toml", replace(first, data="second")) == [tmp_path / "data"]
+    assert note_data(tmp_path / "c.toml", replace(first, data="other", node=moved)) == []
+    assert tmp_path / "data" in note_data(tmp_path / "a.toml", replace(first, data="third", node=moved))

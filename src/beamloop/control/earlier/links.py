@@ -16,29 +16,32 @@ from beamloop.net.stamps import DELETED_PREFIX, experiments_of, files_in, prevai
 
 log = logging.getLogger(__name__)
 
-_USES_FILE = "data.uses"  # A line for each change of `data`: the cluster file, a tab, and the folder.
+_USES_FILE = "data.uses"  # Each line has a cluster file or an edge node's address, a tab, and its `data`.
 
 
 def note_data(cluster_file: Path, cluster: Cluster) -> list[Path]:
-    """Note this cluster file's `data`, and return those that it had before on this machine, the newest first.
+    """Note this cluster's `data`, and return those that it had before on this machine, the newest first.
 
-    The note lies with the credentials, since a service may write nowhere else outside `data`.
+    The note lies with the credentials, since a service may write nowhere else outside `data`. Clusters may share
+    those. One is the same as another if it has its file, or an edge node's address.
     """
-    path, key = cluster.path(cluster.credentials or ".") / _USES_FILE, f"{cluster_file.resolve()}\t"
-    used = list[str]()
+    path, used = cluster.path(cluster.credentials or ".") / _USES_FILE, list[tuple[str, str]]()
+    keys = {str(cluster_file.resolve()), *(node.address for node in cluster.nodes("edge"))}
     try:
         with suppress(FileNotFoundError):
-            lines = path.read_text("utf-8", "replace").splitlines()
-            used = [line.removeprefix(key) for line in reversed(lines) if line.startswith(key)]
-        if used[:1] != [cluster.data]:
-            with path.open("a", encoding="utf-8") as file:
-                file.write(f"\n{key}{cluster.data}\n")  # The line before may have been cut short.
+            lines = (line.partition("\t") for line in path.read_text("utf-8", "replace").splitlines())
+            used = [(key, data) for key, _, data in lines if key in keys and data]
+        if dict(used) != dict.fromkeys(keys, cluster.data):
+            with path.open("a", encoding="utf-8") as file:  # The line before may have been cut short.
+                file.write("\n" + "".join(f"{key}\t{cluster.data}\n" for key in sorted(keys)))
             sync_path(path)
     except OSError as error:
         log.warning(
             "Cannot write %s: %s. If `data` changes, link the old folder yourself.", path, error.strerror
         )
-    return [cluster.path(it) for it in dict.fromkeys(used) if it != cluster.data]
+    return [
+        cluster.path(it) for it in dict.fromkeys(data for _, data in reversed(used)) if it != cluster.data
+    ]
 
 
 def experiments_under(data_folders: Iterable[Path]) -> Iterator[Path]:
