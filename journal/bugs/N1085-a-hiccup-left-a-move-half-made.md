@@ -10,7 +10,7 @@
 
 **Cause.** After the first write, a late proof of the lease counted as a refusal, since trying the whole move again would write the first target twice.
 
-**Fix.** The agent waits for the proof between the writes, until the move is stopped, called off or overdue. It gives up if any record has been given a new target meanwhile. If the agent is replaced in that time, the move still fails, as in N655.
+**Fix.** The agent remembers which targets it has written, and tries the rest again as it would any unsent move. A first fix waited between the writes, and caused N1424. If the agent is replaced in that time, the move still fails, as in N655.
 
 **Test.** `tests/control/test_records_in_outages.py::test_a_move_of_two_records_waits_for_the_store_between_them`, seen to fail without the fix. The finder's case failed on real processes before, and passed after.
 

@@ -13,6 +13,12 @@ from tests.control.test_unfenced import bench_with_records
 OUTAGES = [["store0"], ["edge0", "edge1", "edge2"], ["store0", "active"]]
 
 
+async def begin_long_move(bench):
+    bench.instrument.move_s = 10.0
+    await bench.send(id="move", set={"jet_um": 100.0})
+    await asyncio.sleep(1)
+
+
 @pytest.mark.parametrize("away", OUTAGES, ids=" ".join)
 @pytest.mark.parametrize("epoch", [0, 1], ids=["outdated", "current"])
 def test_a_stop_halts_a_motor_during_an_outage(away, epoch):
@@ -84,9 +90,7 @@ def test_a_halt_for_one_move_leaves_other_knobs_running():
     bench = Bench()
 
     async def story():
-        bench.instrument.move_s = 10.0
-        await bench.send(id="move", set={"jet_um": 100.0})
-        await asyncio.sleep(1)
+        await begin_long_move(bench)
         bench.instrument.turn("dilution", 30.0)
         bench.world.kill("store0")
         await bench.send(stop=True, only="move")
@@ -147,9 +151,7 @@ def test_the_stop_of_one_move_halts_it_without_the_store_and_the_active_agent(fa
     bench = Bench(agents=1 if fault == "restart" else 2)
 
     async def story():
-        bench.instrument.move_s = 10.0
-        await bench.send(id="move", set={"jet_um": 100.0})
-        await asyncio.sleep(1)
+        await begin_long_move(bench)
         for name in (await bench.active_agent(), "store0"):
             (bench.world.pause if fault == "pause" else bench.world.kill)(name)
         if fault == "restart":
@@ -172,9 +174,7 @@ def test_a_standby_halts_nothing_but_the_move_that_is_named(why, monkeypatch):
     async def story():
         active = await bench.active_agent()
         [standby] = {"agent0", "agent1"} - {active}
-        bench.instrument.move_s = 10.0
-        await bench.send(id="move", set={"jet_um": 100.0})
-        await asyncio.sleep(1)
+        await begin_long_move(bench)
         if why == "a later move":
             bench.world.kill(standby)
             await bench.settled(0)
@@ -233,5 +233,21 @@ def test_a_stop_on_an_agents_disk_leaves_a_move_alone_that_was_decided_after_it(
         bench.world.start(standby)
         bench.world.start("instrument")
         assert (await bench.settled(epoch)).setting["jet_um"] == 5
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="No agent has seen the move end.")
+def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone():
+    bench = Bench()
+
+    async def story():
+        await begin_long_move(bench)
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        await asyncio.sleep(15)
+        bench.instrument.turn("jet_um", -100.0)
+        await bench.send(stop=True, only="move")
+        assert all(targets for _, targets in bench.instrument.actuations)
 
     bench.run(story)

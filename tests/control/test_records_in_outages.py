@@ -8,6 +8,12 @@ from beamloop.control.agent.devices import Devices
 from beamloop.control.epics.record import Record
 from tests.control.test_unfenced import bench_with_records
 
+BY_HAND = {
+    "turn back": {"m.VAL": 0.0, "m.LVAL": 0.0, "m.RBV": 0.0},
+    "SET": {"n.SET": 1},
+    "SPMG": {"n.SPMG": 0},
+}
+
 
 @pytest.fixture
 def bench(monkeypatch):
@@ -81,17 +87,30 @@ def test_an_agent_that_was_paused_over_a_stop_leaves_its_successors_move_alone(b
     bench.run(story)
 
 
-@pytest.mark.parametrize(("meanwhile", "y_mm"), [("nothing", 5), ("stop", 0), ("time limit", 0)])
+@pytest.mark.parametrize(
+    ("meanwhile", "y_mm"),
+    [("nothing", 5), ("cancel", 5), *((it, 0) for it in ("stop", "time limit", "turn", *BY_HAND))],
+)
 def test_a_move_of_two_records_waits_for_the_store_between_them(bench, monkeypatch, meanwhile, y_mm):
+    away = ["edge0", "edge1"] if meanwhile == "cancel" else ["store0"]
+
     async def story():
-        before_first(monkeypatch, Record, "confirm_target", lambda: bench.world.pause("store0"))
-        await bench.send(id="move", set={"x_mm": 5.0, "y_mm": 5.0})
+        await bench.send(id="try-t-begin")
+        before_first(monkeypatch, Record, "confirm_target", lambda: [*map(bench.world.pause, away)])
+        await bench.send(id="try-t-1", set={"x_mm": 5.0, "y_mm": 5.0})
+        await asyncio.sleep(0.4)
+        bench.fields |= BY_HAND.get(meanwhile, {})
+        if meanwhile == "turn":
+            bench.instrument.turn("jet_um", 3.0)
         await asyncio.sleep(25 if meanwhile == "time limit" else 3)
         if meanwhile == "stop":
             await bench.send(stop=True)
-        bench.world.resume("store0")
+        if meanwhile == "cancel":  # The trial can go back only from its turn's target.
+            await bench.send(id="try-t-0", withdraw=True)
+        for name in away:
+            bench.world.resume(name)
         setting = (await bench.settled(0)).setting
-        assert (setting["x_mm"], setting["y_mm"]) == (5, y_mm)
-        assert (await bench.decision("move")).state == ("settled" if y_mm else "failed")
+        assert (setting["x_mm"], setting["y_mm"]) == (0 if meanwhile == "turn back" else 5, y_mm)
+        assert (await bench.decision("try-t-1")).state == ("settled" if y_mm else "failed")
 
     bench.run(story)

@@ -138,7 +138,7 @@ class CommandLog:
             return None
         moving = not at_rest and not self._head.retuning  # Loading has a limit of its own.
         unsent = move.state == "accepted"
-        if self._head.permit.calls_off(move) and (unsent or (moving and _may_run(move))):
+        if self._head.move_called_off and (unsent or (moving and _may_run(move))):
             knobs = tuple(move.targets)
             only = knobs if separate_stops or not rules.share_a_gateway(self._config, knobs) else ()
             return Order(move.reply.order, move.command.id, {}, self._head.move_stamp, only)
@@ -187,7 +187,7 @@ class CommandLog:
             outcome = f"could not be stopped. {refusal}" if refusal else "was stopped."
             too_long = f"It took more than {self._config.move_timeout_s:g} s, and {outcome}"
             failure = rules.given_up(self._config, move) if is_early else Failure("timed_out", too_long)
-            if self._head.permit.calls_off(move) and _may_run(move):
+            if self._head.move_called_off and _may_run(move):
                 outcome = "was not sent." if self._head.move_withheld else outcome
                 failure = Failure(
                     "given_up" if is_early else "stopped", f"It outlasted its trial, and {outcome}"

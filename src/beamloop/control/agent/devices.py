@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 
 from beamloop.config.instrument import InstrumentConfig, same_position
@@ -128,9 +128,7 @@ class Devices:
             raise Unreachable("The gateway does not answer.")
         return self._gateway_stamp
 
-    async def move(
-        self, term: int, order: Order, permit: Permit, is_due: Callable[[], bool] = lambda: False
-    ) -> None:
+    async def move(self, term: int, order: Order, permit: Permit) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
@@ -140,7 +138,7 @@ class Devices:
         if by_gateway:
             await self._tell_gateway(term, order._replace(targets=by_gateway), cleared)
         if self._epics:
-            await self._epics.move(by_epics, permit, is_due)
+            await self._epics.move(by_epics, permit, order.command)
 
     async def stop_records(
         self,

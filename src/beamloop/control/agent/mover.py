@@ -194,7 +194,7 @@ class Mover:
 
     async def _carry_out(self, order: Order) -> None:
         head = self._sequencer.head
-        if head.move and head.move_withheld and head.permit.calls_off(head.move):
+        if head.move_withheld and head.move_called_off:
             return  # No motor has heard of it, so a stop could only halt somebody else's.
         if not order.targets:
             await self._stop(order)
@@ -210,12 +210,7 @@ class Mover:
                 self._sequencer.on_head_changed(self._host.now())
                 await self._committer.flush()
                 raise Unreachable("It may have been stopped or become overdue during that commit.")
-            await self._devices.move(
-                self._lease.term, order, partial(self._permit, order), partial(self._is_due, order)
-            )
-
-    def _is_due(self, order: Order) -> bool:
-        return self._sequencer.is_still_due(order, self._host.now())
+            await self._devices.move(self._lease.term, order, partial(self._permit, order))
 
     async def _stop(self, order: Order) -> None:
         """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""

@@ -278,11 +278,6 @@ class Sequencer:
             return order if self.energy.is_low_enough(self._readback) else None
         return order
 
-    def is_still_due(self, order: Order, now: float) -> bool:
-        """For a move that has been sent in part."""
-        due = self._log.order_due(now, at_rest=False, separate_stops=self._separate_stops)
-        return due is not None and due.step == order.step
-
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):
             self.end_outdated_epoch(now)

@@ -126,6 +126,12 @@ class AgentState(msgspec.Struct):
         return None
 
     @property
+    def move_called_off(self) -> bool:
+        if (move := self.move) is None:
+            return False
+        return self.permit.calls_off(move, is_begun=self.told_records == (move.reply.order, False))
+
+    @property
     def retuning(self) -> bool:
         """Whether the command under way changes the reduction."""
         return bool(self.move and self.move.targets.keys() & REDUCTION_KNOBS)

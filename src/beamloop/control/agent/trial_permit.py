@@ -47,12 +47,15 @@ class Permit(msgspec.Struct, frozen=True):
     def allows(self, trial_id: str) -> bool:
         return self.valid and self.trial_id == trial_id
 
-    def calls_off(self, move: Decision) -> bool:
-        """A trial's unsent move ends with its permit. A tune's does so even if it is running."""
+    def calls_off(self, move: Decision, *, is_begun: bool) -> bool:
+        """A trial's unsent move ends with its permit. A tune's does so even if it is running.
+
+        A turn that `is_begun` on some of its motors is finished, since a trial goes back only from its target.
+        """
         if (trial_id := trial_behind(move.command.id)) is None:
             return False
         if self.allows(trial_id):
-            return self.ending and move.state == "accepted" and is_turn(move.command.id)
+            return self.ending and not is_begun and move.state == "accepted" and is_turn(move.command.id)
         return move.state == "accepted" or tune_behind(move.command.id) is not None
 
     def has_outlived(self, stop: Command) -> bool:

@@ -8,12 +8,11 @@ every motion, also those that begin and end between two readings.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Collection, Mapping
-from contextlib import suppress
 from functools import partial
 from itertools import compress
 from typing import NamedTuple
 
-from beamloop.config.instrument import KnobConfig
+from beamloop.config.instrument import KnobConfig, same_position
 from beamloop.control.epics.channels import DELIVER_WITHIN_S, Channels
 from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record, StopPermit
 from beamloop.control.instrument import KnobReading, Setting
@@ -112,6 +111,8 @@ class EpicsMotors:
         self._boot = f"{host.random.getrandbits(48):x}"
         self._read_at = host.now()
         self.in_flight_until = -math.inf  # By then the latest move's target has arrived, or never will.
+        self._command: str | None = None  # Of the latest move.
+        self._written: Setting = {}  # Those of its targets that the records have got.
         self._stop: object = None  # The latest one.
         self._answers_since: dict[str, float] = {}  # By knob, as far as that stop knows.
         self._braking_from: dict[
@@ -155,39 +156,32 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
-    async def move(
-        self, targets: Setting, permit: Permit, is_due: Callable[[], bool] = lambda: False
-    ) -> None:
-        """`Unreachable` means that nothing was written. After the first write it waits, while the move `is_due`."""
+    async def move(self, targets: Setting, permit: Permit, command: str | None = None) -> None:
+        """After `Unreachable`, the same `command` may be tried again. No target is then written twice."""
+        if command is None or command != self._command:
+            self._command, self._written = command, {}
         seen = {name: motor.target_seen for name, motor in self._motors.items()}
         former = {name: await self._records[name].target() for name in targets}
+        for name, target in targets.items():
+            if name in self._written and not same_position(
+                former[name], target, self._motors[name].knob.tolerance
+            ):
+                raise Refused(f"{name} had been moved meanwhile, so the rest of the move was not made.")
+        targets = {name: it for name, it in targets.items() if name not in self._written}
         for index, (name, target) in enumerate(targets.items()):
+            await permit()
+            if turned := [knob for knob, it in seen.items() if self._motors[knob].has_new_target(it)]:
+                raise Refused(f"{' and '.join(turned)} had been moved meanwhile, so {name} was not moved.")
+            # Other records may be coupled to this one, and follow it.
+            seen = {knob: seen[knob] for knob in list(targets)[index + 1 :]}
+            self.in_flight_until = self._host.now() + IN_FLIGHT_S
+            self._motors[name].await_target(float(target), self._host.now())
             try:
-                await (self._await_permit(permit, is_due, seen) if index else permit())
-                if turned := [knob for knob, it in seen.items() if self._motors[knob].has_new_target(it)]:
-                    raise Refused(
-                        f"{' and '.join(turned)} had been moved meanwhile, so {name} was not moved."
-                    )
-                # Other records may be coupled to this one, and follow it.
-                seen = {knob: seen[knob] for knob in list(targets)[index + 1 :]}
-                self.in_flight_until = self._host.now() + IN_FLIGHT_S
-                self._motors[name].await_target(float(target), self._host.now())
                 await self._records[name].write_target(float(target))
             except Unreachable as error:
-                raise (Refused if index else Unreachable)(str(error)) from None
+                raise (Refused if self._written else Unreachable)(str(error)) from None
+            self._written[name] = target
             await self._records[name].confirm_target(float(target), former[name])
-
-    async def _await_permit(self, permit: Permit, is_due: Callable[[], bool], seen: dict[str, float]) -> None:
-        """If that takes long, coupled records have followed. Then all targets are added to those `seen`."""
-        with suppress(Unreachable):
-            return await permit()
-        seen |= {name: it.target_seen for name, it in self._motors.items() if name not in seen}
-        while is_due():
-            with suppress(Unreachable):
-                await permit()
-                if is_due():
-                    return None
-        raise Unreachable("The agent's lease was not confirmed in time, so the move was made only in part.")
 
     async def stop(
         self,
