@@ -13,9 +13,9 @@ from tests.control.test_unfenced import bench_with_records
 OUTAGES = [["store0"], ["edge0", "edge1", "edge2"], ["store0", "active"]]
 
 
-async def begin_long_move(bench):
+async def begin_long_move(bench, command_id="move"):
     bench.instrument.move_s = 10.0
-    await bench.send(id="move", set={"jet_um": 100.0})
+    await bench.send(id=command_id, set={"jet_um": 100.0})
     await asyncio.sleep(1)
 
 
@@ -249,5 +249,27 @@ def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone(
         bench.instrument.turn("jet_um", -100.0)
         await bench.send(stop=True, only="move")
         assert all(targets for _, targets in bench.instrument.actuations)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("is_over", [False, True])
+def test_a_standby_halts_for_the_cancel_of_a_tune_only_that_tunes_move(is_over):
+    bench = Bench()
+
+    async def story():
+        active = await bench.active_agent()
+        [standby] = {"agent0", "agent1"} - {active}
+        await bench.send(id="try-tune-t-begin")
+        await begin_long_move(bench, "try-tune-t-1")
+        bench.world.partition([standby], ["store0", active])
+        if is_over:
+            await bench.send(id="try-tune-t-end")
+            await bench.settled(0)
+            await begin_long_move(bench)
+        bench.world.partition(["client"], [active])
+        await bench.send(id="cancel-tune-t", epoch=-1, stop=True)
+        await asyncio.sleep(10)
+        assert (bench.instrument.values(bench.world.now())["jet_um"] == 100) == is_over
 
     bench.run(story)

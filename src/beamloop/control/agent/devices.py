@@ -182,7 +182,9 @@ class Devices:
             if self._epics and command not in self._halted[name] and (name in only or not only):
                 record, may_overtake = self._epics.record(name), self.has_move_in_flight()
                 tolerance = self._config.knobs[name].tolerance
-                if move and not same_position(await record.target(), move.targets[name], tolerance):
+                if move and not same_position(
+                    await record.target(), move.targets.get(name, math.nan), tolerance
+                ):
                     return
                 await record.halt(lambda _: permit())
                 if not may_overtake:

@@ -114,6 +114,8 @@ class Halting:
         elif request.stop.only is not None:
             move = await self._under_way(request.stop.only)
             only = tuple(move.targets)
+        elif self._move and tune_cancelled_by(request.stop):
+            move = await self._under_way(self._move.command)
         if len(self.undecided) < MAX_WAITING_COMMANDS:
             self.undecided[request.stop.id] = stop
             self._has_news.set()
