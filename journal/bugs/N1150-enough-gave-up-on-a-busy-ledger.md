@@ -19,3 +19,6 @@ unchanged.
 **Cost.** Up to eight stretches' work falls in one turn of the loop. Not timed.
 
 **Rank.** 2  **Tried.** The demo at 600 frames a second, for 1,000, used nearly as much processor time, so its rate stays.
+
+**The demo's load.** It left two cores no time to spare, so other questions to the ledger could time out too. Its cost was by the block, so its lanes now send every 50 ms, for 12.
+Its frames are up to 38 ms older. With that, `enough` took 8 s.

@@ -86,6 +86,13 @@ class Tracker:
         return self.has_peak and self.has_ended
 
     @property
+    def _is_at_home(self) -> bool:
+        return (
+            self.home is not None
+            and np.linalg.norm((self._place - self.home) / self.peak.widths).item() < LEAST_STEP
+        )
+
+    @property
     def reading_s(self) -> float:
         """How much beam the next reading should span."""
         return (
@@ -99,7 +106,7 @@ class Tracker:
         if ((place := np.array(reading.place)) != self._place).any():
             self._place, self._read_s, self._crystals, self._lost_s = place, 0.0, 0.0, 0.0
             self._exposure = 0.0
-        if self.phase == "holding" and self._read_s and self._may_be_a_dropout(reading):
+        if self.phase == "holding" and (self._read_s or self._is_at_home) and self._may_be_a_dropout(reading):
             if self._dim_s < DROPOUT_S:
                 return
             self._usual = self.peak.expected(YIELD)
@@ -244,9 +251,8 @@ class Tracker:
             is_low = True
         else:
             has_moved = self._dim_s and abs(count.events - before) < 0.25 * before + math.sqrt(before)
-            is_low = not has_moved and count.events < DIM[curve] * expected - 2 * math.sqrt(
-                DIM[curve] * expected
-            )
+            limit = (DIM[curve] if self._read_s else DARK) * expected  # A move alone may make it dim.
+            is_low = not has_moved and count.events < limit - 2 * math.sqrt(limit)
         self._dim_s, self._dim_rate = self._dim_s + reading.seconds * is_low, count.events / count.exposure
         return is_low
 
