@@ -383,3 +383,16 @@ def test_a_hold_outlasts_a_silent_counter_if_the_knobs_answer(bench, monkeypatch
             assert (await bench.ended())[0] == "failed"
 
     bench.run(story)
+
+
+def test_a_successor_does_not_take_the_halt_of_a_cancel_for_a_stall(bench):
+    async def story():
+        bench.instrument.move_s = 8
+        await bench.begin((20, 60), hold=True)
+        await bench.until(lambda: jet_um(bench) > 1)
+        await bench.seen.ask_to_end(CANCEL)
+        await bench.until(lambda: None in bench.positions)
+        bench.world.kill("api")
+        assert await bench.ended() == ("cancelled", "other")
+
+    bench.run(story)

@@ -77,6 +77,8 @@ class Course(AgentRecord):
                     may_stay and self.is_at(epoch.setting, rested)
                 )
                 if not is_right and self._is_own(epoch.cause):
+                    if self._is_tune and not permit.valid:  # Its own end has halted the move.
+                        return ""
                     notes = (it.partition(": ")[2] for it in epoch.warnings if it.startswith("readback: "))
                     return " ".join([MISSED, *notes])
                 if not is_right or ((self._is_tune or permit.ending) and epoch.by_hand):
