@@ -17,6 +17,8 @@ the same writes, and only two copies can be acknowledged. After a node restarts 
 half the rate for 5 s or more, probably because nodes share a partner. Going back to the old partner had been tried before 0.5.0.
 A node that reaches no other now keeps first copies (N623).
 
+It keeps none while two others are merely silent: that was tried, and caused N1121.
+
 **Test.** `tests/edge/test_rows_ahead.py`, `test_pixels_get_a_first_copy_while_only_one_disk_has_room`, seen failing without
 the fix. It was not run on real processes. `test_every_link_carries_second_copies_soon_after_a_restart` in
 `test_short_machines.py` is expected to fail.

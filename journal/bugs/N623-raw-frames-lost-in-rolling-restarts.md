@@ -24,3 +24,5 @@ real processes then had all 2,000 frames acknowledged and on both disks. It did 
 **Cost.** The lone node's disk fills. Some blocks are stored twice when the partner returns. If the node that kept a raw block
 restarts before it answers, and the window has passed, the lane calls `on_lost`, says that one copy exists, and repair makes the
 second.
+
+The first version caused N1121. Now a node keeps nothing while two others are merely silent, which is part of N621.

@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import multiprocessing
 import resource
+from collections import deque
 from contextlib import suppress
 
 import numpy as np
@@ -274,4 +275,4 @@ def test_a_block_is_given_up_if_one_pixel_changes_after_the_offer(side):
 
     site.world.run(story())
     assert sorted(site.times_stored()) == [5, 6, 7, 8, 9] and "were changed" in site.lost[0]
-    assert quick_fingerprint(pixels, pixels.nbytes) == fingerprint(pixels)
+    assert quick_fingerprint(deque(pixels), pixels.nbytes) == fingerprint(pixels)

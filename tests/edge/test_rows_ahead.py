@@ -182,3 +182,20 @@ def test_the_rows_of_a_raw_block_are_made_again_if_the_partner_knows_newer_setti
 
     site.world.run(story())
     assert site.copies(Kind.ROWS) == dict.fromkeys(range(4000, 4004), 4)
+
+
+def test_a_node_keeps_no_raw_frames_while_two_silent_ones_may_have_changed_the_settings():
+    site, later = OneLane(edges=3), range(4000, 4040)
+
+    async def story():
+        await site.begin(0)
+        for name in "edge1", "edge2":
+            site.world.pause(name)
+        await asyncio.sleep(3)
+        await site.send(later)
+        assert site.copies(Kind.FRAMES).keys().isdisjoint(later)
+        site.world.kill("edge1")
+        await asyncio.sleep(2)
+        assert site.copies(Kind.FRAMES).keys() >= set(later)
+
+    site.world.run(story())

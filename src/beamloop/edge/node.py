@@ -158,7 +158,8 @@ class Edge:
     def _way_of(self, block: ReducedBlock, *, returning: bool) -> _Way:
         if block.generation is None:
             return _Way.ROWS if block.records.kind == Kind.ROWS else _Way.RECORD
-        if block.may_keep and not self._storage.writer.takes_rows:
+        writer = self._storage.writer
+        if block.may_keep and writer.lacks_a_partner and not writer.takes_rows:
             return _Way.RECORD
         return _Way.RETURNED if returning and block.may_return else _Way.RAW
 
@@ -239,7 +240,7 @@ class Edge:
             slower = self._sync_s > before_s + QUICK_S
             if not self.copies.deferring:
                 self._wide_at, self._crossing_beats = self._host.now(), 0
-            elif self._crossing or (self.copies.waiting and not self._storage.writer.lacks_a_partner):
+            elif self._crossing or (self.copies.waiting and not self._storage.writer.trouble):
                 self._crossing_beats += 1
                 if self._crossing_beats >= SHORT_AFTER_BEATS:  # The archive's fetches share that network.
                     self._storage.log.precedence.note_shortage()

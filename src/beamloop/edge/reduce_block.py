@@ -87,9 +87,10 @@ def quick_fingerprint(pixels: Pixels, size_bytes: int) -> bytes:
     """The same, for an event loop that must wait for it. Several threads share a large block."""
     if size_bytes < _SHARED_HASH_BYTES:
         return fingerprint(pixels)
+    frames: list[Any] = [*pixels]
     step = math.ceil(len(pixels) / _HASHING_THREADS)
-    others = [compute(fingerprint, pixels[first : first + step]) for first in range(step, len(pixels), step)]
-    return fingerprint(pixels[:step]) + b"".join(it.result() for it in others)
+    others = [compute(fingerprint, frames[first : first + step]) for first in range(step, len(pixels), step)]
+    return fingerprint(frames[:step]) + b"".join(it.result() for it in others)
 
 
 def _stacks(pixels: Pixels) -> Iterator[Any]:

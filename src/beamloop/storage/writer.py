@@ -97,8 +97,13 @@ class Writer:
 
     @property
     def lacks_a_partner(self) -> bool:
-        """Whether this node could store pixels, while the others are full or away."""
-        return not self._log.trouble and bool(self.trouble)
+        """Whether this node could store pixels, while the others are full or away.
+
+        Not if two of them may be running beyond its reach, since those can change the settings without it.
+        """
+        if self._log.trouble or not self.trouble:
+            return False
+        return self.takes_rows or sum(not peer.gone for peer in self._peers.by_name.values()) < 2
 
     @property
     def narrow(self) -> bool:
