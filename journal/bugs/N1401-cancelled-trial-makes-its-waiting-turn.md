@@ -18,4 +18,4 @@ never left the agent, no stop is sent, which could halt a person's move, and any
 **Test.** `tests/api/test_every_ending.py`: the cases `trial-cancel-unsent` and `quick-cancel-unsent`, and `test_a_turn_that_waits_for_the_gateway_ends_with_its_trial`, of whose nine cases six were seen to fail
 without the fix. On real processes, the lost client's case failed before and passed after. The case of the turn by hand still passes.
 
-**Cost.** If the gateway has begun the turn, and its answer or the agent is lost just then, the knob is halted on the way. The trial leaves it there, and says so. An agent of 0.5.0 makes the turn as before.
+**Cost.** If the gateway has begun the turn, and its answer is lost just then, the knob is halted on the way. The trial leaves it there, and says so. A tester showed the same for a lost agent, so a successor now finishes a turn that may have been sent, and the trial goes back. An agent of 0.5.0 makes the turn as before.

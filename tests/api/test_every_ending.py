@@ -153,3 +153,24 @@ def test_a_plan_moves_nothing_after_its_end(hutch, how, stage, monkeypatch):
             engine.abort()
         assert hutch.settled(0).setting["dilution"] == 2
     assert [*filter(None, instrument.orders)] == [{"jet_um": 5}] * (stage != "unsent")
+
+
+def test_a_cancelled_trial_goes_back_though_the_agent_died_as_it_sent_the_turn():
+    bench = TrialBench(agents=1, edges=2)
+
+    async def story():
+        move, bench.instrument.move_s = bench.instrument.move, 10.0
+
+        def fatal_move(*order):
+            bench.instrument.move = move
+            move(*order)
+            bench.world.kill("agent0")
+
+        bench.instrument.move = fatal_move
+        await bench.begin()
+        await bench.until(lambda: bench.positions)
+        await bench.cancel()
+        bench.world.start("agent0")
+        assert await bench.ended(60) == ("cancelled", "old")
+
+    bench.run(story)

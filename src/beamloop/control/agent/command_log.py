@@ -39,6 +39,7 @@ class CommandLog:
         self._head = head
         self._unwritten: list[Decision] = []
         self._timed_from = now
+        self._inherited_order = 0 if head.move_withheld else head.order  # A predecessor may have sent it.
         self._first_rest_at: float | None = None
         if (move := head.move) and move.state == "accepted":
             may_be_written = bool(move.targets) and head.told_records[0] == move.reply.order
@@ -57,6 +58,10 @@ class CommandLog:
             and move.state == "accepted"
             and "manual" in rules.kinds(self._config, move.targets)
         )
+
+    @property
+    def _is_called_off(self) -> bool:
+        return self._head.calls_off_move(may_be_sent=self._head.order == self._inherited_order)
 
     @property
     def changed(self) -> bool:
@@ -138,7 +143,7 @@ class CommandLog:
             return None
         moving = not at_rest and not self._head.retuning  # Loading has a limit of its own.
         unsent = move.state == "accepted"
-        if self._head.move_called_off and (unsent or (moving and _may_run(move))):
+        if self._is_called_off and (unsent or (moving and _may_run(move))):
             knobs = tuple(move.targets)
             only = knobs if separate_stops or not rules.share_a_gateway(self._config, knobs) else ()
             return Order(move.reply.order, move.command.id, {}, self._head.move_stamp, only)
@@ -187,7 +192,7 @@ class CommandLog:
             outcome = f"could not be stopped. {refusal}" if refusal else "was stopped."
             too_long = f"It took more than {self._config.move_timeout_s:g} s, and {outcome}"
             failure = rules.given_up(self._config, move) if is_early else Failure("timed_out", too_long)
-            if self._head.move_called_off and _may_run(move):
+            if self._is_called_off and _may_run(move):
                 outcome = "was not sent." if self._head.move_withheld else outcome
                 failure = Failure(
                     "given_up" if is_early else "stopped", f"It outlasted its trial, and {outcome}"

@@ -194,7 +194,7 @@ class Mover:
 
     async def _carry_out(self, order: Order) -> None:
         head = self._sequencer.head
-        if head.move_withheld and head.move_called_off:
+        if head.move_withheld and head.calls_off_move():
             return  # No motor has heard of it, so a stop could only halt somebody else's.
         if not order.targets:
             await self._stop(order)

@@ -125,11 +125,12 @@ class AgentState(msgspec.Struct):
                 return Order(move.reply.order, move.command.id, move.targets, "")
         return None
 
-    @property
-    def move_called_off(self) -> bool:
+    def calls_off_move(self, *, may_be_sent: bool = False) -> bool:
         if (move := self.move) is None:
             return False
-        return self.permit.calls_off(move, is_begun=self.told_records == (move.reply.order, False))
+        return self.permit.calls_off(
+            move, is_begun=may_be_sent or self.told_records == (move.reply.order, False)
+        )
 
     @property
     def retuning(self) -> bool:
