@@ -1,6 +1,6 @@
 # N1162: a hold chased a drop-out that began during a move
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by.** An existing test, after other fixes had shifted its timing. A model traced it.
 
@@ -10,10 +10,12 @@
 
 **Fix.** The first is checked too, if the place is within half a width of the best.
 
-**Test.** `test_a_hold_does_not_chase_a_dropout_that_begins_as_it_returns_from_a_flank` in `tests/api/test_tuner.py`. It was not run on real
+**Test.** `test_a_hold_does_not_chase_a_dropout_that_begins_as_it_returns_from_a_flank` in `tests/verdicts/test_tune.py`. It was not run on real
 processes.
 
 **Cost.** A jump at that very moment is searched for 2 s later, like any other.
 
 **Rank.** 3  **Tried.** Checking the first reading after any move took a flank that was truly dark for a drop-out. On a flank, one reading
 cannot tell the two apart.
+
+**Left.** A drop-out that begins during a move to a flank, or while the fit has misplaced the peak, is still chased.

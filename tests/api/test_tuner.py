@@ -207,19 +207,6 @@ def test_it_rests_without_fresh_frames_with_beam_and_then_goes_on(bench, why):
     bench.run(story)
 
 
-def test_a_hold_does_not_chase_a_dropout_that_begins_as_it_returns_from_a_flank(bench):
-    async def story():
-        await bench.holding()
-        await asyncio.sleep(8)
-        await bench.until(lambda: abs(bench.positions[-1] - 12) > 1.5)
-        await bench.until(lambda: abs(bench.positions[-1] - 12) < 1)
-        positions, bench.ledger.has_jet = bench.positions, False
-        await asyncio.sleep(1.5)
-        assert bench.positions == positions
-
-    bench.run(story)
-
-
 def test_a_hold_sits_out_a_dropout_and_waits_at_its_best_value_for_a_jet_that_is_off(bench):
     async def story():
         await bench.holding()

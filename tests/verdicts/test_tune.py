@@ -9,9 +9,11 @@ from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.model.records import PEAK, ROW, Kind, Records
 from beamloop.model.results import Interval
 from beamloop.model.trials import Stay, TuneCurve
+from beamloop.verdicts.tune.peak import Count, Reading
 from beamloop.verdicts.tune.ranges import Ranges
 from beamloop.verdicts.tune.readings import crystals_of, index_rate
 from beamloop.verdicts.tune.scan import Visit, best_of
+from beamloop.verdicts.tune.tracker import Tracker
 from benchmarks.verdicts.tune import CASES, FAR, ONCE, WALKS, looks_of, play
 
 
@@ -106,3 +108,23 @@ def test_the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump():
 @pytest.mark.xfail(strict=True, reason="Two searches on so few crystals hardly fit into the time limit.")
 def test_a_tune_finds_a_faint_peak_without_a_ring():
     assert all(play(ONCE._replace(rate_hz=500, ring=False), seed).last_share > 0.8 for seed in (37, 84, 108))
+
+
+ON_A_FLANK = pytest.mark.xfail(strict=True, reason="One dark reading may also be the end of the peak.")
+
+
+@pytest.mark.parametrize(("left", "reached"), [(0.46, 0.5), pytest.param(0.5, 0.46, marks=ON_A_FLANK)])
+def test_a_hold_does_not_chase_a_dropout_that_begins_during_a_move(left, reached):
+    tracker, place = Tracker(np.array([0.45]), (False,), np.random.default_rng(0), hold=True), 0.45
+
+    def read(place, jet=1):
+        crystals = jet * (4 + 400 * math.exp(-(((place - 0.5) / 0.06) ** 2) / 2))
+        tracker.take(Reading((place,), 0.4, math.inf, Count(crystals, 4000)), 0.4)
+
+    for _ in range(150):
+        read(place)
+        place = place if (next_place := tracker.next_place(0.2)) is None else next_place[0]
+    assert tracker.is_confirmed
+    read(left)
+    read(reached, jet=0)
+    assert tracker.next_place(0.2) is None
