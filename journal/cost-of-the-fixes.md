@@ -7,6 +7,8 @@ Every run is given, in order. Each [bug's record](bugs/README.md) has its own co
 |---|---|---|---|
 | Median verdict of five changes, in s | 1769726d | 1.84, 1.93, 1.89 | 1.91, 1.88, 1.95 |
 | Pixel path, hits/s | c303b0e9 | 270, 288, 300 | 139, 285, 296 |
+| Pixel path, hits/s | e88c742d | 268, 276, 265 | 273, 257, 256 |
+| The same: p99 until acknowledged, in s | e88c742d | 2.1, 3.0, 2.0 | 1.1, 3.9, 3.6 |
 | JUNGFRAU gateway, frames/s | c303b0e9 | timed out, 150, 156 | 141, 153, 141 |
 | Drill of three failures: verdicts on time | 62a8e506 | 90%, 90%, 100% | 90%, 70%, 100% |
 | The same: CPU seconds | 62a8e506 | 2,391, 2,346, 2,222 | 2,445, 2,408, 2,362 |
