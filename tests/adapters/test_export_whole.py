@@ -621,3 +621,15 @@ def test_an_epochs_geometry_and_cell_are_kept_only_if_the_user_has_edited_them(f
             stream.write_text(stream.read_text().replace(old, text))
     run(folder, "export", "--epoch", "0")
     assert {it.read_text() for it in folder.glob("export/*_yours_*")} == (texts if edited else set())
+
+
+def test_an_export_goes_by_the_files_that_the_user_has_left(folder):
+    run(folder, "export")
+    out = folder / "export"
+    for name in "epoch_0000.stream", ".progress/0000_000.json", "epoch_0002.cxi":
+        (out / name).unlink()
+    geometry = out / "epoch_0004.geom"
+    geometry.write_text((text := geometry.read_text()).replace("127", "126"))
+    run(folder, "export", "--no-pixels")
+    with_pixels = dict(receipts_in(out))["0000"].basis.pixels, (out / "epoch_0002.cxi").exists()
+    assert (*with_pixels, geometry.read_text() == text) == (True, False, True)

@@ -397,3 +397,37 @@ def test_an_earlier_data_is_known_under_another_file_or_other_addresses_but_not_
     assert note_data(tmp_path / "b.toml", replace(first, data="second")) == [tmp_path / "data"]
     assert note_data(tmp_path / "c.toml", replace(first, data="other", node=moved)) == []
     assert tmp_path / "data" in note_data(tmp_path / "a.toml", replace(first, data="third", node=moved))
+
+
+def after_a_change_of_data(tmp_path):
+    for name in "first-1.experiment", "0-1.segment":
+        FolderDisk(tmp_path / "old/edge0").replace(name)
+    cluster = replace(ChangingSite().cluster, folder=str(tmp_path))
+    return partial(
+        RealEarlierFolders,
+        cluster,
+        "edge0",
+        lambda it: replace(cluster, experiment=it),
+        KEPT_FILE,
+        [tmp_path / "old"],
+    )
+
+
+REWRITTEN = pytest.mark.xfail(
+    strict=True, reason="A copy is known by its segments' names, and not by its batches."
+)
+
+
+@pytest.mark.parametrize("segment", ["0-1", pytest.param("0-2", marks=REWRITTEN)])
+def test_the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring(tmp_path, segment):
+    started = after_a_change_of_data(tmp_path)
+    copy = shutil.copytree(tmp_path / "old", tmp_path / "data") / "edge0/0-1.segment"
+    copy.rename(copy.with_stem(segment))
+    assert not started().out_of_reach()
+
+
+def test_a_node_that_has_lost_the_disk_behind_its_link_takes_copies_again(tmp_path):
+    folders = after_a_change_of_data(tmp_path)()
+    shutil.rmtree(tmp_path / "old")
+    folders.join("first-1", "first-1", "", MemberList())
+    assert folders.names() == ["first-1"]

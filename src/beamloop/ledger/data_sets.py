@@ -20,6 +20,7 @@ from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Spans
+from beamloop.model.indexing import NO_CELL
 from beamloop.model.records import Table
 from beamloop.verdicts.shift.comparability import cell_name
 
@@ -84,12 +85,16 @@ def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig
 def newest_of_sample(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
     """The epoch whose cell file gives the space group to the data set that ends with `epoch`.
 
-    `epochs` are oldest first. If `epoch` was indexed again to replace the last one's file, its own is newer.
+    `epochs` are oldest first. If `epoch` was indexed again to replace a cell file, it keeps the one that it was given.
     """
     newest = next(
         (it for it in reversed(epochs) if it.kind == "steady" and _sample(it) == _sample(epoch)), epoch
     )
-    return epoch if any(cell == newest.cell for _, cell in epoch.superseded) else newest
+    return (
+        epoch
+        if any(cell == newest.cell or cell not in (epoch.cell, NO_CELL) for _, cell in epoch.superseded)
+        else newest
+    )
 
 
 def cell_for(books: Sequence[EpochEntries], tally: EpochJoin) -> str:

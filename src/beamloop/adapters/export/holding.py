@@ -33,7 +33,14 @@ def streams_in(folder: Path) -> defaultdict[int, list[Path]]:
 
 
 def set_aside_if_edited(path: Path, coming: str) -> None:
-    """For an epoch's geometry or cell that is to be replaced. Its streams begin with the text that was written."""
+    """For an epoch's geometry or cell that is to be replaced."""
+    with suppress(FileNotFoundError):
+        if path.read_bytes() != coming.encode() and is_edited(path):
+            set_aside(path)
+
+
+def is_edited(path: Path) -> bool:
+    """For an epoch's geometry or cell. Its streams begin with the text that was written."""
 
     def head_of(stream: Path) -> bytes:
         with stream.open("rb") as file:
@@ -41,10 +48,9 @@ def set_aside_if_edited(path: Path, coming: str) -> None:
 
     with suppress(FileNotFoundError):
         heads = map(head_of, path.parent.glob(f"{path.stem}*.stream"))
-        if (text := path.read_bytes()) != coming.encode() and not any(
-            b"-\n%b\n-" % text.rstrip() in it for it in heads
-        ):
-            set_aside(path)
+        text = b"-\n%b\n-" % path.read_bytes().rstrip()
+        return not any(text in it for it in heads)
+    return False
 
 
 def frames_held(paths: Iterable[Path]) -> Array:

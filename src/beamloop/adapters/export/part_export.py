@@ -15,7 +15,7 @@ from beamloop.adapters.export.data_set_files import withdraw_data_set
 from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import UNFINISHED, put
 from beamloop.adapters.export.helpers import Helpers
-from beamloop.adapters.export.holding import frames_held, set_aside_if_edited
+from beamloop.adapters.export.holding import frames_held, is_edited, set_aside_if_edited
 from beamloop.adapters.export.pixel_scale import PixelScales
 from beamloop.adapters.export.receipts import Basis, Receipt, Receipts, opening_of
 from beamloop.adapters.export.render import DISPUTED, UNPLACED, Subject, is_complete
@@ -58,6 +58,8 @@ class PartExporter:
             if not taken:
                 return None
             older = self._receipts.of(part)
+            if older and any(is_edited(self._folder / it) for it in older.files if it.endswith(".geom")):
+                older = None
             if older and older.basis.flags:  # Another export may have asked for masters since this one began.
                 self._flags = self.pixels
             subject = self.subject_of(part := self._as_far_as(older, part))
@@ -134,6 +136,12 @@ class PartExporter:
             path.with_stem(subject.epoch_stem).unlink(missing_ok=True)
         indexed = int(np.count_nonzero(hits["n_crystals"]))
         return replace(receipt, without_pixels=len(hits), indexed_without_pixels=indexed)
+
+    def has_cxi(self, part: Part) -> bool:
+        it = self.subject_of(part)
+        return any(
+            (self._folder / it.subfolder / f"{stem}.cxi").exists() for stem in (it.stem, it.epoch_stem)
+        )
 
     def subject_of(self, part: Part) -> Subject:
         source, epoch = self._source, part.epoch

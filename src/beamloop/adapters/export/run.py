@@ -167,8 +167,6 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
             flags = pixels and (nxmx or _sensor_of(folder, False, None) is not None)
             files = _files_by_epoch(folder)
             wanted = {it.number for it in chosen} | _outdated(epochs, earlier, files, flags)
-            had_pixels = {name for name, it in earlier if it.basis.pixels and it.written}
-            had_pixels |= {f"{n:04d}" for n, its in files.items() if any(it.endswith(".cxi") for it in its)}
             listed = [it for it in epochs if it.number in wanted]
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             claim_folder(folder, snapshot.host.membership.experiment)
@@ -186,7 +184,7 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
             as_before = {
                 it.number: PartExporter(source, folder, True, helpers, progress, flags=sensor is not None)
                 for it in listed
-                if not pixels and f"{it.number:04d}" in had_pixels
+                if not pixels and any(map(exporter.has_cxi, parts_of(it, PART_FRAMES)))
             }
             exporters = defaultdict(lambda: exporter, as_before)
             done, failures = await _export_parts(exporters, parts, progress)
