@@ -1,18 +1,17 @@
-# N1725: `retire` waited for the original of a copied `data`
+# N1725: `retire` waits for the original of a copied `data`
 
 **State.** Open.
 
-**Found by.** A model that tested the fixes of N608, N1094 and N1099 on real processes.
+**Found by.** A model that tested the fix of N608 on real processes.
 
-**How it showed.** It called the original not linked, although all its hits had two copies.
+**How it showed.** It calls the original not linked, although all its hits have two copies. That is safe, and `--keep-disk` is offered.
 
-**Cause.** The fix of N608 compared paths.
+**Cause.** The fix of N608 compares paths.
 
-**Fix.** A folder whose segments the node also has in its own is passed over. What is left: once those have been rewritten, `retire` still
-waits, which is safe. Comparing batches would read the whole original at every try.
+**Fix.** None was kept. Passing over a folder whose segment files the node also has in its own did not cure the finder's case. Left to try:
+compare their batches. The fix of N608 stays, since the old bug lost frames.
 
-**Test.** `members/earlier_experiments::the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring`, an expected failure for
-what is left. It was not run without the fix; the finder's case failed without it.
+**Test.** `members/earlier_experiments::the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring` is an expected failure.
 
 **Cost.** None.
 

@@ -413,16 +413,10 @@ def after_a_change_of_data(tmp_path):
     )
 
 
-REWRITTEN = pytest.mark.xfail(
-    strict=True, reason="A copy is known by its segments' names, and not by its batches."
-)
-
-
-@pytest.mark.parametrize("segment", ["0-1", pytest.param("0-2", marks=REWRITTEN)])
-def test_the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring(tmp_path, segment):
+@pytest.mark.xfail(strict=True, reason="Nothing compares the original's batches with the copy's.")
+def test_the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring(tmp_path):
     started = after_a_change_of_data(tmp_path)
-    copy = shutil.copytree(tmp_path / "old", tmp_path / "data") / "edge0/0-1.segment"
-    copy.rename(copy.with_stem(segment))
+    shutil.copytree(tmp_path / "old", tmp_path / "data")
     assert not started().out_of_reach()
 
 

@@ -37,13 +37,6 @@ def has_batches(folder: Path) -> bool:
     return False
 
 
-def _was_copied(folder: Path, to: Path) -> bool:
-    """A segment's name is drawn at random, and it only grows."""
-    with suppress(OSError):
-        return all((to / it).stat().st_size >= (folder / it).stat().st_size for it in segment_names(folder))
-    return False
-
-
 def handed_over_folders(cluster: Cluster, name: str) -> tuple[str, ...]:
     """Patterns for the folders that a node's hand-over covers. It sees nothing else on the node's disk."""
     return str(Path(cluster.data, name)), str(Path(cluster.data, EXPERIMENTS_FOLDER, "*", name))
@@ -81,8 +74,7 @@ class RealEarlierFolders:
         found = *self._link(), *experiments_nearby(self._running, self._address(), self._kept_file)
         own = folder_of(self._running, self._node), *folders_of_earlier(self._running, self._node).values()
         holding = {(it / self._node).resolve() for it in found if has_batches(it / self._node)}
-        left = holding - {it.resolve() for it in own}
-        return sorted(str(it) for it in left if not any(_was_copied(it, to) for to in own))
+        return sorted(map(str, holding - {it.resolve() for it in own}))
 
     def _address(self) -> str | None:
         nodes = members_here(self._running).with_all(self._running).node
