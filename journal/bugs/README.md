@@ -20,9 +20,9 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N606](N606-two-disks-that-are-one.md) | 3 | fixed |
 | [N607](N607-the-frames-of-another-past-were-in-no-epoch.md) | 2 | open |
 | [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | 2 | open |
-| [N609](N609-jump-of-the-energy-by-hand.md) | 1 | fixed |
+| [N609](N609-jump-of-the-energy-by-hand.md) | 1 | open |
 | [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | open |
-| [N611](N611-reused-buffer-outside-the-sample.md) | 2 | open |
+| [N611](N611-reused-buffer-outside-the-sample.md) | 2 | fixed |
 | N612 | S | open |
 | [N613](N613-overloaded-lanes-save-less.md) | 2 | open |
 | N614 | S | open |
@@ -31,10 +31,10 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N617](N617-slow-disks-at-a-surges-start.md) | 2 | fixed |
 | N618 | S | open |
 | [N619](N619-stale-when-lanes-share-a-machine.md) | 3 | open |
-| [N620](N620-blocks-were-stored-several-times.md) | 2 | open |
+| [N620](N620-blocks-were-stored-several-times.md) | 2 | fixed |
 | [N621](N621-shortage-gives-up-pixels-that-had-room.md) | 2 | open |
 | [N622](N622-good-block-taken-for-deadly.md) | 3 | open |
-| [N623](N623-raw-frames-lost-in-rolling-restarts.md) | 2 | open |
+| [N623](N623-raw-frames-lost-in-rolling-restarts.md) | 2 | fixed |
 | [N624](N624-reducer-crash-ends-the-sender.md) | 3 | open |
 | [N625](N625-held-functions-owned-their-pixels.md) | 2 | fixed |
 | [N626](N626-counter-that-reads-high.md) | 1 | open |
@@ -55,7 +55,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N641](N641-an-old-experiments-backup-lowers-versions.md) | 3 | open |
 | [N642](N642-arming-during-a-load.md) | 3 | open |
 | N643 | S | open |
-| [N644](N644-client-turned-stale-late.md) | 2 | open |
+| [N644](N644-client-turned-stale-late.md) | 2 | beyond fixing |
 | [N645](N645-naming-a-dead-lane.md) | 3 | open |
 | [N646](N646-overloaded-ledgers-swap-the-lease.md) | 3 | open |
 | N647 | S | open |
@@ -67,7 +67,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N653](N653-a-trial-misses-a-slow-effect.md) | L | beyond fixing |
 | [N654](N654-move-undid-a-recent-turn.md) | 2 | beyond fixing |
 | [N655](N655-a-move-fails-if-the-agent-is-lost-as-it-sends-it.md) | L | beyond fixing |
-| N656 | L | open |
+| [N656](N656-a-gateways-address-passes-for-the-iocs.md) | L | beyond fixing |
 | [N657](N657-epics-cannot-fence-a-lost-agent.md) | L | beyond fixing |
 | [N658](N658-stop-needed-the-store.md) | 1 | fixed |
 | [N659](N659-commands-of-different-clients-have-no-order-of-issue.md) | L | beyond fixing |
@@ -80,7 +80,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N666](N666-the-table-of-false-verdicts-was-old.md) | 2 | open |
 | [N667](N667-so-far-at-the-end-of-an-upset.md) | L | beyond fixing |
 | [N668](N668-a-move-that-stops-the-jet-has-no-verdict.md) | 1 | open |
-| [N669](N669-a-hit-that-hangs-the-indexer.md) | 3 | open |
+| [N669](N669-a-hit-that-hangs-the-indexer.md) | 3 | fixed |
 | [N670](N670-an-overload-keeps-in-step-with-a-pattern.md) | 2 | open |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | 2 | open |
 | N672 | S | open |
@@ -115,10 +115,10 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N701](N701-modules-of-different-shots.md) | 1 | open |
 | [N702](N702-dead-module-stops-verdicts.md) | 3 | open |
 | [N703](N703-dead-gateway-loses-its-buffer.md) | L | beyond fixing |
-| [N704](N704-backlog-from-the-first-image.md) | L | open |
+| [N704](N704-backlog-from-the-first-image.md) | L | beyond fixing |
 | [N705](N705-joining-gateway-took-drift-for-delay.md) | 3 | fixed |
 | [N706](N706-damaged-chunk-that-decodes.md) | L | beyond fixing |
-| [N707](N707-scales-and-masks-of-facilities.md) | 3 | open |
+| [N707](N707-scales-and-masks-of-facilities.md) | 3 | fixed |
 | [N708](N708-the-centres-secret-can-make-up-records.md) | 2 | open |
 | [N709](N709-the-workers-secret-reads-any-archived-batch.md) | 3 | open |
 | [N710](N710-connections-within-a-site-are-not-encrypted.md) | 3 | open |
@@ -130,7 +130,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N716](N716-an-empty-store-waits-for-every-edge-node.md) | L | beyond fixing |
 | [N717](N717-the-compiled-tls-loop-reads-a-private-pointer-of-cpython.md) | 3 | fixed |
 | [N718](N718-narrow-partner-test-passed-by-its-seed.md) | 2 | fixed |
-| N719 | 3 | open |
+| [N719](N719-checks-that-a-release-lacked.md) | 3 | open |
 | [N801](N801-export-chose-salvaged-rows.md) | 1 | fixed |
 | [N802](N802-salvaged-rows-passed-for-whole-records.md) | 2 | fixed |
 | [N803](N803-dead-node-stayed-paused.md) | 2 | fixed |
@@ -244,14 +244,14 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1032](N1032-lost-pixels-counted-as-saved-again.md) | 2 | fixed |
 | [N1033](N1033-pause-put-ports-a-round-apart.md) | 1 | fixed |
 | [N1034](N1034-pause-dropped-a-healthy-module.md) | 1 | fixed |
-| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | fixed |
+| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | open |
 | [N1036](N1036-long-backlog-lost-hits-after-a-mask.md) | 1 | fixed |
 | [N1037](N1037-lone-module-hid-an-acquisition.md) | 2 | fixed |
 | [N1038](N1038-one-stop-halted-later-moves-by-hand.md) | 2 | fixed |
 | [N1039](N1039-N1040-a-move-was-blamed-for-a-shutter-or-an-unwatched-jet.md) | 1 | fixed |
 | [N1040](N1039-N1040-a-move-was-blamed-for-a-shutter-or-an-unwatched-jet.md) | 2 | fixed |
-| [N1041](N1041-hold-goes-on-after-a-forgotten-stop.md) | 2 | open |
-| [N1042](N1042-stop-of-one-move-needs-the-active-agent.md) | 2 | open |
+| [N1041](N1041-hold-goes-on-after-a-forgotten-stop.md) | 2 | fixed |
+| [N1042](N1042-stop-of-one-move-needs-the-active-agent.md) | 2 | fixed |
 | [N1043](N1043-a-flat-upset-misleads-a-trial.md) | 1 | fixed |
 | [N1044](N1044-a-large-disk-with-19-gb-free-stopped-every-merge.md) | 2 | fixed |
 | [N1045](N1045-found-series-listed-again.md) | 1 | fixed |
@@ -259,7 +259,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1047](N1047-a-repair-beside-an-old-head-lowered-coverage.md) | 1 | fixed |
 | [N1048](N1048-a-folder-that-was-copied-again-kept-the-last-teams-tokens.md) | 1 | fixed |
 | [N1049](N1049-forgotten-series-got-a-later-setting.md) | 1 | fixed |
-| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | fixed |
+| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | open |
 | [N1051](N1051-a-metric-of-photons-hid-the-hits-whose-pixels-came-late.md) | 2 | fixed |
 | [N1052](N1052-one-flat-basis-of-a-plug-in-stopped-every-export.md) | 2 | fixed |
 | [N1053](N1053-small-step-went-to-zero.md) | 1 | fixed |
@@ -268,7 +268,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1056](N1056-the-export-of-a-backup-ignored-archive-nodes-that-were-added-since.md) | 2 | fixed |
 | [N1057](N1057-partition-gave-two-runs.md) | 1 | fixed |
 | [N1058](N1058-writing-an-export-anew-forgot-nxmx-and-the-sensor.md) | 2 | fixed |
-| [N1059](N1059-a-tune-of-two-knobs-took-both-to-move-the-ring.md) | 1 | open |
+| [N1059](N1059-a-tune-of-two-knobs-took-both-to-move-the-ring.md) | 1 | fixed |
 | [N1060](N1060-an-unreadable-archive-secret-counted-as-none.md) | 2 | fixed |
 | [N1061](N1061-figures-of-the-old-polarisation-were-called-current.md) | 3 | fixed |
 | [N1062](N1062-an-export-without-its-notes-overwrote-edits.md) | 1 | fixed |
@@ -276,28 +276,67 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1064](N1064-older-agent-told-no-doubts.md) | 1 | fixed |
 | [N1065](N1065-held-up-tail-got-a-second-run.md) | 1 | fixed |
 | [N1066](N1066-restarted-receiver-split-an-acquisition.md) | 2 | fixed |
-| [N1067](N1067-a-replaced-api-machine-took-the-last-teams-token.md) | 2 | fixed |
+| [N1067](N1067-a-replaced-api-machine-took-the-last-teams-token.md) | 2 | open |
 | [N1068](N1068-another-past-was-not-exported-from-a-stopped-hutch.md) | 3 | fixed |
 | [N1069](N1069-one-low-module-hid-hits.md) | 1 | fixed |
 | [N1070](N1070-scale-near-one-unmasked-gaps.md) | 1 | fixed |
 | [N1071](N1071-a-drifted-pedestal-passed-for-beam.md) | 1 | fixed |
 | [N1072](N1072-a-stall-of-saving-passed-for-a-leap-of-the-counter.md) | 2 | fixed |
-| [N1074](N1074-stray-frames-passed-for-a-lag-of-the-counter.md) | 2 | open |
+| [N1074](N1074-stray-frames-passed-for-a-lag-of-the-counter.md) | 2 | fixed |
 | [N1075](N1075-an-upgrade-took-one-virtual-disk-for-two.md) | 1 | fixed |
-| [N1076](N1076-a-low-module-set-the-frames-offset.md) | 1 | open |
-| [N1077](N1077-a-low-module-lit-a-closed-shutter.md) | 1 | open |
+| [N1076](N1076-a-low-module-set-the-frames-offset.md) | 1 | fixed |
+| [N1077](N1077-a-low-module-lit-a-closed-shutter.md) | 1 | fixed |
 | [N1078](N1078-a-hold-kept-a-fit-that-a-stopped-jet-had-made-too-narrow.md) | 2 | fixed |
+| [N1079](N1079-a-forgotten-tail-was-in-no-epoch.md) | 1 | fixed |
+| [N1080](N1080-the-register-forgot-uncounted-series.md) | 2 | fixed |
+| [N1081](N1081-no-run-before-the-edge-nodes-were-upgraded.md) | 2 | fixed |
+| [N1082](N1082-a-deposed-agent-gave-second-runs.md) | 2 | fixed |
+| [N1083](N1083-an-older-successor-used-a-run-again.md) | 2 | fixed |
+| [N1084](N1084-a-decided-stop-never-reached-a-record.md) | 1 | fixed |
+| [N1085](N1085-a-hiccup-left-a-move-half-made.md) | 2 | fixed |
+| [N1086](N1086-a-late-cancel-ended-the-next-hold.md) | 2 | fixed |
+| [N1087](N1087-page-cannot-confirm-a-sample-after-a-hold.md) | 1 | fixed |
+| [N1088](N1088-agent-failover-ends-a-hold-of-a-motor-record.md) | 2 | fixed |
+| [N1089](N1089-page-gives-a-trial-too-little-time.md) | 2 | fixed |
+| [N1090](N1090-old-stop-of-a-page-halts-a-later-move.md) | 2 | fixed |
+| [N1091](N1091-counter-outage-ends-a-hold.md) | 2 | fixed |
+| [N1092](N1092-a-paused-agent-dated-frames-late.md) | 3 | fixed |
+| [N1093](N1093-a-link-named-default-was-not-handed-over.md) | 1 | fixed |
+| [N1094](N1094-no-pixels-paired-new-lattices-with-an-old-energy.md) | 1 | fixed |
+| [N1095](N1095-writing-anew-kept-the-uncorrected-geometry.md) | 1 | fixed |
+| [N1096](N1096-a-users-copy-of-an-epoch-was-listed-twice.md) | 2 | fixed |
+| [N1097](N1097-an-edited-master-was-overwritten.md) | 2 | fixed |
+| [N1098](N1098-an-mtz-file-had-less-than-its-figures.md) | 1 | fixed |
+| [N1099](N1099-the-newest-space-group-was-ignored.md) | 2 | fixed |
 | [N1101](N1101-unread-hits-were-called-lost.md) | 2 | fixed |
 | [N1102](N1102-unaligned-bad-sectors-were-not-mended.md) | 3 | fixed |
 | [N1103](N1103-raw-path-took-no-sample.md) | 2 | fixed |
 | [N1104](N1104-on-reduced-came-twice.md) | 3 | fixed |
+| [N1120](N1120-the-audit-misjudged-a-halt.md) | 3 | fixed |
+| [N1121](N1121-a-cut-off-node-kept-raw-frames-by-old-settings.md) | 2 | fixed |
+| [N1150](N1150-enough-gave-up-on-a-busy-ledger.md) | 2 | fixed |
+| [N1151](N1151-programs-that-started-together-chose-the-same-port.md) | 3 | fixed |
+| [N1152](N1152-a-late-port-stayed-masked.md) | 2 | fixed |
+| [N1153](N1153-a-step-of-the-pedestal-passed-for-beam.md) | 2 | fixed |
+| [N1154](N1154-drift-rounded-the-wrong-way.md) | 3 | open |
+| [N1155](N1155-one-shots-mask-refused-a-replay.md) | 3 | fixed |
+| [N1156](N1156-a-stray-gave-an-ended-series-a-tail.md) | 2 | fixed |
+| [N1157](N1157-single-shots-misdated-the-next-series.md) | 2 | fixed |
+| [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | 3 | open |
+| [N1163](N1163-both-ledgers-stood-by-after-a-restart.md) | 2 | open |
 | [N1202](N1202-forgotten-series-is-dated-late.md) | 3 | open |
+| [N1220](N1220-an-orderly-stop-left-frames-in-no-epoch.md) | 2 | fixed |
+| [N1221](N1221-a-few-late-readings-gave-a-wrong-rate.md) | 3 | fixed |
+| [N1222](N1222-a-silent-gateways-transition-was-dated-late.md) | 3 | fixed |
 | [N1251](N1251-an-absent-batch-lost-final-verdicts.md) | 2 | fixed |
 | [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md) | 3 | open |
 | [N1253](N1253-a-store-restart-waited-for-every-old-verdict.md) | 3 | fixed |
 | [N1301](N1301-per-photon-calibration-was-rescaled.md) | 2 | fixed |
 | [N1302](N1302-wide-compressed-frames-overflowed.md) | 2 | fixed |
-| [N1401](N1401-cancelled-trial-makes-its-waiting-turn.md) | 3 | open |
+| [N1320](N1320-drift-within-a-module.md) | 2 | open |
+| [N1321](N1321-acquisition-after-a-restarted-module-was-lost.md) | 2 | fixed |
+| [N1322](N1322-restart-after-a-clock-step-split-a-run.md) | 3 | fixed |
+| [N1401](N1401-cancelled-trial-makes-its-waiting-turn.md) | 3 | fixed |
 | [N1402](N1402-paused-api-resumed-a-tune.md) | 2 | fixed |
 | [N1403](N1403-nan-in-a-fit-ended-every-api.md) | 3 | fixed |
 | [N1404](N1404-script-missed-a-turn-in-its-own-move.md) | 2 | fixed |
@@ -309,6 +348,17 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1410](N1410-missed-trigger-joined-two-acquisitions.md) | 2 | fixed |
 | [N1411](N1411-queue-of-a-restarted-module-counted-twice.md) | 2 | fixed |
 | [N1412](N1412-warning-of-a-reload-was-copied.md) | 3 | fixed |
+| [N1420](N1420-numpy-epoch-raised-a-type-error.md) | 3 | fixed |
+| [N1421](N1421-a-knob-named-focus-broke-use.md) | 3 | fixed |
+| [N1422](N1422-silent-knobs-were-called-moved-by-hand.md) | 3 | fixed |
+| [N1423](N1423-a-stop-withdrew-a-manual-request-silently.md) | 2 | fixed |
+| [N1424](N1424-the-waiting-half-of-a-move-ignored-a-person.md) | 2 | fixed |
+| [N1425](N1425-a-cancel-stranded-a-half-written-turn.md) | 2 | fixed |
+| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | 3 | open |
+| [N1427](N1427-a-cancelled-tune-was-reported-as-stalled.md) | 3 | fixed |
+| [N1450](N1450-page-retries-a-start-in-silence.md) | 3 | fixed |
+| [N1520](N1520-a-closed-shutter-was-not-dark.md) | 2 | fixed |
+| [N1521](N1521-a-step-of-the-pedestal-passes-for-a-ring.md) | 2 | open |
 | [N1601](N1601-a-standby-on-the-same-machine-passed-for-a-spare.md) | 2 | fixed |
 | [N1602](N1602-a-slow-export-deleted-the-masters.md) | 2 | fixed |
 | [N1603](N1603-a-killed-export-left-a-stream-of-other-events.md) | 2 | fixed |
@@ -316,8 +366,17 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1605](N1605-a-note-could-hold-control-characters.md) | 3 | fixed |
 | [N1606](N1606-one-error-ended-a-counters-own-assigning.md) | 2 | fixed |
 | [N1607](N1607-leave-out-ignored-after.md) | 3 | fixed |
+| [N1620](N1620-a-worker-never-tried-an-indexer-again.md) | 3 | fixed |
 | [N1701](N1701-a-streak-with-ice-or-salt-in-the-same-frame-counted-as-a-hit.md) | 2 | fixed |
 | [N1702](N1702-seventeen-aims-or-four-space-groups-starved-each-other.md) | 2 | fixed |
 | [N1703](N1703-growth-promised-a-resolution-for-noise.md) | 3 | fixed |
 | [N1704](N1704-a-weak-beginning-left-the-indexing-unresolved.md) | 3 | fixed |
 | [N1705](N1705-a-second-search-fitted-plates-to-a-wrong-cell.md) | 3 | fixed |
+| [N1720](N1720-edited-facts-ended-the-export.md) | 3 | fixed |
+| [N1721](N1721-an-epochs-edited-geometry-was-overwritten.md) | 2 | fixed |
+| [N1722](N1722-an-earlier-data-was-forgotten-with-another-cluster-file.md) | 1 | fixed |
+| [N1723](N1723-a-cxi-file-was-known-by-its-stream-or-receipt.md) | 1 | fixed |
+| [N1724](N1724-a-reindexed-space-group-was-ignored.md) | 1 | open |
+| [N1725](N1725-retire-waited-for-the-original-of-a-copied-data.md) | 3 | open |
+| [N1726](N1726-a-link-to-a-lost-disk-stopped-repair.md) | 2 | fixed |
+| [N1727](N1727-an-edit-of-the-same-size-entered-the-data-set.md) | 2 | fixed |
