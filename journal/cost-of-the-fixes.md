@@ -9,6 +9,8 @@ Every run is given, in order. Each [bug's record](bugs/README.md) has its own co
 | Pixel path, hits/s | c303b0e9 | 270, 288, 300 | 139, 285, 296 |
 | Pixel path, hits/s | e88c742d | 268, 276, 265 | 273, 257, 256 |
 | The same: p99 until acknowledged, in s | e88c742d | 2.1, 3.0, 2.0 | 1.1, 3.9, 3.6 |
+| Pixel path at 2.5% hits, hits/s | 5cd97853 | 47, failed to start, 49 | 29, 30, 32 |
+| The same: the lane's CPU ms a hit | 5cd97853 | 96, failed to start, 93 | 224, 230, 220 |
 | JUNGFRAU gateway, frames/s | c303b0e9 | timed out, 150, 156 | 141, 153, 141 |
 | Drill of three failures: verdicts on time | 62a8e506 | 90%, 90%, 100% | 90%, 70%, 100% |
 | The same: CPU seconds | 62a8e506 | 2,391, 2,346, 2,222 | 2,445, 2,408, 2,362 |
