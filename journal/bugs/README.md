@@ -324,6 +324,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1157](N1157-single-shots-misdated-the-next-series.md) | 2 | fixed |
 | [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | 3 | open |
 | [N1163](N1163-both-ledgers-stood-by-after-a-restart.md) | 2 | open |
+| [N1164](N1164-use-failed-before-the-first-result.md) | 3 | fixed |
 | [N1202](N1202-forgotten-series-is-dated-late.md) | 3 | open |
 | [N1220](N1220-an-orderly-stop-left-frames-in-no-epoch.md) | 2 | fixed |
 | [N1221](N1221-a-few-late-readings-gave-a-wrong-rate.md) | 3 | fixed |

@@ -106,6 +106,7 @@ function requestIn({ warnings, targets }) {
 
 // Fills in every knob, so that Move leads to that setting whatever is changed meanwhile. Nothing moves until then.
 export function propose({ epoch, setting }) {
+  if (!shown) return void setTimeout(propose, 100, { epoch, setting }); // The epochs can come before the first result.
   const differs = (knob) => setting[knob] !== shown.setting[knob];
   const motors = [...rows.keys()].filter((knob) => knob in setting && !manual.includes(knob));
   // A knob that a person sets needs a command of its own, so it has its turn once the motors are there.
