@@ -56,6 +56,7 @@ class Epoch(msgspec.Struct, frozen=True):
     header_knob_ev: float | msgspec.UnsetType = msgspec.UNSET  # Like `header_knob_mm`, for `photon_ev`.
     # A transition for frames that turned up after the map had passed them. It is closed, and never the newest epoch.
     out_of_turn: bool | msgspec.UnsetType = msgspec.UNSET
+    cell_given_in: int | msgspec.UnsetType = msgspec.UNSET  # From the `Revision` that gave it `cell`.
 
     @property
     def place(self) -> tuple[int, int]:

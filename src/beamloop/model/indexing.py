@@ -62,3 +62,5 @@ class Revision(msgspec.Struct, frozen=True):
     epochs: tuple[int, ...]
     indexing: Indexing
     cell: str
+    # If the command gave them this cell: the epoch that it ended. Release 0.5.0 did not say.
+    cell_given_in: int | msgspec.UnsetType = msgspec.UNSET
