@@ -17,4 +17,5 @@ stored pixels as the first. What a sender's function returns the first time is b
 `test_a_block_is_given_up_if_one_pixel_changes_after_the_offer` in `test_lane_guards.py`. Both were seen failing without the fix.
 
 **Cost.** A lane took 3.7 ms of processor time for a frame of 2048 x 2048 at 2.5% hits, where it took 3.1: one run each of `python
--m benchmarks.storage.pixel_path --hits 0.025 --cores 3 --lanes-per-edge 3 --archives 0`.
+-m benchmarks.storage.pixel_path --hits 0.025 --cores 3 --lanes-per-edge 3 --archives 0`. That understated it. On 32 cores it was
+2.4 times as much, partly by a mistake (N1800). The two passes that the guarantee needs make reducing such frames about 1.8 times as dear.

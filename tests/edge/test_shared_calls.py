@@ -12,6 +12,7 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.edge import node as edge
+from beamloop.edge import reduce_block
 from beamloop.edge.lane import Lane
 from beamloop.edge.sending import outbox
 from beamloop.model.records import Kind
@@ -141,3 +142,12 @@ def test_functions_may_read_every_block_into_the_same_buffer(monkeypatch, frames
     backlog = Backlog(monkeypatch, lambda block: partial(read, block))
     backlog.check(frames)
     assert not backlog.lost
+
+
+def test_a_backlog_is_hashed_only_before_and_after_it_is_reduced(monkeypatch, frames):
+    hashed, checksum_of = [], reduce_block.checksum_of
+    monkeypatch.setattr(
+        reduce_block, "checksum_of", lambda it: hashed.extend(map(len, it)) or checksum_of(it)
+    )
+    assert not Backlog(monkeypatch, lambda block: partial(block_of, frames, block)).lost
+    assert 2 <= sum(hashed) / frames.nbytes < 2.1

@@ -6,6 +6,7 @@ fails alone, and its record shares no memory with the others.
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import Any, NamedTuple, TypeVar
@@ -19,6 +20,7 @@ from beamloop.edge.sending.block import Block
 from beamloop.model.records import Records
 
 T = TypeVar("T")
+_Glance = tuple[int, bytes]  # The address of a frame, and the fingerprint of eight of its rows.
 
 _LARGE_FRAME_BYTES = 1 << 19  # Finding each of smaller frames would cost more than sharing a call saves.
 _CALL_S, _CALL_SHARE = 0.25, 0.2  # What a shared call should take at most, and as a share of the window.
@@ -63,12 +65,14 @@ class _Read(NamedTuple):
     pixels: Any
     raw_bytes: int
     fingerprint: bytes
+    glances: Sequence[_Glance] = ()  # At what its function returned.
 
 
 def reduce_blocks(reducer: Any, blocks: Sequence[Block]) -> list[Reduced | Exception]:
     """The record of each of these blocks of one run, or what reading or reducing it raised."""
     readings = [_attempt(_read, block) for block in blocks]
-    if any(isinstance(it, _Read) and _attempt(_is_replaced, it) for it in readings[:-1]):
+    seen = Counter(glance for it in readings if isinstance(it, _Read) for glance in it.glances)
+    if any(isinstance(it, _Read) and _attempt(_is_replaced, it, seen) for it in readings[:-1]):
         return [_attempt(_read_again, reducer, it) if isinstance(it, _Read) else it for it in readings]
     large = [it for it in readings if isinstance(it, _Read) and _has_large_frames(it.pixels)]
     pieces: dict[Block, list[Records]] = {}
@@ -99,10 +103,19 @@ def _read(block: Block) -> _Read:
         return _Read(block, content, block.size_bytes, block.fingerprint)
     pixels = content()
     raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
-    return _Read(block, pixels, raw_bytes, block.fingerprint or fingerprint(pixels))
+    return _Read(block, pixels, raw_bytes, block.fingerprint or fingerprint(pixels), _glances(pixels))
 
 
-def _is_replaced(read: _Read) -> bool:
+def _glances(pixels: Any) -> list[_Glance]:
+    """One for each frame, if they are large."""
+    frames = pixels if _has_large_frames(pixels) else ()
+    return [(it.ctypes.data, fingerprint([it[len(it) // 16 :: len(it) // 8 + 1]])) for it in frames]
+
+
+def _is_replaced(read: _Read, seen: Counter[_Glance]) -> bool:
+    """Frames that look as they did, each in a buffer of its own, need not be hashed before `_finish`."""
+    if read.glances and all(seen[it] == 1 for it in read.glances) and _glances(read.pixels) == read.glances:
+        return False
     return callable(read.block.content) and fingerprint(read.pixels) != read.fingerprint
 
 
