@@ -112,6 +112,18 @@ def test_pixels_get_a_first_copy_while_only_one_node_runs(threads):
     assert site.copies(Kind.FRAMES).keys() >= set(later)
 
 
+def test_a_lane_is_ready_while_only_one_node_runs():
+    site = OneLane(edges=2)
+
+    async def story():
+        await site.begin(1)
+        site.world.kill("edge0")
+        await asyncio.sleep(2)
+        await asyncio.wait_for(site.lanes[0].ready(), 1)
+
+    site.world.run(story())
+
+
 @BOTH_LANES
 @pytest.mark.parametrize("between_s", [0, 2])
 def test_restarts_of_both_nodes_in_turn_cost_no_frame_though_each_outlasts_the_window(threads, between_s):

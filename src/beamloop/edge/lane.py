@@ -232,8 +232,12 @@ class Lane:
         return block is not None
 
     async def ready(self) -> None:
-        """Wait until some edge node takes frames or their rows, and then a little for the lane's reducer."""
-        while not (self._outbox.healthy_nodes(self._host.now()) or self.saves_only_rows):
+        """Wait until some edge node takes frames, first copies or rows, and then a little for the reducer."""
+        while not (
+            self._outbox.healthy_nodes(self._host.now())
+            or self.saves_only_rows
+            or any(it.keeps for it in self._outbox.channels)
+        ):
             await asyncio.sleep(TICK_S)
         deadline = self._host.now() + REDUCER_WITHIN_S
         while not self._reducer.reducer and self._reducer.loading and self._host.now() < deadline:
