@@ -11,6 +11,12 @@ from audit.site import LIMIT, MANUAL, MASK, READBACK_LAG_S, REDUCTION_KNOBS
 REST_S = 0.25
 HALT_S = 1.0
 HALT_PREFIX, HALT_AFTER_S = "halt for ", 1.0
+HALTING_ENDINGS = (
+    "stop",
+    "command",
+    "rejected",
+    "cancel",
+)  # Of a tune. They halt its move that is under way.
 # A turn by hand that ended this long before a move was sent must have been seen. It has 50 ms for the ways.
 SEEN_S = READBACK_LAG_S + 0.05
 
@@ -140,7 +146,19 @@ def _is_due_halt(record, told):
     return False
 
 
+def _halts_of_ended_tunes(record):
+    """The places in `told` where the newest move of a tune that was ended is halted under its own id."""
+    orders = (it for it in enumerate(record["told"]) if not it[1]["id"].startswith(HALT_PREFIX))
+    for (_, move), (place, halt) in itertools.pairwise(orders):
+        if move["id"] == halt["id"] and move["targets"] and halt["targets"] is None:
+            for tune in (it for it in record["tunes"] if it["how"].split("+")[0] in HALTING_ENDINGS):
+                if halt["id"].startswith(f"try-{tune['request']['id']}-") and halt["t"] > tune["struck_t"]:
+                    yield place
+
+
 def moves_happen_once_and_in_order(record):
+    due = set(_halts_of_ended_tunes(record))
+    record = record | {"told": [told for place, told in enumerate(record["told"]) if place not in due]}
     accepted = {decision["command"]["id"]: decision for decision in accepted_commands(record)}
     epochs = {result["epoch"]: result for result in record["final"]}
     times_told = Counter(told["id"] for told in record["told"])

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from audit import check_storage, formats, planted, planted_in_plans
+from audit import check_commands, check_storage, formats, planted, planted_in_plans
 from audit.changes import Changes
 from audit.report import CHECKS
 from tests.control.stores import needs_etcd
@@ -27,6 +27,25 @@ def test_a_node_is_started_only_once_cluster_add_has_listed_it(state):
     changes._insist = lambda *_: asyncio.sleep(2.2, False)
     asyncio.run(changes.play("0:add:edge3"))
     assert session.faults.switch_on.called == (state == "joining")
+
+
+@pytest.mark.parametrize(
+    ("how", "later", "breach"),
+    [
+        ("cancel+api", [(3, None)], False),
+        ("cancel+api", [(1.5, None)], True),
+        ("cancel+api", [(3, None), (4, None)], True),
+        ("cancel+api", [(3, {"jet_um": 1})], True),
+        ("turn+api", [(3, None)], True),
+    ],
+)
+def test_a_tunes_move_may_be_halted_once_and_only_for_its_end(how, later, breach):
+    command = {"id": "try-tune-0-1", "epoch": 0, "set": {"jet_um": 1}}
+    decision = {"command": command, "reply": {"status": "accepted", "order": 1}, "state": "failed"}
+    record = {"decisions": {command["id"]: decision}, "final": [], "restarts": [], "readings": []}
+    record["told"] = [{"t": t, "id": command["id"], "targets": it} for t, it in [(1, command["set"]), *later]]
+    record["tunes"] = [{"how": how, "request": {"id": "tune-0"}, "struck_t": 2}]
+    assert any(check_commands.moves_happen_once_and_in_order(record)) == breach
 
 
 @pytest.mark.system
