@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 import pytest
 
@@ -15,18 +16,18 @@ from beamloop.sim.virtual.world import World
 EDGES = [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(4)]
 
 
-async def serve(host):
-    RunReplica(host, router := Router(), lambda: 0)
+async def serve(host, counted_run):
+    RunReplica(host, router := Router(), counted_run)
     async with host.listen(f"{host.name}:1", router):
         await asyncio.Future()
 
 
-def tell(story, seed=0):
+def tell(story, seed=0, counted_run=lambda: 0):
     world = World(seed)
 
     async def whole():
         for node in EDGES:
-            world.start(node.name, serve)
+            world.start(node.name, partial(serve, counted_run=counted_run))
         await asyncio.sleep(0.1)
         await story(world, *(RunRegister(world.host(name), EDGES) for name in "ab"))
 
@@ -63,6 +64,22 @@ def test_nodes_that_may_be_from_a_backup_give_no_run_until_they_have_a_floor():
         assert await runs_of(a, "p", floor=None) == [501]
 
     tell(story)
+
+
+def test_the_floor_lapses_once_an_older_agent_has_counted_a_run_of_its_own():
+    counted = [1]
+
+    async def story(_, a, b):
+        await b.tell_floor(1, {})
+        counted.extend(await runs_of(a, "p", floor=None))
+        assert await runs_of(a, "q", floor=None) == [3]
+        counted.append(132)  # Its counter may have gone on to 133 by permit, and have restarted since.
+        with pytest.raises(Unreachable, match="no agent has said"):
+            await runs_of(a, "r", floor=None)
+        await b.tell_floor(500, {})
+        assert await runs_of(a, "r", floor=None) == [501]
+
+    tell(story, counted_run=lambda: counted[-1])
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -9,6 +9,7 @@ nodes, as saving a frame does, and no store, agent or clock.
 - Before a valid run is used, all nodes that answer are told so. It then stays valid when its home falls silent.
 - Folders that were put back from a backup lack later runs. So no run is given until the asker or one of the nodes has
   heard an agent's *floor* since its process began.
+- A node's floor lapses when a run is counted that it has not heard of. An agent of release 0.5 is then giving them.
 """
 
 import asyncio
@@ -131,14 +132,14 @@ class RunReplica:
                 for name, it in entries.runs.items()
                 if it in (self._valid.get(name), request.runs.get(name))
             }
-            highest = max(entries.highest, self._floor or 0, self._counted_run())
+            known = max(entries.highest, self._floor or 0)
             told = {name: it for name, it in entries.runs.items() if it == run}
             told |= [*entries.runs.items()][-SERIES_KEPT:]
             return KnownRun(
                 self._host.name,
                 run,
-                highest,
-                self._floor is not None,
+                max(known, self._counted_run()),
+                self._floor is not None and self._counted_run() <= known,
                 told,
                 0 < run == chosen_run(request, self._valid),
                 dict([*entries.entered_unix_s.items()][-SERIES_KEPT:]),
@@ -197,7 +198,7 @@ class RunRegister:
         for _ in range(_TRIES):
             answers = await self._ask(AskRun(series.id, series.rearmed))
             if floor is None and not any(it.has_floor for it in answers.values()):
-                raise Unreachable("All edge nodes have restarted, and no agent has said which runs are free.")
+                raise Unreachable("The edge nodes may lack some runs, and no agent has said which are free.")
             run = known = max(it.run for it in answers.values())
             if any(it.is_valid and it.run == run for it in answers.values()):
                 return run
