@@ -1,8 +1,16 @@
 """Frame rates that are slow, or slow to be measured."""
 
-import pytest
+import asyncio
 
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.control.agent.counter.dating import MAX_ERROR_S
+from beamloop.storage.client import LogClient
+from tests.control.bench import RATE_HZ, Bench
 from tests.control.test_frame_rate import rates_of
+from tests.ledger.hutch import frame_records
 
 
 def test_single_shots_leave_the_next_series_its_rate():
@@ -19,3 +27,27 @@ def test_a_rate_under_half_a_hertz_is_measured():
 def test_a_change_of_rate_within_a_series_is_measured_within_five_seconds():
     *_, measured_hz = rates_of(lambda time: (1, int(100 * time + 300 * min(time, 20))), 25).values()
     assert measured_hz == pytest.approx(100, rel=0.03)
+
+
+@pytest.mark.parametrize("saving", [True, False])
+def test_a_slow_series_does_not_misdate_the_next(saving):
+    bench = Bench(agents=1)
+    bench.check = lambda: None  # The instrument's truth knows only the declared rate.
+    bench.instrument.extra = lambda it: replace(it, captured=it.captured // RATE_HZ) if it.id == "0" else it
+
+    async def story():
+        await bench.until(lambda: bench.map.current.rate_hz)
+        bench.instrument.restart()
+        log, began = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge")), bench.world.now()
+        while bench.world.now() < began + 4:
+            await asyncio.sleep(0.05)
+            if saving:
+                await log.save(frame_records(np.array([bench.instrument.series()[-1].captured - 1]), 2))
+        for epoch in (it for it in bench.map.epochs if it.run == 2):
+            for frame, unix_s in epoch.frame_times:
+                true_s = began + frame / RATE_HZ
+                # Without saved frames the count is doubted, and the new rate takes longer to measure.
+                assert (true_s if saving else began) - MAX_ERROR_S < unix_s < true_s + MAX_ERROR_S
+        assert (bench.map.current.run, bench.map.current.rate_hz) == (2, None)
+
+    bench.run(story)

@@ -397,6 +397,11 @@ class Counting:
         if self._epochs.steady and (may_grow or unvouched):
             self._epochs.interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self.series_ended)
+        may_be_old = series.remembered or series.recorded or series.id.startswith(FORGOTTEN)
+        began_after = self.times.uncounted_after - max(series.behind_s, series.late_s)
+        if may_be_old or not (self._counted and count_final):
+            began_after = -math.inf
+        timeline.dating.run_after_unix_s = timeline.unix_time() - (span.received + self._held_s - began_after)
         self.series_ended = False  # Its first count may be doubted, and must not look like its last.
         if series.recorded:
             timeline.dating.rate.measured_hz = None

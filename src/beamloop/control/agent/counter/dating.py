@@ -58,6 +58,8 @@ class Dating:
         """`rate_hz` is the cluster file's."""
         self.unix_time = unix_time
         self.rate = FrameRate(rate_hz)
+        # No frame of the current run is older. It inherits a rate, and counting back at that may go much too far.
+        self.run_after_unix_s = -math.inf
         self._epoch_rate: EpochRate | None = None  # None for a predecessor's epoch that has had a pause.
         self._stamped: tuple[int, FrameTimes] = 0, ()  # A run, and the times of its latest outage's frames.
 
@@ -66,7 +68,7 @@ class Dating:
 
     def taking_over(self, before: Epoch | None, frame: int, captured: int) -> FrameTimes:
         """`before` is the open epoch. It has dated the frames that are counted, and that count may be old."""
-        fresh = self.starting_at(frame, captured)
+        fresh = self._within_run(frame, captured)
         known = self._from(before, frame) if before and frame < captured else ()
         return known if known and abs(known[0][1] - fresh[0][1]) > MAX_ERROR_S else fresh
 
@@ -77,7 +79,8 @@ class Dating:
 
     def after_leap(self, epoch: Epoch, captured: int) -> FrameTimes:
         """The numbers just below the counter are of frames that were taken a moment ago."""
-        frame = max(epoch.first_frame + 1, captured - round(SINCE_LEAP_S * self.rate.hz))
+        since_s = min(SINCE_LEAP_S, abs(self.unix_time() - self.run_after_unix_s))
+        frame = max(epoch.first_frame + 1, captured - round(since_s * self.rate.hz))
         return epoch.frame_times[:1] + self.starting_at(frame, captured)
 
     def corrected(
@@ -95,7 +98,7 @@ class Dating:
             return epoch.frame_times
         frame = max(captured_before, epoch.first_frame)
         earlier = tuple(pair for pair in epoch.frame_times if pair[0] < frame)
-        return earlier[: MAX_TIMES - 1] + self.starting_at(frame, captured, ended.least_s)
+        return earlier[: MAX_TIMES - 1] + self._within_run(frame, captured, ended.least_s)
 
     def undated(self, epochs: Sequence[Epoch], captured_before: int, captured: int) -> Undated | None:
         """After an outage: the new frames of the last epoch's run, unless they have come without a pause."""
@@ -154,6 +157,10 @@ class Dating:
         """The times of an epoch that takes over at `frame`, if this one's are full or it has another rate."""
         times = self._from(epoch, frame)
         return times if len(times) < MAX_TIMES <= len(epoch.frame_times) or self.has_other_rate(epoch) else ()
+
+    def _within_run(self, frame: int, captured: int, ago_s: float = 0.0) -> FrameTimes:
+        earliest_s = min(self.run_after_unix_s, self.unix_time() - ago_s)
+        return max(self.starting_at(frame, captured, ago_s), ((frame, round(earliest_s, 3)),))
 
     def _inherited_rate(self, epoch: Epoch, captured: int, unix_s: float) -> EpochRate | None:
         """A predecessor's epoch can take a new rate only if its frames so far show that it had no pause."""
