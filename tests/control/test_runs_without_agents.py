@@ -435,7 +435,8 @@ def test_a_forgotten_series_has_its_true_clock_time(armed_for_s):
     bench.run(story)
 
 
-def test_a_found_series_that_is_listed_again_after_a_move_puts_no_frame_under_the_new_setting():
+@pytest.mark.parametrize("last_is_saved", [True, False])
+def test_a_found_series_that_is_listed_again_after_a_move_puts_no_frame_under_the_new_setting(last_is_saved):
     bench = Bench()
 
     async def story():
@@ -444,10 +445,10 @@ def test_a_found_series_that_is_listed_again_after_a_move_puts_no_frame_under_th
         await arm(bench)
         await save_frames(bench, [2])
         await lose_counter(bench)
-        log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
-        await log.save(
-            frame_records(np.array([bench.instrument.armings[1].captured(bench.world.now()) - 1]), 2)
-        )
+        if last_is_saved:
+            log = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge"))
+            last = bench.instrument.armings[1].captured(bench.world.now()) - 1
+            await log.save(frame_records(np.array([last]), 2))
         await bring_back(bench, AWAY[1])
         await bench.until(lambda: bench.map.current.kind == "steady")
         await bench.change(set={"jet_um": 3.0})
