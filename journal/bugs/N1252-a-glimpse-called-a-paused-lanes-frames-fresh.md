@@ -8,14 +8,17 @@
 
 **Cause.** Beyond the watermark, a frame was dated by its arrival.
 
-**Fix.** The ledger learns how `time_s` stands to its own clock, and dates those frames by it.
+**Fix.** In part. The ledger learns how `time_s` stands to its own clock, and dates those frames by it. While there is a counter, it allows for the time
+that frames have waited. A frame that it cannot date is as old as the counter's last reading.
 
-**What is left.** That takes a second of prompt frames of the same series. A series that begins in the outage, and waits in its lane from the start, is
-still dated by its arrival. So is one whose `time_s` is no clock.
+**Attempt that fell short.** At first such a frame was still dated by its arrival, and a lane that was behind before the outage passed for prompt. In two
+of ten storms on overloaded cores, glimpses were then 0.6 and 1.6 s too young. Either flaw would do that, but those logs are lost.
 
-**Test.** `tests/ledger/test_glimpses.py`, `test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_away`, which failed first.
-`test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh` is an expected failure. The tester's case was not run again.
+**What is left.** A series that begins in the outage, in a lane that stays evenly behind. Its records are those of a series that began later.
 
-**Cost.** If `time_s` steps back in an outage, or stands still while the detector pauses, glimpses look too old until the outage or the series ends.
+**Test.** `tests/ledger/test_glimpses.py`. These failed first: `test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_away`,
+`test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh` and `test_frames_of_a_lane_that_was_behind_before_the_outage_do_not_pass_for_fresh`.
+The evenly late series is an expected failure.
 
-**Seen since.** In two of ten storms on overloaded cores, glimpses were 0.6 and 1.6 s older than they said, within 3 s of an edge node's return. That is not traced.
+**Cost.** In an outage, glimpses look too old, and the page hides them, for about a series' first 0.8 s. They do so throughout if `time_s` is no clock, steps
+back, or stands still while the detector pauses. Each batch costs one more search of the counter's readings, which was not measured.

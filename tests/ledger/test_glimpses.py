@@ -203,7 +203,6 @@ def test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_a
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing ties the timestamps of such a series to the ledger's clock.")
 def test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh():
     hutch = Hutch()
 
@@ -215,5 +214,56 @@ def test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh():
         await hutch.log.save(frame_records(np.arange(40), run=2))
         await asyncio.sleep(0.1)
         assert (await glimpse(hutch)).age_s > 2.5
+
+    hutch.run(story)
+
+
+async def send_a_second_of_the_next_series(hutch):
+    for first in range(0, RATE_HZ, 20):
+        hutch.host.spawn(hutch.log.save(frame_records(first + np.arange(20), run=2)))
+        await asyncio.sleep(20 / RATE_HZ)
+
+
+@pytest.mark.parametrize("begins_s", [3.0, 3.1, 3.2])
+def test_a_prompt_series_that_begins_in_an_outage_is_soon_fresh(begins_s):
+    hutch = Hutch()
+
+    async def story():
+        hutch.world.power_loss("store0")
+        await asyncio.sleep(begins_s)
+        hutch.beam_on = False
+        await send_a_second_of_the_next_series(hutch)
+        assert (await glimpse(hutch)).age_s < 0.3
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a series that began later.")
+def test_a_series_that_is_evenly_late_from_its_start_does_not_pass_for_fresh():
+    hutch = Hutch()
+
+    async def story():
+        hutch.world.power_loss("store0")
+        hutch.beam_on = False
+        await asyncio.sleep(3)
+        await send_a_second_of_the_next_series(hutch)
+        assert (await glimpse(hutch)).age_s > 2.5
+
+    hutch.run(story)
+
+
+def test_frames_of_a_lane_that_was_behind_before_the_outage_do_not_pass_for_fresh():
+    hutch = Hutch()
+
+    async def save_late(frames, save=hutch.save):
+        await asyncio.sleep(1.5)
+        await save(frames)
+
+    async def story():
+        hutch.save = save_late
+        await asyncio.sleep(4)
+        hutch.world.power_loss("store0")
+        await asyncio.sleep(5)
+        assert 1.5 <= (await glimpse(hutch)).age_s < 1.9
 
     hutch.run(story)

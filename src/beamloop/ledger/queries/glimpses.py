@@ -90,7 +90,9 @@ class Glimpses:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
             return
         self._arrived.append((now := self._host.now(), lot, self._backlog.saved_after()))
-        self._detector_clock.note(lot.records, now, is_counted=self._map_is_current())
+        last = lot.records.run, int(lot.records.rows["frame"][-1])
+        waited_s = self._most_age_s(*last) if self._is_counted(*last) else 0.0
+        self._detector_clock.note(lot.records, now, waited_s, is_counted=self._map_is_current())
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
@@ -166,13 +168,18 @@ class Glimpses:
         return crystals
 
     def _age_s(self, run: int, frame: int, time_s: float, saved_at: float) -> float:
-        """By the counter, if the map has come that far."""
-        now, mark = self._host.now(), self._accounts.map.watermark
-        most_s = min(self._accounts.clock.age_s(run, frame + 1, now), UNKNOWN_AGE_S)
-        if mark and (run, frame) < (mark.run, mark.captured):
-            return most_s
-        by_timestamp_s = min(self._detector_clock.age_s(run, time_s, now), most_s)
-        return min(max(now - saved_at, by_timestamp_s), UNKNOWN_AGE_S)
+        """By the counter. Beyond it, a frame is as old as its last reading unless the timestamp shows otherwise."""
+        now, age_s = self._host.now(), self._most_age_s(run, frame)
+        if not self._is_counted(run, frame):
+            age_s = max(now - saved_at, min(self._detector_clock.age_s(run, time_s, now), age_s))
+        return min(age_s, UNKNOWN_AGE_S)
+
+    def _most_age_s(self, run: int, frame: int) -> float:
+        return self._accounts.clock.age_s(run, frame + 1, self._host.now())
+
+    def _is_counted(self, run: int, frame: int) -> bool:
+        mark = self._accounts.map.watermark
+        return mark is not None and (run, frame) < (mark.run, mark.captured)
 
     def _map_is_current(self) -> bool:
         return self._host.now() <= (self._accounts.map.heard_at or -math.inf) + MAP_CURRENT_S
