@@ -7,11 +7,17 @@
 **How it showed.** Twice in one storm of ten, on cores that two clusters shared, no ledger led 25 s after stores and ledgers had restarted.
 Results were stale, and no node had an alarm.
 
-**Cause.** Not traced. Both called themselves standbys, so they had caught up with the edge logs.
+**Cause.** A ledger that holds the lease calls itself a standby until it has caught up with what was published. That seed did not fail again. But with a whole
+cluster on two cores, four of 22 restarts took as long, and a traced build showed no hang. The processes took 10 to over 25 s to start. The holder then
+took 2 to 20 s to read the history and renew the results. Once it handed the lease over after 10 s of that. The first run's logs are lost, so its cause is inferred.
 
-**Fix.** None yet.
+**Fix.** Only the silence: after 2 s the holder raises the alarm `takeover`. The wait is as long as before.
 
-**Test.** None.
+**Rejected, on paper.** Keeping the lease during that work. With leaders that get a turn every 0.15 s, a handover threw away 3.6 s of 6.6 s. But a ledger that is slow
+for a cause of its own would then renew a whole shift at its pace, beside a sound standby. No run in virtual time passed the lease on more than once.
+
+**Test.** `ledger/handover::a_ledger_that_is_slow_to_take_over_says_so`, which failed first.
+`ledger/handover::slow_ledgers_publish_within_two_seconds_of_the_stores_return` is an expected failure.
 
 **Cost.** None.
 

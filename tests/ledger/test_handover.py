@@ -1,10 +1,14 @@
 """A ledger gives up the lease to a fitter one only for a lag that lasts."""
 
 import asyncio
+from itertools import pairwise
 
 import pytest
 
+from beamloop.control.lease import EXPIRY_S, holder_in
 from beamloop.model.results import STALE_AFTER_S
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
 from tests.ledger.hutch import Hutch
 
 EDGES = ["edge0", "edge1", "edge2"]
@@ -109,5 +113,53 @@ def test_the_lease_stays_at_rest_while_leading_slows_every_ledger():
             hutch.world.resume(slow)
             await asyncio.sleep(0)
         assert len(leaders(hutch)) - 1 <= 3
+
+    hutch.run(story)
+
+
+async def restore_the_store_while_leading_is_slow(hutch, turn_s):
+    """Returns at the first new result."""
+    for _ in range(30):
+        hutch.change()
+        await asyncio.sleep(0.1)
+    hutch.world.power_loss("store0")
+    await hutch.restart_sealed_store()
+    while hutch.seen.head.version < 10**9:
+        if (holder := holder_in(await hutch.store.get("lease/ledger"))).node == "nobody":
+            await asyncio.sleep(0.01)
+            continue
+        for _ in range(3):
+            hutch.world.pause(holder.node)
+            await asyncio.sleep(turn_s)
+            hutch.world.resume(holder.node)
+            await asyncio.sleep(0)
+
+
+def test_a_ledger_that_is_slow_to_take_over_says_so():
+    hutch, alarms = Hutch(ledgers=1), []
+
+    async def keep_asking():
+        caller = Caller(hutch.host, "ledger0:1")
+        while True:
+            alarms.append(" ".join((await caller.call(HealthRequest(), Health, timeout_s=5)).alarms))
+            await asyncio.sleep(0.1)
+
+    async def story():
+        hutch.host.spawn(keep_asking())
+        await restore_the_store_while_leading_is_slow(hutch, 0.2)
+        await asyncio.sleep(1)
+        assert any("takeover: " in it for it in alarms)
+        assert not alarms[0] + alarms[-1]
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each epoch's result is renewed first.")
+def test_slow_ledgers_publish_within_two_seconds_of_the_stores_return():
+    hutch = Hutch()
+
+    async def story():
+        await restore_the_store_while_leading_is_slow(hutch, 0.15)
+        assert max(b - a for (a, _), (b, _) in pairwise(hutch.commits)) < 2 + EXPIRY_S
 
     hutch.run(story)

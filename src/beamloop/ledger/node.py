@@ -375,7 +375,7 @@ class Ledger:
             self._tenure.active and accounts.lanes.alarm(),
             *self._paths.alarms(),
             self._keeper.trouble,
-            self._history.alarm(),
+            self._history.alarm() or self._tenure.alarm(),
             self._hutch and self._hutch.trouble,
             self._tenure.active and self._indexing.alarm(dispatch, now),
             unavailable_alarm(self._dispatcher.unavailable, tally.books, now),

@@ -5,6 +5,7 @@ Its commits go one at a time, each computed after the one before has landed. Vie
 
 import asyncio
 import logging
+import math
 from contextlib import suppress
 from functools import partial
 from typing import NoReturn
@@ -39,6 +40,7 @@ SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice wit
 UNREAD_AT_ONCE = 100  # Results of unread epochs that are renewed without a pause.
 HEARD_WITHIN_S = 0.2  # A watch brings a commit within this time, or all results are read instead.
 GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
+SLOW_TAKEOVER_S = 2.0
 
 
 class LedgerLeader:
@@ -57,6 +59,7 @@ class LedgerLeader:
         self.active = False  # It holds the lease, and has caught up.
         self.watch = LeaderWatch(host, store, floor, rivals.fitness)  # For the time between its tenures.
         self.single_copies = SingleCopies(host, accounts, edge_log)  # It runs between tenures too.
+        self._taking_over_since = math.inf
         self._rivals = rivals
         self._host = host
         self._store = store
@@ -75,7 +78,16 @@ class LedgerLeader:
         finally:
             self.watch.note_leading()
 
+    def alarm(self) -> str:
+        if self.active or (for_s := self._host.now() - self._taking_over_since) < SLOW_TAKEOVER_S:
+            return ""
+        return (
+            f"takeover: this ledger has held the lease for {for_s:.0f} s, and is still catching up with what was "
+            "published. Results are stale until then. If this lasts, check its processor and the edge nodes."
+        )
+
     async def _work(self, lease: Lease) -> None:
+        self._taking_over_since = self._host.now()
         try:
             head = await self._succeed(lease)
             if restored := head is None:
@@ -97,7 +109,7 @@ class LedgerLeader:
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
         finally:
-            self.active, self._accounts.on_change = False, None
+            self.active, self._accounts.on_change, self._taking_over_since = False, None, math.inf
 
     async def _succeed(self, lease: Lease) -> published.Head | None:
         """Wait until all that was published before is included here. The predecessor is fenced by now.
@@ -125,6 +137,8 @@ class LedgerLeader:
         give_up_at = self._host.now() + GIVE_UP_S
         while True:
             accounts.fold()
+            if not accounts.tally.books:  # Nothing can be published until the detector is armed.
+                self._taking_over_since = self._host.now()
             owed = accounts.reports.owed() - accounts.following.deferred
             late = self._host.now() > give_up_at
             read_all = accounts.following.caught_up()
