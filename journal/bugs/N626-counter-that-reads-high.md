@@ -11,13 +11,14 @@
 **Fix.** In part. A steady epoch reaches only to the newest saved frame, and on at the pace of the saved frames' timestamps until the counter's last
 rise (`gains.py`). There is no allowance, so one frame too many is caught. It also holds while saving is interrupted. A new agent looks for saved
 frames before its watermark moves. What stays unvouched for 1.5 s gets a transition. Until a run has a saved frame, the pace of the run before
-bounds it, from the counter's first rise. A stray frame far ahead of the counter vouches for nothing (N1074).
+bounds it, from the reading before its first rise. A stray frame far ahead of the counter vouches for nothing (N1074).
 
-**What is left.** Until an agent has found any saved frame, only time checks the counter, as it does a run's first reading. A counter that counts on while the detector pauses
+**What is left.** Until an agent has found any saved frame, only time checks the counter. Until a later run has one, its first reading may be high
+by the frames since the reading before, and of `counter_lag_s`. A counter that counts on while the detector pauses
 looks like lanes that are behind, as does a `time_s` that runs slow. Only sending every unsaved frame to a transition would close these.
 
 **Test.** `tests/control/test_counter_glitches.py`: the small gain, a counter that is high in a pause, a step at a change of agent, and a gain while
-nothing is saved. Each was seen failing without the fix. So were the tests of the series before, and of a stray
+nothing is saved. Each was seen failing without the fix. So were the tests of the series before, of its first reading (only in virtual time), and of a stray
 beside a gain. On real processes, a gain in a new series with its lane paused mislabelled 99 frames before the fix, and none after.
 The gain with no saved frame at all is the expected failure. The tester's case passes on real processes.
 

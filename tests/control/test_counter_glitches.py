@@ -513,6 +513,22 @@ def test_the_pace_of_the_series_before_checks_a_counter_until_a_frame_is_saved()
     bench.run(story)
 
 
+def test_the_pace_of_the_series_before_checks_a_first_reading_too():
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        start_timed_lane(bench)
+        await asyncio.sleep(3)
+        bench.world.kill("lane")
+        bench.instrument.extra = lambda it: replace(it, captured=it.captured + RATE_HZ // 5 * (it.id == "1"))
+        bench.instrument.restart()
+        await asyncio.sleep(1)
+        await bench.change(set={"jet_um": 5.0})
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("lag_s", [0.2, 2])
 def test_saved_frames_show_a_counters_undeclared_lag(lag_s):
     bench = Bench()

@@ -341,7 +341,7 @@ class Counting:
         if self._is_live:
             series = self._with_hidden_lag(series, span)
         if series.captured > counts.captured:
-            self.gains.note_rise(series.captured, self.times.uncounted_after, span.received)
+            self.gains.note_rise(counts.captured, series.captured, self.times.uncounted_after, span.received)
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,

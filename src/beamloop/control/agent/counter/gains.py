@@ -3,7 +3,7 @@
 A steady epoch reaches only as far as the saved frames bear out: to the newest, and on at their pace for the time since
 it was taken. Their timestamps give both, so lanes that fall behind hold up nothing. That time ends with the counter's
 last rise, since the detector may have paused. Until a frame of the run is saved, the pace of the run before counts,
-from the counter's first rise.
+from the reading before the counter's first rise.
 """
 
 import math
@@ -25,15 +25,19 @@ class Gains:
         self._taken_by = -math.inf  # The latest that it can have been taken, on the agent's clock.
         self._paces: deque[float] = deque(maxlen=PACES_KEPT)
         self._pace_before_hz = pace_before_hz
-        self._first_rise: tuple[int, float] | None = None  # The count, and when it was read.
+        self._first_rise: tuple[int, float] | None = (
+            None  # As much as there was time for, and when it was read.
+        )
 
     @property
     def pace_hz(self) -> float | None:
         """The latest that saved frames have shown."""
         return median_low(self._paces) if self._paces else self._pace_before_hz
 
-    def note_rise(self, count: int, after: float, now: float) -> None:
-        """The counter has counted a frame that was taken after that time."""
+    def note_rise(self, before: int, count: int, after: float, now: float) -> None:
+        """The counter has risen from `before`, by frames that were taken after that time."""
+        if self._pace_before_hz:
+            count = before + math.ceil(min(count - before, self._pace_before_hz * (now - after)))
         self._first_rise = self._first_rise or (count, now)
         self._running_at, self.counter_rose_at = max(self._running_at, after), now
 
