@@ -368,3 +368,19 @@ def test_the_wait_for_each_run_does_not_make_short_series_look_faster():
         assert {it.rate_hz for it in bench.map.epochs} == {None}
 
     bench.run(story)
+
+
+def test_an_epoch_that_follows_a_closed_one_on_an_old_count_keeps_its_clock_times():
+    """As when an agent wakes from a pause, and carries out a reindexing before it has read the counter."""
+    time, headers = 0.0, SimpleNamespace(opened=lambda epoch, _: epoch)
+    mark = Watermark(1, 0, 0, 0.0, 0)
+    timeline = Timeline(InstrumentConfig("a:1"), 1, None, mark, Dating(lambda: time, 400.0), headers)
+    timeline.begin(STEADY)
+    time = 1.0
+    timeline.counts.add(Span(time, time), 400)
+    timeline.date(0, RUNNING)
+    timeline.advance(380)
+    time = 5.0
+    timeline.end()
+    timeline.begin(STEADY)
+    assert timeline.epoch.frame_times == ((380, 0.95),)

@@ -66,6 +66,7 @@ class Timeline:
         self.unix_time = dating.unix_time
         self._headers = headers
         self._count_ago_s = 0.0  # The age of the newest counted frame at the latest reading.
+        self._count_at_end: tuple[int, int] | None = None  # With its run. The closed epoch has dated so many.
         self._beat = beat_before(term, mark)
         self._unwritten: dict[int, Epoch] = {}
 
@@ -87,7 +88,8 @@ class Timeline:
 
     def begin(self, like: Epoch) -> None:
         """End the open epoch at the watermark, and begin one there. `like`'s place and screening rules are ignored."""
-        times = self.dating.taking_over(self.epoch if self.open else None, self.frame, self.counts.captured)
+        is_dated = self.open or self._count_at_end == (self.run, self.counts.captured)
+        times = self.dating.taking_over(self.epoch if is_dated else None, self.frame, self.counts.captured)
         if self.epoch is None and self.frame < self.counts.captured:
             times = self.dating.starting_at(self.frame, self.counts.captured, self._count_ago_s)
         self.end()
@@ -222,3 +224,4 @@ class Timeline:
         if self.epoch is not None and self.epoch.end_frame is None:
             self.epoch = msgspec.structs.replace(self.epoch, end_frame=self.frame)
             self._unwritten[self.epoch.number] = self.epoch
+            self._count_at_end = self.run, self.counts.captured

@@ -67,7 +67,7 @@ class Dating:
         return ((frame, round(self.unix_time() - ago_s - (captured - frame) / self.rate.hz, 3)),)
 
     def taking_over(self, before: Epoch | None, frame: int, captured: int) -> FrameTimes:
-        """`before` is the open epoch. It has dated the frames that are counted, and that count may be old."""
+        """`before` is the last epoch. It has dated the frames that are counted, and that count may be old."""
         fresh = self._within_run(frame, captured)
         known = self._from(before, frame) if before and frame < captured else ()
         return known if known and abs(known[0][1] - fresh[0][1]) > MAX_ERROR_S else fresh
