@@ -14,6 +14,7 @@ million.
 
 **What is left.** Every folder of the hutch is put back, the archive is away, the counter has restarted, and the clock is slow but later than the
 backup. Nothing then knows of the later runs. A random leap at every start would give up the certainty that right clocks bring.
+An upgrade after the backup leaves out more runs than the time allows for, so later runs can meet those by chance (N1823).
 
 **Test.** `tests/control/test_forgotten_runs.py`. The clock that stands still was an expected failure, and passes.
 `test_a_backup_that_is_put_back_with_its_clock_uses_no_run_again` is one now. Not run on real processes.

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.agent_node import Agent
+from beamloop.control.instrument import MAX_UNCOUNTED_SERIES
 from beamloop.control.lease import holder_in
 from beamloop.control.log import control_log, restoring
 from beamloop.control.log.control_log import ControlLog
@@ -64,6 +65,29 @@ def test_a_hutch_without_an_archive_uses_no_run_again():
         put_back(site, backup), site.up(*HUTCH)
         await asyncio.sleep(10)
         assert site.run_given > 2
+
+    site.world.run(story())
+
+
+def test_a_backup_with_runs_that_an_upgrade_has_left_out_uses_no_run_again(monkeypatch):
+    site = Site()
+    site.cluster = replace(site.cluster, node=tuple(map(site.cluster.named, HUTCH)))
+
+    async def story():
+        with monkeypatch.context() as older:
+            older.setattr("beamloop.control.log.watermarks.RunReplica", lambda *_: None)
+            site.up(*HUTCH), site.arm()
+            await asyncio.sleep(4)
+        for name in EDGES:
+            site.world.kill(name), site.up(name)
+            await asyncio.sleep(1)
+        await asyncio.sleep(5)
+        backup, runs = backup_of(site), []
+        for _ in range(2):
+            put_back(site, backup), site.up(*HUTCH)
+            await asyncio.sleep(4)
+            runs.append(site.run_given)
+        assert MAX_UNCOUNTED_SERIES < runs[0] < runs[1]
 
     site.world.run(story())
 

@@ -156,6 +156,8 @@ class Restorer:
             return max([own, *testimony.run_floors]), False
         last_s = testimony.last.unix_s if testimony.last else since or 0.0
         dated = [(run, last_s), *((it, at or last_s * (it == own)) for it, at in floors.items())]
+        if head := testimony.last and testimony.last.writes.get(HEAD_KEY):
+            dated.append((msgspec.json.decode(head, type=AgentState).counter.run_floor, last_s))
         chance = self._host.random.random() if any(now <= at for _, at in dated) else 0.0
         return max(highest_possible_run(it, at, now, chance) for it, at in dated), True
 
