@@ -39,7 +39,7 @@ def test_a_slow_series_does_not_misdate_the_next(saving):
         await bench.until(lambda: bench.map.current.rate_hz)
         bench.instrument.restart()
         log, began = LogClient(bench.world.host("lane"), bench.cluster.nodes("edge")), bench.world.now()
-        while bench.world.now() < began + 4:
+        while bench.world.now() < began + (4 if saving else 12):
             await asyncio.sleep(0.05)
             if saving:
                 await log.save(frame_records(np.array([bench.instrument.series()[-1].captured - 1]), 2))
