@@ -116,6 +116,8 @@ class Story:
             spared = 2 * len(ports) <= self.n_ports
             due = (shot for shot, at in enumerate(times) if spared or not start - 0.1 < at < end + 3)
             assert not [self.shots[shot] for shot in due if shot not in counts], "lost"
+            in_runs = {(it.key, self.shots[min(own)][0]) for it, own in zip(saved, shots, strict=True)}
+            assert len(in_runs) == len(dict(in_runs)), "a run has two acquisitions"
 
 
 @pytest.mark.parametrize("seed", [*range(200), 3007, 3973])

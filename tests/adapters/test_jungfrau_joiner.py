@@ -19,12 +19,13 @@ class Bench:
         self.joiner = Joiner(n_ports, (4 * n_ports, 1), 8 * n_ports * buffer_frames)
         self.acquisitions = Acquisitions(Random(0), n_ports, None)
         self.clock_lead_s = 0  # Of each port over the one before it.
-        self.unix_lead_s = 0
+        self.unix_lead_s = self.file_index = 0
         self.wait(1)
 
     def send(self, port, index, first=1):
         ticks = round(((index + 1) * PERIOD_S + port * self.clock_lead_s) * TICKS_HZ)
         part = Part(1, 3, 16, (1, len(self.ports)), (1, 4), port, 0, first + index, index, 1, ticks, 0)
+        part.file_index = self.file_index
         if frame := self.joiner.open(port, part, self.now):
             self.joiner.close(frame, part, written=True)
 
@@ -123,6 +124,7 @@ def test_frames_that_only_one_port_of_four_sends_are_captured():
     it.shots(range(100, 200), ports=[0])
     it.end(0)
     assert it.captured() == [200]
+    assert "readnrows" in it.images[-1].warnings[0]
 
 
 @pytest.mark.parametrize("firsts", [(1, 1), (201, 261)])
@@ -195,16 +197,30 @@ def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone(first
     assert it.captured() == [50, 50]
 
 
-NO_PACE = pytest.mark.xfail(strict=True, reason="One frame that was held up arrives just the same.")
+NO_PACE = pytest.mark.xfail(strict=True, reason="So few frames that were held up arrive just the same.")
 
 
-@pytest.mark.parametrize("count", [10, 4, pytest.param(1, marks=NO_PACE)])
+@pytest.mark.parametrize("count", [10, 4, pytest.param(2, marks=NO_PACE), pytest.param(1, marks=NO_PACE)])
 def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_their_own_run(count):
     it = Bench()
     it.shots(range(100))
     it.wait(6)
     it.shots(range(150, 150 + count))
     assert it.captured() == [100, 150 + count]
+
+
+@pytest.mark.parametrize("count", [1, 50])
+@pytest.mark.parametrize("shown_by", ["the end before", "its first number", "its file"])
+def test_an_acquisition_whose_start_an_outage_hid_gets_its_own_run_if_any_header_shows_it(shown_by, count):
+    it = Bench()
+    it.shots(range(100), first=51 if shown_by == "its first number" else 1)
+    if shown_by == "the end before":
+        it.end()
+    it.file_index += shown_by == "its file"
+    it.wait(6)
+    it.shots(range(250, 250 + count))
+    assert it.captured() == [100, 250 + count]
+    assert not it.images[-1].warnings
 
 
 def test_the_last_few_frames_of_an_acquisition_stay_in_its_run_if_they_are_held_up_after_a_gap():

@@ -25,7 +25,7 @@ from beamloop.science.reduction.photons import Array
 _SAME_START_S = 1.0
 
 _MASKED = "detector: some frames lack {}. They enter no verdict, unless the mask hides those pixels. {}"
-_LOST_PACKETS = _MASKED.format("packets", "Check the network, and slsReceiver's socket buffers.")
+_LOST_PACKETS = _MASKED.format("packets", "Check readnrows, the network, and slsReceiver's socket buffers.")
 _NO_PORT = _MASKED.format(
     "port {}, and perhaps others", "It is late or silent, or loses packets while rx_padding is 0."
 )
@@ -38,7 +38,7 @@ _SKIPPED = (
 )
 _DROPPED = "detector: some frames are dropped. "
 _NO_ROOM = "The gateway's buffer was full: they came faster than frames could be reduced and saved."
-_TOO_LITTLE = "Less than half of a frame arrived. Check each module's link and slsReceiver."
+_TOO_LITTLE = "Less than half of a frame arrived. Check each module's link, slsReceiver and readnrows."
 
 
 class Acquisition(msgspec.Struct, frozen=True):

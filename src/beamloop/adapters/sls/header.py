@@ -28,6 +28,7 @@ class Part(msgspec.Struct, rename="camel", gc=False):
     packet_number: _Count  # How many packets were caught.
     timestamp: _Count
     det_spec3: _Count  # The module's settings: gain mode, storage cell and so on.
+    file_index: int = 0  # It changes only between acquisitions, and always if slsReceiver writes files.
 
     @property
     def place(self) -> int:

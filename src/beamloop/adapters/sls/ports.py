@@ -2,7 +2,8 @@
 
 Users may set the frame number back, so a position is a round and a number. Three rules give it:
 
-1. A port's round rises when its numbers fall. Neither silence nor lateness moves it, so an old queue stays old.
+1. A port's round rises when its numbers fall: an acquisition's first is not above the last that the port has sent.
+   Neither silence nor lateness moves it, so an old queue stays old.
 2. A port that missed a fall is in too early a round. Its parts are not used while they come in step with those of a
    later round. It joins that round after `_IN_STEP_FOR_S` of that or at the acquisition's end, or at once if both
    began after a long pause.
@@ -120,6 +121,7 @@ class Stretch:
     round: int = 0
     first_number: int = -1
     number: int = -1
+    file_index: int = 0
     after_pause: bool = False
     before: _Reach = field(default_factory=_Reach)  # That of the port's previous stretch.
     reach: _Reach = field(default_factory=_Reach)
@@ -204,13 +206,14 @@ class Ports:
     def advance(self, port: int, part: Part, front: Position, now: float) -> Position | None:
         """None for what a packet that was overtaken has made the receiver send, and where the round is in doubt."""
         it, whole = self.stretches[port], part.packet_number * ROWS_A_PACKET >= part.shape[1]
-        fell = part.frame_number <= it.number
-        if fell and part.frame_index and not it.ended and not whole:
+        repeats = part.frame_number <= it.number
+        if repeats and part.frame_index and not it.ended and not whole:
             return None
         self._resumed_at = now if now > self._heard_at + _LONG_PAUSE_S else self._resumed_at
         self._heard_at, time_s = now, part.timestamp / TICKS_HZ
-        if fell or it.ended or part.first_number != it.first_number:
+        if repeats or it.ended or (part.first_number, part.file_index) != (it.first_number, it.file_index):
             pace, tally = Pace(queued=it.pace.may_hold_up(now)), it.tally
+            fell = part.first_number <= it.number
             is_new = fell or it.ended or it.at == START
             tally.seen += fell and not it.ended
             if it.model and it.pace.is_steady and it.model.pace.is_steady:
@@ -218,8 +221,9 @@ class Ports:
             follows = it.follows if it.is_forgotten(front) else it.at
             it = self.stretches[port] = Stretch(
                 follows,
-                follows[0] + (part.frame_number <= follows[1]),
+                follows[0] + (part.first_number <= follows[1]),
                 part.first_number,
+                file_index=part.file_index,
                 after_pause=now < self._resumed_at + _IN_STEP_S,
                 before=it.reach,
                 pace=pace,
