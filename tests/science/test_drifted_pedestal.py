@@ -23,8 +23,7 @@ def test_weak_hits_are_found_under_any_drift_and_blanks_stay_blanks(background, 
     rows = reducer.reduce(1, frames, numbered(len(frames), 1)).rows
     level = reducer.find_peaks(np.array(frames) - np.float32(drift * PHOTON_EV / 1000))
     assert (rows["n_peaks"] > 0).tolist() == [False, True] * 8
-    assert int(rows["n_found"].sum()) >= 0.97 * sum(map(len, level))
-    assert drift < 0 or int(rows["n_found"].sum()) <= 1.03 * sum(map(len, level))
+    assert int(rows["n_found"].sum()) == pytest.approx(sum(map(len, level)), rel=0.03)
 
 
 def test_one_low_module_hides_no_hit_on_the_others():
