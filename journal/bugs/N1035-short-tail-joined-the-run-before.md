@@ -17,3 +17,6 @@
 **Test.** `tests/adapters/test_jungfrau_joiner.py`: the expected failure now passes, also with four frames, and a tail that was held up stays in its run. The tester's script passed on real processes.
 
 **Cost.** None.
+
+**A further fix.** Even one frame now gets its own run if a header shows another acquisition: an end before it or another first number (N1840), or another `fileIndex`. slsReceiver raises that whenever it has written files. On real processes, such a tail of one frame joined the earlier run before, and has its own now.
+So what is left needs the end lost too, and no files. On real processes such a frame lay in a transition of the earlier run.

@@ -17,3 +17,6 @@
 **Cost.** Three more passes over 4,096 samples of a bright frame.
 
 **What is left.** One module alone, and a whole frame from about four photons a pixel. Their samples have too few empty pixels: a rule that acted on so few would now and then shift sound pixels.
+
+**Tried.** Acting on 64 of a module's samples in place of 128, in a model of the rule with 20,000 frames for each background. It rounds +0.6 rightly up to 2.8 photons, in place of 2.
+But a module that is 0.4 low, which is stored rightly today, was shifted in 2% of frames at 4 photons and 4% at 4.5. So it was not built in.

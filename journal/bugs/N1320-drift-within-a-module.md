@@ -14,3 +14,6 @@
 Declared panels are not divided, since far chips of a large detector would have too few samples to show any drift.
 
 **Test.** `test_the_drift_of_a_part_of_a_module_hides_no_weak_spots` in `tests/science/test_drifted_pedestal.py`, expected to fail. No real process was run.
+
+**Also tried.** Dividing the eight declared modules of a synthetic 4M into their 64 chips. With one chip 0.6 photons high, 264 of 264 spots were then found in place of 255, and its stored pixels were right.
+But the farthest chip has only 173 samples. With its whole module 0.6 high on a background of 1.5, that much of the frame was stored a photon too high, where today none is. So it was not built in. It would take two levels: modules first, then chips.

@@ -48,3 +48,14 @@ The second search stays for a turn that nobody tells of, as in an outage of the 
 **What is left.** A turn by hand while no agent can tell of it. Most weak hits then keep their pixels, but as blanks (`test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit`, expected to fail).
 Calling every frame a hit that the second search keeps was measured with no turn at all, on 300 patterns near the threshold. It gave 262 hits in place of 185 on a background of 0.003, and 237 in place of 218 on 0.1. So hit rates would be wrong in plain use, and it was not built in.
 A frame without background, as in the test, shows nothing of the energy but its spots.
+
+**Also tried.** Counting a frame at the lower energy only if its background proves a fall, with a mean over 1.3 times its variance. Hits among 100 synthetic patterns near the threshold, counted at 15 keV:
+
+| True energy | Background | Due | Today | Tried |
+|---|---|---|---|---|
+| 5 keV | 0.1 | 65 | 0 | 61 |
+| 5 keV | 0.003 | 33 | 0 | 0 |
+| 15 keV | 0.1 | 62 | 62 | 62 |
+| 15 keV, photons blurred by half a pixel | 0.1 | 59 | 59 | 98 |
+
+A detector that shares charge would get wrong hit rates in plain use, so it was not built in.

@@ -24,3 +24,6 @@ On real processes, a module took no frame of 30 blank shots, and the next acquis
 
 **What is left of that.** A port whose stream lost an acquisition together with its end, within a backlog (`test_nor_after_three_faults`, one seed, expected to fail). Its parts have the very headers and count of a sound backlog, which must be joined (N1033).
 Only the end of the backlog could tell, and frames cannot be held until then.
+
+**With files.** If slsReceiver writes files, its `fileIndex` rises with each acquisition, and now corrects a port's count. That cures the story above (`test_the_file_index_shows_that_a_port_in_a_backlog_has_missed_an_acquisition_and_its_end`). It was not run on real processes.
+Without files, 4 of 2,000 fresh stories with three faults mix or double shots, and none of 4,000 with one. One fault is enough if acquisitions begin within 0.4 s of each other, since the lost one's frames still wait for the port.

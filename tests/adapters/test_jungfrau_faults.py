@@ -23,7 +23,8 @@ FAULTS = ("stall", "outage", "unplugged", "losses", "hiccup", "restart", "pause"
 class Story:
     """Six acquisitions with some faults, and after a pause a sound one for which the frame number is set."""
 
-    def __init__(self, seed, n_faults):
+    def __init__(self, seed, n_faults, writes_files=False):
+        self.writes_files = writes_files
         self.random = random = Random(seed)
         self.n_ports, self.set_back = random.choice([1, 2, 2, 4]), random.choice([0, 0.5, 1])
         self.own_clocks, self.free_clock = random.random() < 0.3, random.random() < 0.3
@@ -52,13 +53,13 @@ class Story:
     def sent(self):
         """When each message leaves, its port, its header or None for an end, and its shot."""
         random, numbers, shot, before = self.random, [5000] * self.n_ports, 0, 0.0
-        for began, count in self.plan:
+        for acquisition, (began, count) in enumerate(self.plan):
             for kind, ports, start, _ in self.faults:
                 if kind == "restart" and before <= start < began:
                     numbers = [1 if port in ports else it for port, it in enumerate(numbers)]
             if random.random() < self.set_back or began == self.plan[-1][0]:
                 numbers = [1] * self.n_ports
-            firsts, before = {}, began
+            firsts, before, file_index = {}, began, acquisition * self.writes_files
             leads = [random.uniform(0, 0.005) * (self.own_clocks and not self.free_clock) for _ in numbers]
             for index in range(count):
                 now = began + index * PERIOD_S
@@ -69,7 +70,7 @@ class Story:
                         yield (
                             now,
                             port,
-                            Part(1, 3, 16, (1, self.n_ports), (1, 4), port, 0, *own),
+                            Part(1, 3, 16, (1, self.n_ports), (1, 4), port, 0, *own, file_index),
                             shot + index,
                         )
             numbers, shot = [it + count for it in numbers], shot + count
@@ -120,7 +121,7 @@ class Story:
             assert len(in_runs) == len(dict(in_runs)), "a run has two acquisitions"
 
 
-@pytest.mark.parametrize("seed", [*range(200), 3007, 3973])
+@pytest.mark.parametrize("seed", [*range(200), 3007, 3973, 10168])
 def test_no_frame_mixes_shots_and_no_shot_counts_twice(seed):
     Story(seed, 1).check()
 
@@ -151,7 +152,42 @@ def test_nor_after_three_faults(seed):
     Story(seed, 3).check()
 
 
+def test_the_file_index_shows_that_a_port_in_a_backlog_has_missed_an_acquisition_and_its_end():
+    Story(2236, 3, writes_files=True).check()
+
+
 def test_a_backlog_of_most_ports_is_saved_though_the_other_has_sent_later_acquisitions():
     story = Story(3221, 2)
     saved = [it for it in story.images() if isinstance(it.pixels, np.ndarray)]
     assert len(saved) == len(story.shots) - 10  # Those fell into an outage of all ports.
+
+
+class UnlikePorts(Story):
+    """Two ports that differ in their delay or their clock. The second has a fault throughout the second acquisition."""
+
+    def __init__(self, unlike, fault, count, pause_s):
+        super().__init__(0, 0)
+        self.unlike, self.n_ports, self.set_back, self.free_clock = unlike, 2, fault != "restart", False
+        self.plan = [*((1 + n * (count * PERIOD_S + pause_s), count) for n in range(6)), (60, 100)]
+        self.shots = [(n, index) for n, (_, count) in enumerate(self.plan) for index in range(count)]
+        self.faults = [(fault, [1], self.plan[1][0], self.plan[2][0] - PERIOD_S)]
+
+    def arriving(self):
+        for at, port, part, shot in super().arriving():
+            if part and self.unlike == "clock":
+                part.timestamp += port * 10**9
+            yield at + 0.07 * (self.unlike == "delay" and not port), port, part, shot
+
+
+@pytest.mark.parametrize("unlike", ["delay", "clock"])
+@pytest.mark.parametrize(
+    ("fault", "count", "pause_s"),
+    [("unplugged", 5, 0.08), ("unplugged", 50, 1.5), ("outage", 150, 1.5), ("restart", 30, 0.3)],
+)
+def test_ports_with_unlike_delays_or_clocks_get_back_in_step(unlike, fault, count, pause_s):
+    UnlikePorts(unlike, fault, count, pause_s).check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its parts look like those of a late port.")
+def test_a_port_whose_stream_lost_a_very_short_acquisition_is_not_joined_with_it():
+    UnlikePorts("clock", "outage", 2, 0.04).check()

@@ -96,3 +96,12 @@ def test_a_pv_that_is_reset_only_by_the_trigger_gives_a_stream_no_earlier_count(
         return images, (Series(series_id("a/2", 1), 0, max(round(100 * (t - 2)), 0)),)
 
     assert readings(story, 4)[-1][-1].captured == 195
+
+
+@pytest.mark.xfail(strict=True, reason="So low a count may be that of the next series.")
+def test_the_pv_shows_the_lost_last_images_of_a_series_of_under_two_lags():
+    def story(t):
+        taken = min(int(100 * t), 40)
+        return taken, (Series(series_id("a", 1), 0, min(taken, 35), ended=t > 0.4),)
+
+    assert readings(story, 3)[-1][-1].captured == 40

@@ -9,7 +9,7 @@ Users may set the frame number back, so a position is a round and a number. Thre
    began after a long pause.
 3. Half of the ports begin an acquisition alone only if `Stretch.has_new_shots`. Otherwise they may be sending counted
    shots under other numbers, so their frames are strays, and the fall that led to them is forgotten.
-   That is known at once if the other half sends the same timestamps at the same time.
+   That is known at once if the other half sends the same acquisition at the same time.
 """
 
 import math
@@ -22,6 +22,7 @@ from beamloop.science.lost_packets import ROWS_A_PACKET
 JUMP_S = 0.3  # Timestamps that count from so much later after a gap may be those of another acquisition.
 _PACE_SHOWN_S, _CATCHING_UP_S = 0.5, 0.1  # A backlog gains more than the second within the first.
 _IN_STEP_S, _IN_STEP_FOR_S = 0.05, 1.0  # A backlog that is draining is not in step for so long.
+_MOST_APART_S = 0.4  # A sound port may always be so much later than another.
 _LONG_PAUSE_S = 10.0
 
 Position = tuple[int, int]
@@ -59,6 +60,10 @@ class Pace:
             return False
         overlap = min(self.time_s, other.time_s) > max(self.first_s, other.first_s) - _IN_STEP_S
         return overlap and abs(self.origin - other.origin) < _IN_STEP_S
+
+    @property
+    def began_at(self) -> float:
+        return self.first_origin + self.first_s
 
     @property
     def heard_at(self) -> float:
@@ -109,7 +114,7 @@ class _Reach:
 class _Tally:
     """One port's acquisitions that are over."""
 
-    seen: int = 0  # By an end, which comes for one without frames too, or by a fall.
+    seen: int = 0  # By an end, which comes for one without frames too, by a fall, or by the file index.
     missed: int = 0
 
 
@@ -159,9 +164,13 @@ class Stretch:
         self.tally.seen += 1
 
     def is_surely_with(self, other: "Stretch") -> bool:
-        """For two of one position: whether numbers that ran on, or the lack of a backlog, show one acquisition."""
+        """For two of one position: whether numbers that ran on, or their times, show one acquisition."""
         ran_on = any(it.follows > START and it.round == it.follows[0] for it in (self, other))
-        in_time = self.pace.keeps_time and other.pace.keeps_time
+        one, two = self.pace, other.pace
+        # Where their latest parts can be compared, their clocks need not agree.
+        apart_s = one.heard_at - two.heard_at if self.number == other.number else one.origin - two.origin
+        overlap = not (self.ended or other.ended) or self._overlap_s(other) > _MOST_APART_S
+        in_time = one.keeps_time and two.keeps_time and (overlap or abs(apart_s) < _IN_STEP_S)
         return in_time or (ran_on and self.first_number == other.first_number)
 
     def is_forgotten(self, front: Position) -> bool:
@@ -179,11 +188,9 @@ class Stretch:
         They are if the port has sent that frame, or shares its numbers, or sends live and began after it.
         """
         sent_front = self.before.position >= front and not (self.before.by_strays and self.pace.queued)
-        began_at = self.pace.first_origin + self.pace.first_s
+        began_later = self.pace.is_live and self.pace.began_at > front_arrived_at + _IN_STEP_S
         shares_numbers = self.first <= front or self.counted_in == self.round == front[0]
-        return (
-            sent_front or shares_numbers or (self.pace.is_live and began_at > front_arrived_at + _IN_STEP_S)
-        )
+        return sent_front or shares_numbers or began_later
 
     def is_numbered_beyond(self, other: "Stretch") -> bool:
         """For one that sends the same shots. A port that only missed the start has the same numbers for them."""
@@ -193,7 +200,27 @@ class Stretch:
 
     def is_in_step_with(self, other: "Stretch") -> bool:
         alike = self.first_number == other.first_number or abs(self.number - other.number) <= 1
-        return alike and self.pace.matches(other.pace)
+        return alike and self.sends_with(other)
+
+    def sends_with(self, other: "Stretch") -> bool:
+        """Whether the two send one acquisition, whatever their numbers.
+
+        If their clocks or delays differ, their beginnings show it. Short ones can begin as close, so they are counted.
+        """
+        one, two = self.pace, other.pace
+        close = one.keeps_time and two.keeps_time and abs(one.began_at - two.began_at) < _MOST_APART_S
+        counted = self.is_new and other.is_new and self.serial == other.serial
+        same = counted or self._overlap_s(other) > _IN_STEP_FOR_S
+        return one.matches(two) or (close and same)
+
+    def _overlap_s(self, other: "Stretch") -> float:
+        """For how long both have been sending."""
+        return min(self.pace.heard_at, other.pace.heard_at) - max(self.pace.began_at, other.pace.began_at)
+
+    def was_in_step_with(self, model: "Stretch") -> bool:
+        """At its end. A few parts of a backlog can be in step with a later acquisition by chance."""
+        shown = self.pace.is_live or self.serial == model.serial or not self.pace.jumped
+        return shown and self.pace.is_steady and model.pace.is_steady
 
 
 class Ports:
@@ -216,7 +243,9 @@ class Ports:
             fell = part.first_number <= it.number
             is_new = fell or it.ended or it.at == START
             tally.seen += fell and not it.ended
-            if it.model and it.pace.is_steady and it.model.pace.is_steady:
+            if it.at != START:
+                tally.seen = max(tally.seen, it.seen_before + part.file_index - it.file_index)
+            if it.model and it.was_in_step_with(it.model):
                 it = it.model
             follows = it.follows if it.is_forgotten(front) else it.at
             it = self.stretches[port] = Stretch(
@@ -257,7 +286,7 @@ class Ports:
             if not (other.before.by_strays and other.first <= other.before.position)
         )
         counted = (other for other in sound if other.at >= front and not other.pace.is_backlog)
-        rivals = sum(it.pace.matches(other.pace) and it.is_numbered_beyond(other) for other in counted)
+        rivals = sum(it.sends_with(other) and it.is_numbered_beyond(other) for other in counted)
         return 2 * rivals >= len(self.stretches)
 
     def _level(self, it: Stretch, now: float) -> None:
