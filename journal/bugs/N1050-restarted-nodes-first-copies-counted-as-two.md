@@ -17,9 +17,21 @@ whose frames all count already, by rows that went ahead.
 All three cases were seen failing without the fix. The test of N1014 had never caused a takeover, and now does. The finder's
 case then passed once on real processes.
 
-**Cost.** Such a takeover reads the tables of the batches that have one copy, if any row is counted without its pixels. A batch of
-the last moment before the restart, whose rows had not gone ahead, cannot be told from one whose other copy is out of reach. It
-counts as two until repair has made that true. So does what a node kept while it reached no other (N623). That is what is left:
-`test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_restarts` is expected to fail.
+**Second fix.** That left first copies whose rows had not gone ahead: those of the last moment before the restart, and what a lone
+node kept (N623). If every node answers, the new leader now saves their rows on two nodes, and counts those in their place. It
+does not vouch for one that no answering node holds. Batches that are known to have counted are treated as before.
+`test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_restarts` failed in both cases without it.
+On real processes, a lone node kept 200 hits and then restarted with the store on a narrow network. Results gave two copies to 195
+hits too many before the fix, and to none after it.
+
+**What failed.** Saving each batch's rows by itself got to only 33 of those hits in time. Vouching for the batches whose rows
+could not be saved brought the bug back whenever repair already filled the network.
+
+**Cost.** Such a takeover reads the tables of the batches that have one copy, if any row is counted without its pixels. Saving rows
+delays it by at most 4 s. If they cannot be saved, those frames count only after repair, even if a forgotten result had them.
+
+**What is left.** Such a batch counts as two, until repair has made that true, if another node is silent, if the store is empty, or
+if its rows are beyond the 4 MB that are read, in at most 2 s. A silent node may hold the other copy of a batch that a forgotten result has shown, and calling that one would
+take back a true answer. That test's third case is expected to fail.
 
 **Rank.** 2

@@ -277,12 +277,13 @@ def test_first_copies_do_not_count_as_two_when_their_node_cannot_name_them_to_a_
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A new leader takes a batch with one report for one that had two.",
+MAY_HAVE_TWO = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A new leader takes a silent node to hold the other copy."
 )
-def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_restarts(monkeypatch):
+
+
+@pytest.mark.parametrize("away", ["none", "holder", pytest.param("another", marks=MAY_HAVE_TWO)])
+def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_restarts(monkeypatch, away):
     hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
     monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
     monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))  # As on a full network.
@@ -296,10 +297,17 @@ def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_
         await writers[0].keep([frame_records(AHEAD)], apart=False)
         hutch.world.kill(holder := writers[0]._host.name)
         hutch.world.kill("store0")
-        hutch.world.start(holder)
+        if away != "holder":
+            hutch.world.start(holder)
+        if away == "another":
+            hutch.world.kill(writers[1]._host.name)
         await hutch.restart_sealed_store()
+        if away == "holder":
+            await asyncio.sleep(4)
+            hutch.world.start(holder)
         await asyncio.sleep(4)
-        assert hutch.seen.results[0].edge.pixels.two == two
+        assert (pixels := hutch.seen.results[0].edge.pixels).two == two
+        assert pixels.one == len(AHEAD_HITS) or away == "holder"
 
     hutch.run(story)
 

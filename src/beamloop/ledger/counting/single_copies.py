@@ -9,7 +9,7 @@ One that has never answered this ledger may hold any pixels that are awaited.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
 from typing import NoReturn
 
@@ -20,7 +20,7 @@ from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.model.entries import Mark
-from beamloop.model.records import BatchId, Kind, Records, RowFlag, Table
+from beamloop.model.records import ROW, BatchId, Kind, Records, RowFlag, Table
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
@@ -28,6 +28,10 @@ from beamloop.storage.copies import enough_answered
 
 LOOK_EVERY_S = 0.1
 ASK_EVERY_S = 1.0
+ROWS_WITHIN_S, MOST_ROWS_BYTES = (
+    2.0,
+    4 << 20,
+)  # A takeover waits so long to read them, and again to save them.
 
 
 class SingleCopies:
@@ -51,13 +55,38 @@ class SingleCopies:
         accounts.fold()
         found = wanted & self._counted
         if wanted - found and any(book.totals["rows_alone"] for book in accounts.tally.books):
-            for name, held in (await self._edge_log.holdings()).items():
-                if held:
-                    with suppress(BeamloopError):
-                        async for batch, records in self._tables(name, held.batches, wanted - found):
-                            if await self._all_count(records):
-                                found.add(batch)
+            async for batch, records in self._tables_anywhere(wanted - found):
+                if await self._all_count(records):
+                    found.add(batch)
         return found
+
+    async def replaced_by_rows(self, single: BatchSet) -> BatchSet:
+        """These batches, with rows that are now saved twice in the place of as many as there is time to read.
+
+        Frames whose rows cannot be saved are left to repair.
+        """
+        by_run, room_bytes = defaultdict[int, dict[BatchId, Records]](dict), MOST_ROWS_BYTES
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ROWS_WITHIN_S), aclosing(self._tables_anywhere(single)) as found:
+                async for batch, records in found:
+                    if (records.rows["flags"] & RowFlag.HIT.value).any():
+                        by_run[records.run][batch] = records
+                        room_bytes -= records.rows.nbytes + records.details.nbytes
+                    if room_bytes <= 0:
+                        break
+        single -= BatchSet.union(map(BatchSet.of, by_run.values()))
+        with suppress(BeamloopError, TimeoutError):
+            async with asyncio.timeout(ROWS_WITHIN_S):
+                for run, tables in by_run.items():
+                    rows = np.concatenate([it.rows for it in tables.values()], dtype=ROW)
+                    peaks = np.concatenate([it.details for it in tables.values()])
+                    saved = await self._edge_log.save(Records(Kind.ROWS, run, rows, peaks), ROWS_WITHIN_S / 2)
+                    single |= BatchSet.of([saved])
+        for tables in by_run.values():
+            for batch, records in tables.items():
+                await self._note(batch, records)
+        self._tell_books()
+        return single
 
     async def run(self) -> NoReturn:
         tally = self._accounts.tally
@@ -131,9 +160,18 @@ class SingleCopies:
                     return False
         return True
 
+    async def _tables_anywhere(self, wanted: BatchSet) -> AsyncGenerator[tuple[BatchId, Records], None]:
+        for name, held in (await self._edge_log.holdings()).items():
+            if held:
+                with suppress(BeamloopError):
+                    async with aclosing(self._tables(name, held.batches, wanted)) as tables:
+                        async for table in tables:
+                            yield table
+                    wanted -= held.batches
+
     async def _tables(
         self, name: str, held: BatchSet, wanted: BatchSet
-    ) -> AsyncIterator[tuple[BatchId, Records]]:
+    ) -> AsyncGenerator[tuple[BatchId, Records], None]:
         """Those of the `wanted` batches that this node holds."""
         if not (wanted := wanted & held) or not (node := self._accounts.following.nodes.get(name)):
             return

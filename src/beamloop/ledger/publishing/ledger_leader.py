@@ -18,6 +18,7 @@ from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger.counting.single_copies import SingleCopies
 from beamloop.ledger.indexing.dispatch import Dispatcher
+from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import published
 from beamloop.ledger.publishing.leader_watch import LeaderWatch
@@ -26,6 +27,7 @@ from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, Publis
 from beamloop.ledger.publishing.publisher import UPHELD_AT_ONCE, Publisher
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.saved_results import ResultSaver
+from beamloop.model.records import Kind
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -213,12 +215,20 @@ class LedgerLeader:
         while not (following.caught_up() and is_enough(following.down())):
             await asyncio.sleep(RETRY_S)
         single, until = reports.single(), self._host.now() + SECOND_REPORT_S
-        if single:  # A batch whose second copy was put off has never counted.
-            single -= BatchSet.union(it.deferred for it in (await self._edge_log.holdings()).values() if it)
+        answers = [*(await self._edge_log.holdings()).values()] if single else []
+        # A batch whose second copy was put off has never counted.
+        single -= BatchSet.union(it.deferred for it in answers if it)
         while (single := single - reports.accepted) and self._host.now() < until:
             await asyncio.sleep(RETRY_S)
         # Where that would add no frame, it would only claim a second copy of the pixels.
-        following.vouch(single - await self.single_copies.counted_without(single))
+        single -= await self.single_copies.counted_without(single)
+        if not store_is_empty:
+            newer = of_kind(single, Kind.FRAMES) - self._floor.progress.counted
+            at_hand = newer & BatchSet.union(it.batches for it in answers if it)
+            if at_hand and all(answers):  # Then these surely have one copy.
+                at_hand = await self.single_copies.replaced_by_rows(at_hand)
+            single = (single - newer) | at_hand
+        following.vouch(single)
 
     async def _keep_publishing(self, lease: Lease, saver: ResultSaver) -> NoReturn:
         accounts = self._accounts
