@@ -15,6 +15,10 @@ while tests ran on its cores. With eight lanes on each machine it was 159 waitin
 for 15 s, not 60. On so few cores the lanes are the bottleneck, and do not get ahead of their node. A lower priority for the
 lanes' threads was tried earlier, and cost frames (1.26).
 
+A lane that stops reducing while records queue was tried in the test's model, at three times the load. With at most eight waiting
+it saved 86% of its best, in place of 21%, and with one 77%. But it cannot tell full processors from slow disks. On those it
+then counted only 62% of the frames, in place of all, so it was not kept.
+
 **Test.** `test_a_machine_saves_no_less_under_more_load` in `tests/edge/test_short_machines.py` is expected to fail. It models the
 supposed cause. The real case is `python -m benchmarks.storage.pixel_path --lanes-per-edge 4 --hits-per-s 750`, on 28 cores.
 

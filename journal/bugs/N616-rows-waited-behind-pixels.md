@@ -39,7 +39,8 @@ It no longer does (`test_a_full_network_holds_back_only_the_raw_blocks_that_cros
 1.74 s on SQLite. **`narrow-network` still fails**, with 2.19 and 2.86 s. These are single runs, and the host's load varied. The
 trace also showed a lane's one lot of rows taking 1 to 2.4 s to cross, while all later rows waited. That is not mended.
 
-**What failed.** Starting no second copy for a while after rows were late gave 3.0 and 6.0 s, and was removed.
+**What failed.** Starting no second copy for a while after rows were late gave 3.0 and 6.0 s, and was removed. Two and four lots under way at once, on connections of their own, gave 2.84 and 2.47 s
+at 20 times, against 2.98 s with one (`NoisySurge`, one seed). That misses the limit too, and would add syncs on slow disks, so it was not kept.
 
 **Test.** `tests/edge/test_narrow_network.py`. `test_every_frame_of_a_deep_surge_is_counted_within_two_seconds` is expected to
 fail at 20 times, and so is `test_pixels_get_nine_tenths_of_the_network_in_a_deep_surge`.

@@ -17,6 +17,16 @@ the same writes, and only two copies can be acknowledged. After a node restarts 
 half the rate for 5 s or more, probably because nodes share a partner. Going back to the old partner had been tried before 0.5.0.
 A node that reaches no other now keeps first copies (N623).
 
+A trace confirms the sharing. The restarted node finds its partner's link taken by its own neighbour, shuns that partner for 10 s,
+and so takes half of the next link. Four changes were tried in virtual time, against the test's 171 hits a second and today's 128. None was kept.
+
+| Change | Hits a second |
+|---|---|
+| A node that returns is not shunned | 143 |
+| No partner is shunned for a narrow way | 152 |
+| None is while another is shunned, and the node's own rate counts from its first copy | 137 |
+| The same, and a return ends a shun at once | 143 |
+
 It keeps none while two others are merely silent: that was tried, and caused N1121.
 
 **Test.** `tests/edge/test_rows_ahead.py`, `test_pixels_get_a_first_copy_while_only_one_disk_has_room`, seen failing without
