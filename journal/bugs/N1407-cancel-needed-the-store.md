@@ -14,4 +14,4 @@
 
 **Test.** `tests/api/test_tune_command.py::test_a_cancel_halts_a_tune_without_the_store`
 
-**Cost.** That stop halts all knobs.
+**Cost.** That stop [halted all knobs](N1861-a-cancel-in-an-outage-halted-every-motor.md) at first.

@@ -237,7 +237,6 @@ def test_a_stop_on_an_agents_disk_leaves_a_move_alone_that_was_decided_after_it(
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="No agent has seen the move end.")
 def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone():
     bench = Bench()
 
@@ -247,8 +246,38 @@ def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone(
             bench.world.kill(name)
         await asyncio.sleep(15)
         bench.instrument.turn("jet_um", -100.0)
-        await bench.send(stop=True, only="move")
+        await bench.send(id="stop", stop=True, only="move")
         assert all(targets for _, targets in bench.instrument.actuations)
+        bench.world.start("store0")
+        assert (await bench.settled(0)).setting["jet_um"] == -100
+        assert await bench.decision("stop")
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("what", ["a long move", "a late readback", "a plain stop", "the next move"])
+def test_a_gateway_that_no_agent_has_read_still_halts(what):
+    bench = Bench(readback_lag_s=3.0 * (what == "a late readback"))
+
+    async def story():
+        before = bench.instrument.read()
+        await begin_long_move(bench)
+        await bench.until(lambda: bench.instrument.actuations)
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        if what == "a late readback":
+            bench.instrument.read = lambda: before
+        await asyncio.sleep(2 if what in ("a long move", "a late readback") else 15)
+        if what == "a plain stop":
+            bench.instrument.turn("jet_um", -100.0)
+        if what == "the next move":
+            bench.world.start("store0")
+            await bench.settled(0)
+            await bench.send(id="next", set={"jet_um": -100.0})
+            await asyncio.sleep(1)
+        await bench.send(stop=True, only={"a plain stop": None, "the next move": "next"}.get(what, "move"))
+        await asyncio.sleep(10)
+        assert abs(bench.instrument.values(bench.world.now())["jet_um"]) < 100
 
     bench.run(story)
 
@@ -271,5 +300,30 @@ def test_a_standby_halts_for_the_cancel_of_a_tune_only_that_tunes_move(is_over):
         await bench.send(id="cancel-tune-t", epoch=-1, stop=True)
         await asyncio.sleep(10)
         assert (bench.instrument.values(bench.world.now())["jet_um"] == 100) == is_over
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("state", ["at rest", "moving", "no active agent", "no separate stops"])
+def test_the_cancel_of_a_tune_in_an_outage_halts_only_its_own_knobs(state, monkeypatch):
+    if state == "no separate stops":
+        monkeypatch.delattr(Instrument, "stop_knobs")
+    bench = Bench()
+
+    async def story():
+        await bench.send(id="try-tune-t-begin")
+        if state != "at rest":
+            await begin_long_move(bench, "try-tune-t-1")
+        if state == "no active agent":
+            bench.world.kill(await bench.active_agent())
+        bench.world.kill("store0")
+        bench.instrument.move_s = 10.0
+        bench.instrument.turn("dilution", 30.0)
+        await bench.send(id="cancel-tune-t", epoch=-1, stop=True)
+        bench.world.start("store0")
+        await asyncio.sleep(10)
+        values = bench.instrument.values(bench.world.now())
+        assert values["jet_um"] < 50 and (values["dilution"] == 30) == (state != "no separate stops")
+        assert (await bench.send(id="try-tune-t-2", set={"jet_um": 1.0})).code == "trial_not_running"
 
     bench.run(story)

@@ -156,10 +156,13 @@ class Devices:
         if only or not order.only:
             await self._tell_gateway(term, order._replace(only=only), {})
 
-    async def halt(self, command: str, only: tuple[str, ...], permit: Permit, move: Order | None) -> None:
+    async def halt(
+        self, command: str, only: tuple[str, ...], permit: Permit, move: Order | None, *, or_all: bool
+    ) -> None:
         """Halts all knobs, or those in `only`, without an order. A repeat leaves out those that have obeyed.
 
-        With `move`, it leaves out the motors that show a later one.
+        With `move`, it leaves out the motors that show a later one. With `or_all`, a gateway that cannot halt
+        its knobs separately halts them all.
         """
 
         async def halt_gateway() -> None:
@@ -168,7 +171,7 @@ class Devices:
                 latest = await self._gateway.call(AskLatestMove(), LatestMove, timeout_s=TIMEOUT_S)
                 if move and latest.order > move.order:
                     raise Refused("That move has ended.")
-                if knobs and not latest.separate_stops and share_a_gateway(self._config, knobs):
+                if knobs and not (latest.separate_stops or or_all) and share_a_gateway(self._config, knobs):
                     raise Refused("The gateway can stop its knobs only all together.")
                 await permit()
                 await self._gateway.call(HaltKnobs(command, latest.order, knobs), Done, timeout_s=TIMEOUT_S)

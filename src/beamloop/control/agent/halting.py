@@ -23,7 +23,6 @@ from beamloop.control.agent.trial_permit import tune_cancelled_by
 from beamloop.control.steering import AgentTime, AskAgentTime, HaltMotors, Steering, SubmitCommand
 from beamloop.control.store import Store
 from beamloop.errors import Refused, Unreachable
-from beamloop.model.commands import Command
 from beamloop.model.trials import trial_behind
 from beamloop.net.calls import Done, Router
 from beamloop.net.checked_file import decode_file, encode_line
@@ -108,29 +107,34 @@ class Halting:
         await permit()
         stop, move = SubmitCommand(request.stop, request.sender), None
         only: tuple[str, ...] = ()
-        self._require_its_tune(request.stop)
+        tunes_move = None
+        if (tune_id := tune_cancelled_by(request.stop)) and not (tunes_move := self._move_of(tune_id)):
+            self._keep(stop)
+            return Done()
         if tenure := self._tenure():
-            only = tenure.on_halt(stop)
-        elif request.stop.only is not None:
-            move = await self._under_way(request.stop.only)
+            only = tenure.on_halt(stop) or tuple(tunes_move.targets if tunes_move else ())
+        elif (command_id := tunes_move.command if tunes_move else request.stop.only) is not None:
+            move = await self._under_way(command_id)
             only = tuple(move.targets)
-        elif self._move and tune_cancelled_by(request.stop):
-            move = await self._under_way(self._move.command)
-        if len(self.undecided) < MAX_WAITING_COMMANDS:
-            self.undecided[request.stop.id] = stop
-            self._has_news.set()
-            self._has_changed.set()
-        await self._devices.halt(request.stop.id, only, permit, move)
+        self._keep(stop)
+        await self._devices.halt(request.stop.id, only, permit, move, or_all=request.stop.only is None)
         return Done()
 
-    def _require_its_tune(self, stop: Command) -> None:
-        """An API process that is cut off from the store may cancel a tune that has ended long ago."""
-        if (tune_id := tune_cancelled_by(stop)) is None:
-            return
+    def _keep(self, stop: SubmitCommand) -> None:
+        if len(self.undecided) < MAX_WAITING_COMMANDS:
+            self.undecided[stop.command.id] = stop
+            self._has_news.set()
+            self._has_changed.set()
+
+    def _move_of(self, tune_id: str) -> Order | None:
+        """Refuses a tune that has ended, which an API process that is cut off from the store may still cancel."""
         head = tenure.sequencer.head if (tenure := self._tenure()) else None
         move = head.motion if head else self._move
-        if not ((head and head.permit.allows(tune_id)) or (move and trial_behind(move.command) == tune_id)):
+        if move and trial_behind(move.command) == tune_id:
+            return move
+        if not (head and head.permit.allows(tune_id)):
             raise Refused("That tune is not known to be running.")
+        return None
 
     async def _under_way(self, command_id: str) -> Order:
         """The store's word may be old. An active agent knows better, if one answers."""
