@@ -8,6 +8,7 @@ from beamloop.model.entries import ENTRY, REASON_LOST, Mark
 from beamloop.model.records import Reason, Status
 from beamloop.verdicts.counts.tally import TALLY, count_slice
 from beamloop.verdicts.trial.alternation import yield_of
+from beamloop.verdicts.tune.readings import index_rate
 from tests.ledger.books import Hand, calm_review, finished, flags
 from tests.verdicts.test_contrast import call
 
@@ -43,6 +44,19 @@ def test_a_fall_that_they_cannot_explain_is_called():
     assert after_a_move(Reason.HUNG, 0.03, hit_rate=0.04).yield_ == "worse"
 
 
+@pytest.mark.parametrize(("reason", "goes_back"), [(Reason.HUNG, False), (Reason.NO_LATTICE, True)])
+def test_they_do_not_make_the_quick_statement_say_that_a_gain_has_gone_back(reason, goes_back):
+    finished(review := calm_review(), 0, 0.1, seconds=20)
+    hand, random, calls = Hand(review, 1, 1_000_000), np.random.default_rng(1), []
+    for half_second in range(8):
+        hits = hand.capture(flags(0.2, 0.5, 5 + half_second))
+        failed = random.random(len(hits)) < 0.5 * (half_second >= 4)
+        hand.answer(hits[~failed], random.random((~failed).sum()) < 0.6)
+        hand.write(hits[failed], status=Status.FAILED, reason=reason)
+        calls.append(hand.report().verdict.so_far.yield_.call)
+    assert calls[3] == "higher" and ("gone_back" in calls) == goes_back
+
+
 def slice_with(indexed, hung):
     """Of 100 hits."""
     entries = np.zeros(500, ENTRY)
@@ -56,6 +70,10 @@ def slice_with(indexed, hung):
 def test_a_trial_allows_for_them():
     stay = stay_of(1, {0: slice_with(20, 60)}, lambda _: False)
     assert yield_of(stay)[1:] == (20 / 500, 80 / 500)
+
+
+def test_a_tune_leaves_them_out():
+    assert index_rate(stay_of(1, {0: slice_with(20, 60)}, lambda _: False), earlier=0.5) == 0.5
 
 
 @pytest.mark.parametrize(("hung", "calls"), [(0, ("worse", "better")), (60, ("undecided", "undecided"))])

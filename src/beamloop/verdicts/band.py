@@ -89,7 +89,10 @@ class Sums(NamedTuple):
         exposed = exposures(tallies, lessons.profile) * (frames > 0)
         exposed *= frames.sum() / max(exposed.sum(), 1e-9)
         settled = tallies["unanswered"] == 0
-        indexed, answered = tallies["indexed"] * settled, tallies["answered"] * settled
+        indexed, answered = (
+            tallies["indexed"] * settled,
+            (tallies["answered"] - tallies["given_up"]) * settled,
+        )
         columns = np.array([[hits, exposed, frames > 0], [indexed, answered, answered > 0]])
         counts = np.zeros((2, 3, len(tallies) + 1))
         columns.cumsum(axis=2, out=counts[:, :, 1:])
