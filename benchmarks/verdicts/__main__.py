@@ -18,6 +18,7 @@ import numpy as np
 from beamloop.ledger.judging.hutch_sample import compile_kernels
 from beamloop.ledger.judging.verdict_state import warm_up
 from benchmarks.verdicts.cases import (
+    HARD_TRUST,
     LONG_LAGS,
     ODD_SPEED,
     ODD_TRUST,
@@ -46,6 +47,7 @@ SUITES = {
     "odd-speed": ODD_SPEED,
     "shift-speed": SHIFT_SPEED,
     "shift-trust": SHIFT_TRUST,
+    "hard-trust": HARD_TRUST,
     "long-lags": LONG_LAGS,
     "open": OPEN,
     "link-speed": WITHOUT_CENTRE_SPEED,

@@ -401,6 +401,22 @@ SHIFT_TRUST = [
     ),
 ]
 
+# Chosen to break the rule, by a model that had not written it.
+HARD_TRUST = [
+    Case(name, jet, **_MIDDLING, rate_hz=2000, **_SHIFT)
+    for name, jet in {
+        "halved for 2 to 14 s": _jet(**_HELD, upset_s=(2, 14)),
+        "halved for 6 to 28 s": _jet(**_HELD, upset_s=(6, 28), seconds=35),
+        "off either way for 6 to 28 s": _jet(
+            upset_sigma=0.8, upset_shape="holds", upset_s=(6, 28), seconds=35
+        ),
+        "down 30% for 8 s": _jet(upset=-0.36, upset_shape="holds", upset_s=(8, 8)),
+        "indexing halved for 6 to 10 s": _jet(**_HELD, upset_s=(6, 10), upsets_indexing=True),
+        "doubled, and rings over 10 s": _jet(upset=0.69, upset_shape="rings", upset_s=(10, 10)),
+        "a fourfold flip in 60 s, moves of 3 s": _jet(flip_gap_s=60, flip_factor=0.25, move_s=3.0),
+    }.items()
+]
+
 # A new slurry takes a minute to reach the beam.
 _LAG, _FEW_HITS = {"move_s": 60.0, "seconds": 30, "longest_s": 0}, {"rate_hz": 400, "hit_probs": (0.08, 0.15)}
 LONG_LAGS = [

@@ -88,6 +88,22 @@ def test_a_long_upset_that_comes_now_and_then_among_real_changes_is_learnt():
     assert shift.called_s("valve", halved_for(14), every_s=1) == np.inf
 
 
+@pytest.mark.parametrize(
+    "upsets",
+    [[(0.5, 27), (0.5, 17), (0.5, 11), (0.5, 11)], [(0.5, 14), (2, 14)]],
+    ids=["length", "direction"],
+)
+def test_a_long_upset_stays_learnt_though_it_varies(upsets):
+    shift, stays = (
+        Shift(),
+        [np.r_[level(factor * USUAL, seconds), level(USUAL, 5)] for factor, seconds in upsets],
+    )
+    for shares in stays:
+        shift.move("valve", shares)
+    shift.move("jet_um", level(USUAL, 10))
+    assert shift.called_s("valve", stays[0], every_s=2) == np.inf
+
+
 def test_an_upset_that_wears_off_slowly_is_learnt():
     shift, ages_s = Shift(), np.arange(900) * GRID.slice_s
     shares = USUAL * np.exp(-0.9 * np.maximum(1 - ages_s / 30, 0))

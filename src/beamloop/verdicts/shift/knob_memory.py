@@ -146,19 +146,22 @@ def _is_the_knobs_doing(move: Move, moves: Sequence[Move]) -> bool:
 
     A jet that drifts or steps undoes some real changes by itself, but at no particular time, and rises as often as
     falls. So the moves that jumped the same way and went back at about the same time must be more than the jet
-    alone would give.
+    alone would give. Drift turns both ways far more often than a jet steps, so only against a smooth return do those
+    of the other direction count.
     """
-    factor = ALIKE if move.held_s <= LATE_S else CLOSELY_ALIKE
-    alike = [
-        it
-        for it in moves
-        if it.held_s
-        and it.rose == move.rose
-        and max(it.held_s, move.held_s) <= max(PROMPT_S, factor * min(it.held_s, move.held_s))
-    ]
+    returns = [it for it in moves if it.held_s and (it.rose == move.rose or not move.sudden)]
+    alike = [it for it in returns if it.rose == move.rose and _held_alike(it, move)]
     jumps = sum(it.jumped and it.watched_s >= min(int(move.held_s), LATE_S) for it in moves)
     if move.held_s > LATE_S:
         return len(alike) >= max(3, 2 * jumps / 3)
-    if move.held_s > PROMPT_S and len(alike) < 2 * sum(it.held_s > PROMPT_S for it in moves) / 3:
+    if move.held_s > PROMPT_S and len(alike) < 2 * sum(it.held_s > PROMPT_S for it in returns) / 3:
         return False
     return len(alike) > jumps * move.chance + EXCESS_RETURNS
+
+
+def _held_alike(other: Move, move: Move) -> bool:
+    shorter_s, longer_s = sorted((other.held_s, move.held_s))
+    factor = ALIKE if move.held_s <= LATE_S else CLOSELY_ALIKE
+    if other.sudden and move.sudden and longer_s <= LATE_S:
+        factor = LATE_S / PROMPT_S
+    return longer_s <= max(PROMPT_S, factor * shorter_s)
