@@ -10,7 +10,7 @@
 
 **Fix.** Use waits for that result.
 
-**Test.** `test_a_knob_may_have_the_name_of_a_property_of_the_form` met it by chance. No test forces that order yet.
+**Test.** `test_a_knob_may_have_the_name_of_a_property_of_the_form` met it by chance. It now also holds the stream back until Use has been pressed.
 
 **Cost.** None.
 

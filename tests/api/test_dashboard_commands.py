@@ -399,5 +399,17 @@ def test_a_knob_may_have_the_name_of_a_property_of_the_form(hutch, page):
     page.route("**/instrument", add_knobs)
     page.goto(hutch.urls[0])
     expect(page.locator("[name=focus]")).to_be_visible()
-    page.locator("[aria-label^='Use the setting']").first.dispatch_event("click")
+    (use := page.locator("[aria-label^='Use the setting']").first).dispatch_event("click")
+    expect(page.locator("#steer")).to_be_focused()
+
+    # The same press, before the first result.
+    page.add_init_script("""{
+      const plain = fetch, released = new Promise((resolve) => (window.release = resolve));
+      window.fetch = async (url, options) => (url.endsWith("/stream") && (await released), plain(url, options));
+    }""")
+    page.reload()
+    expect(page.locator("[name=focus]")).to_be_visible()
+    use.dispatch_event("click")
+    expect(page.locator("#steer")).not_to_be_focused()
+    page.evaluate("release()")
     expect(page.locator("#steer")).to_be_focused()

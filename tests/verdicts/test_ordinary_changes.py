@@ -14,9 +14,12 @@ from benchmarks.verdicts.jet import STEP_S, Jet, Setting
 from benchmarks.verdicts.watch import play
 
 CALM = Setting(0.1)
+WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="An undeclared knob waits 4.5 s.")
 
 
-@pytest.mark.parametrize(("case", "by_s", "least"), [(0, 6, 11), (1, 16, 10), (2, 16, 7)])
+@pytest.mark.parametrize(
+    ("case", "by_s", "least"), [pytest.param(0, 3, 11, marks=WAITS), (0, 6, 11), (1, 16, 10), (2, 16, 7)]
+)
 def test_changes_of_a_calm_jet_are_called_once_ten_moves_have_been_calm(case, by_s, least):
     changes = play(replace(SHIFT_SPEED[case], changes_a_run=22), run=3, seed=1, direct=True)[10:]
     assert sum(change.time_s("yield_") <= by_s for change in changes) >= least
