@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Rank.** 3
+
+**A related lead.** `flipRows` is not read, and need not be. slsDetectorPackage's `Module::setFlipRows` tells the receiver only for an EIGER. A JUNGFRAU flips its rows itself.

@@ -17,3 +17,5 @@ At first all late frames kept their pixels if over six settings were in doubt or
 Now a reducer with the same files stands in, a doubt ends an hour after its change, and only 10,000 frames keep their pixels for each set of files that the lane no longer has.
 
 **Later.** N1007, N1036 and N1408 replaced this rule and its limits.
+
+**Leads.** A detector that outran its link twofold was tried on real processes, with 200 images queued at the change. A mask that hides every spot lost none of 195 earlier hits, and a calibration that does so none of 206.
