@@ -11,9 +11,16 @@ Every run is given, in order. Each [bug's record](bugs/README.md) has its own co
 | The same: p99 until acknowledged, in s | e88c742d | 2.1, 3.0, 2.0 | 1.1, 3.9, 3.6 |
 | Pixel path at 2.5% hits, hits/s | 5cd97853 | 47, failed to start, 49 | 29, 30, 32 |
 | The same: the lane's CPU ms a hit | 5cd97853 | 96, failed to start, 93 | 224, 230, 220 |
+| Pixel path at 2.5% hits, with two hashes in place of three, hits/s | 94087df2 | 45, 43, 43 | 27, 29, 29 |
+| The same: p99 until acknowledged, in s | 94087df2 | 0.20, 0.20, 0.20 | 0.46, 0.30, 0.30 |
 | JUNGFRAU gateway, frames/s | c303b0e9 | timed out, 150, 156 | 141, 153, 141 |
 | Drill of three failures: verdicts on time | 62a8e506 | 90%, 90%, 100% | 90%, 70%, 100% |
 | The same: CPU seconds | 62a8e506 | 2,391, 2,346, 2,222 | 2,445, 2,408, 2,362 |
 | The same: p99 from capture to acknowledgement, in s | 62a8e506 | 0.19, 0.29, 0.13 | 0.16, 0.17, 0.15 |
+| Drill of three failures: verdicts on time | 6620b744 | 100%, 90%, 100% | 60%, 100%, 100% |
+| The same: p99 from capture to acknowledgement, in s | 6620b744 | 0.32, 0.11, 4.68 | 2.18, 0.38, 0.92 |
+| The same: p99 from capture to viewer, in s | 6620b744 | 0.36, 0.16, 0.40 | 0.50, 0.38, 0.89 |
+| The same and the quick drill: CPU seconds | 6620b744 | 2,522, 2,461, 2,424 | 2,688, 2,576, 2,626 |
 
-The first pair of runs at c303b0e9 had a contended host. The drill saved every frame in all six runs, but passes only with every verdict on time.
+The first pair of runs at c303b0e9 had a contended host. The drill saved every frame in all runs, but passes only with every verdict on time.
+Its third run at 6620b744 failed too: results were fresh for 98.8% of the time, against 99%. The quick drill always passed.

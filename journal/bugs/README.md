@@ -355,7 +355,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1423](N1423-a-stop-withdrew-a-manual-request-silently.md) | 2 | fixed |
 | [N1424](N1424-the-waiting-half-of-a-move-ignored-a-person.md) | 2 | fixed |
 | [N1425](N1425-a-cancel-stranded-a-half-written-turn.md) | 2 | fixed |
-| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | 3 | open |
+| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | 3 | fixed |
 | [N1427](N1427-a-cancelled-tune-was-reported-as-stalled.md) | 3 | fixed |
 | [N1450](N1450-page-retries-a-start-in-silence.md) | 3 | fixed |
 | [N1520](N1520-a-closed-shutter-was-not-dark.md) | 2 | fixed |
@@ -381,3 +381,19 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1725](N1725-retire-waited-for-the-original-of-a-copied-data.md) | 3 | open |
 | [N1726](N1726-a-link-to-a-lost-disk-stopped-repair.md) | 2 | fixed |
 | [N1727](N1727-an-edit-of-the-same-size-entered-the-data-set.md) | 2 | fixed |
+| [N1800](N1800-a-backlog-was-hashed-three-times.md) | 2 | fixed |
+| [N1801](N1801-a-lane-was-not-ready-beside-a-lone-node.md) | 3 | fixed |
+| [N1802](N1802-the-audit-took-a-tunes-halt-for-a-second-move.md) | 3 | fixed |
+| [N1820](N1820-the-register-gave-a-permitted-run-again.md) | 1 | fixed |
+| [N1821](N1821-a-slow-series-misdated-the-next.md) | 2 | fixed |
+| [N1822](N1822-a-reindexing-after-a-pause-misdated-its-epoch.md) | 3 | fixed |
+| [N1823](N1823-a-backup-after-an-upgrade-used-a-run-again.md) | 1 | fixed |
+| [N1840](N1840-an-acquisition-joined-a-run-that-had-ended.md) | 1 | fixed |
+| [N1841](N1841-a-short-series-ignores-the-counter-pv.md) | 3 | open |
+| [N1842](N1842-a-partial-readout-was-blamed-on-the-network.md) | 3 | fixed |
+| [N1843](N1843-a-late-tail-put-a-port-a-round-ahead.md) | 2 | fixed |
+| [N1844](N1844-a-module-of-the-next-short-acquisition.md) | 2 | fixed |
+| [N1845](N1845-a-port-with-its-own-delay-stayed-masked.md) | 2 | fixed |
+| [N1860](N1860-hung-hits-made-a-gain-go-back.md) | 3 | fixed |
+| [N1861](N1861-a-cancel-in-an-outage-halted-every-motor.md) | 2 | fixed |
+| [N1862](N1862-long-upsets-that-vary-were-unlearnt.md) | 1 | fixed |
