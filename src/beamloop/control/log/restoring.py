@@ -8,7 +8,8 @@ Another store may still be serving, as after a move to another machine. So the e
 earlier terms, and what the witness holds after that is all that will ever be committed under those.
 
 A store that shows no loss can do without one edge node, or a dispensable failure domain. One that does cannot: the
-node that holds the other copy may have lost its disk too, and would not know.
+node that holds the other copy may have lost its disk too, and would not know. Nor is one node's word ever enough,
+since it may have been rolled back with the store.
 
 If neither the store nor the witness has anything, the experiment is new or the hutch has lost all. Unless it is known
 to be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
@@ -107,6 +108,11 @@ class Restorer:
         if len(silent) > 1 and not testimony.has_last_kept_entry:
             raise Unreachable(
                 f"Its last change is on none of the edge nodes that answer. It waits for {', '.join(silent)}."
+            )
+        if silent and not self._witness.keepers.can_do_without(silent):
+            raise Unreachable(
+                f"One edge node alone cannot vouch for it, so it waits for every edge node, and {', '.join(silent)} "
+                "does not answer."
             )
         self._patience_s = patience_s
         return testimony, held

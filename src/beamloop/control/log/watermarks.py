@@ -13,9 +13,10 @@ does not is kept outside such a domain, none is kept inside it alone. The nodes 
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
-from itertools import compress
+from itertools import compress, zip_longest
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -32,7 +33,7 @@ from beamloop.net.members import ByNode
 from beamloop.net.stamps import FOUNDED_SUFFIX, restarted_since
 from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
-from beamloop.storage.copies import Domain, failure_domains, require_name
+from beamloop.storage.copies import Domain, failure_domains, places_of, require_name
 from beamloop.storage.placement import in_order_of_preference
 
 COPIES = 2
@@ -290,10 +291,7 @@ class WatermarkQuorum:
         answered: set[asyncio.Task[Kept | None]] = set()
         while not can_keep(holders, self._line, (*dispensable, *not_only)):
             if not answered or not waiting:
-                line = [name for name in self._line if name not in self._failed]
-                line += [name for name in self._failed if name in self._line]
-                idle = [name for name in line if name not in self._calls and name not in asked]
-                for name in idle[:ASKED_AT_ONCE]:
+                for name in self._next_in_line(asked):
                     asked.add(name)
                     waiting.add(call := asyncio.create_task(self._tell(name, request)))
                     self._calls[name] = call
@@ -318,6 +316,10 @@ class WatermarkQuorum:
                 )
             holders.update(kept.name for kept in answers)
 
+    def can_do_without(self, silent: Collection[str]) -> bool:
+        """Whether the others are enough in number for a commit."""
+        return can_keep([name for name in self._line if name not in silent], self._line, ())
+
     async def ask(self, name: str) -> Kept:
         return await self._call(name, AskKept())
 
@@ -339,6 +341,8 @@ class WatermarkQuorum:
 
         names = list(self._line)
         heard = set(compress(names, await asyncio.gather(*map(answers, names))))
+        for name in heard:  # Or a domain that has failed once would never be given a watermark again.
+            self._failed.pop(name, None)
         silent = [it for it in domains if heard.isdisjoint(it)]
         if len(domains) - len(silent) > COPIES:
             return tuple(it for it in domains if len(it) > 1)
@@ -358,6 +362,17 @@ class WatermarkQuorum:
             call.cancel()
         for caller in self._callers.ever():
             caller.close()
+
+    def _next_in_line(self, asked: Collection[str]) -> list[str]:
+        """Two outside any failure domain, if there are: it may be rolled back with the store while one is silent."""
+        idle = [name for name in self._line if name not in self._calls and name not in asked]
+        places, by_place = places_of([*self._nodes.values()]), defaultdict[str, list[str]](list)
+        for name in idle:
+            if name not in self._failed:
+                by_place[places[name]].append(name)
+        line = [name for turn in zip_longest(*by_place.values()) for name in turn if name]
+        count = ASKED_AT_ONCE + (len(by_place) == COPIES and len(line) > ASKED_AT_ONCE)
+        return [*line, *(name for name in self._failed if name in idle)][:count]
 
     async def _call(self, name: str, request: Message, timeout_s: float = ASK_TIMEOUT_S) -> Kept:
         node = self._nodes[name]
