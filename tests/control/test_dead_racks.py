@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.control.log.run_register import RunRegister
+from beamloop.control.log.watermarks import WatermarkQuorum
 from beamloop.control.members.client import begin
 from beamloop.control.members.protocol import RetireNode
 from beamloop.errors import Unreachable
@@ -58,6 +59,26 @@ def test_the_store_opens_without_a_domain_that_was_dead_before(field, restarted)
             await asyncio.sleep(4)
             start(bench, "store0", *restarted)
             assert await opens_within(bench, 3)
+
+    bench.run(story)
+
+
+def test_the_store_opens_beside_two_full_disks_and_their_nodes_remember_the_fence():
+    bench = in_pairs()
+
+    async def story():
+        keepers = WatermarkQuorum(bench.world.host("asker"), bench.cluster.nodes("edge"))
+        term = (await keepers.ask("edge0")).term
+        for name in SECOND:
+            bench.world.disks[name].capacity_bytes = 0
+        lose(bench, "store0")
+        start(bench, "store0")
+        assert await opens_within(bench, 2)
+        lose(bench, *SECOND)
+        start(bench, *SECOND)
+        await asyncio.sleep(0.5)
+        for name in SECOND:
+            assert (await keepers.ask(name)).term > term
 
     bench.run(story)
 

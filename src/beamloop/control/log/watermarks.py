@@ -13,6 +13,7 @@ does not is kept outside such a domain, none is kept inside it alone. The nodes 
 """
 
 import asyncio
+import errno
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
@@ -43,6 +44,7 @@ TIMEOUT_S, ASK_TIMEOUT_S = 5.0, 2.0
 SILENT_AFTER_S = 0.5
 FILE = "watermark"
 FENCE_FILE = "term"
+FENCE_SUFFIX = ".term"  # Of an empty file that is named after a term. A full disk still takes that.
 MAX_LINES = 4096  # Then the file is begun again.
 UNCOMMITTED_BEATS = 8  # For a line that does not say which beat was committed.
 
@@ -174,7 +176,7 @@ class WatermarkReplica:
                 await self._host.offload(self._load)
             if isinstance(request, FenceAgents):
                 if request.term > self._fence.term or self._fence == _Fence():
-                    await self._raise_fence(_Fence(request.term, request.seal))
+                    await self._claim(_Fence(request.term, request.seal))
             elif isinstance(request, AskKept):
                 pass
             elif request.term is None:
@@ -201,6 +203,16 @@ class WatermarkReplica:
             await self._host.offload(self._host.disk.replace, FENCE_FILE, _line(fence))
             self._fence = fence
 
+    async def _claim(self, fence: _Fence) -> None:
+        """A full node takes part in an opening too. If it forgets the seal, a later term is claimed."""
+        try:
+            await self._raise_fence(fence)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            await self._host.offload(self._host.disk.replace, f"{fence.term}{FENCE_SUFFIX}")
+            self._fence = fence
+
     async def _raise_to(self, offer: KeepWatermark) -> None:
         new = latest(
             [self._kept, Marked(offer.watermark, offer.committed_beat, offer.follows, offer.dispensable)]
@@ -223,9 +235,12 @@ class WatermarkReplica:
             return Marked(mark, max(committed, 0), line.follows, line.dispensable)
 
         self._kept = latest(map(marked, self._read(FILE, Watermark), self._read(FILE, _Line)))
-        self._fence = next(iter(self._read(FENCE_FILE, _Fence)), _Fence())
+        names = self._host.disk.sizes()
+        terms = (it.removesuffix(FENCE_SUFFIX) for it in names if it.endswith(FENCE_SUFFIX))
+        fences = [*self._read(FENCE_FILE, _Fence), *(_Fence(int(it)) for it in terms if it.isdecimal())]
+        self._fence = max(fences, key=lambda it: it.term, default=_Fence())
         founded = self._host.membership.experiment + FOUNDED_SUFFIX
-        self._founded = founded in self._host.disk.sizes()
+        self._founded = founded in names
         self._restarted_since = restarted_since(self._host.disk.read(founded)) if self._founded else None
         self._loaded = True
 
