@@ -13,6 +13,7 @@ import h5py
 import msgspec
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from beamloop.adapters.export.cxi import frames_in
@@ -404,17 +405,16 @@ def test_facts_that_were_edited_into_something_else_stop_no_export(exported, tmp
     assert not (folder / "hits.lst").exists() and (folder / "data_set_yours_1.json").read_text() == text
 
 
-UNORDERED = pytest.mark.xfail(
-    strict=True, reason="The map does not say whether a reindexing or a later epoch came first."
+@pytest.mark.parametrize(
+    ("given_in", "last_given"), [(UNSET, "P43212"), (len(EPOCHS) - 1, "P43212"), (len(EPOCHS) - 2, "P422")]
 )
-
-
-@pytest.mark.parametrize("last_given", ["P43212", pytest.param("P422", marks=UNORDERED)])
-def test_the_later_of_a_reindexing_and_a_new_cell_file_gives_the_space_group(exported, tmp_path, last_given):
+def test_an_export_takes_the_later_of_a_reindexing_and_a_new_cell_file(
+    exported, tmp_path, given_in, last_given
+):
     first, other = (Cell.from_space_group(SCENARIO.sample.cell, it).text() for it in ("P4", "P422"))
-    epochs = [replace(it, superseded=((it.indexing, first),)) for it in EPOCHS[:-1]] + [
-        replace(EPOCHS[-1], cell=other)
-    ]
+    epochs = [
+        replace(it, superseded=((it.indexing, first),), cell_given_in=given_in) for it in EPOCHS[:-1]
+    ] + [replace(EPOCHS[-1], cell=other)]
     export = shutil.copytree(exported.folder, tmp_path / "export")
     folder = write_data_sets(export, epochs, exported.cluster.instrument, Sensor())[0]
     assert f"symmetry={last_given}\n" in (folder / "dials.sh").read_text()

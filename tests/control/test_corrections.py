@@ -15,11 +15,13 @@ from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epoch_map import PREFIX, EpochMap, basis_of, map_writes, revision_writes
 from beamloop.control.reduction import Surveyed
 from beamloop.errors import InputError
+from beamloop.ledger.data_sets import newest_of_sample
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Indexer, Reindex
 from beamloop.model.records import MAX_VERSION
 from beamloop.model.results import Advice
 from beamloop.model.setups import Setup, content_name
+from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.sim.seeded.standins import CELL, GEOMETRY
 from beamloop.verdicts.shift.comparability import Indexed, Screened
@@ -390,3 +392,26 @@ def test_epochs_that_name_no_indexer_keep_the_first_that_an_agent_starts_with(mo
         assert set((await bench.decision(command.id)).reindexed) >= set(range(old + 1))
 
     bench.run(story)
+
+
+@pytest.mark.parametrize(
+    ("story", "last_given"),
+    [
+        ("P4 P422 0:P43212", "P43212"),
+        ("P4 P4 0:P43212 P422", "P422"),
+        ("P4 P4 0:P43212 P4 P4", "P43212"),  # Later epochs only go on with the older file.
+        ("P4 P4 0:P43212 P422 P4", "P4"),
+        ("P4 0:P43212 P43212 P4", "P4"),
+        ("P4 P4 0:P43212 P422 0:", "P422"),  # Indexed again with no new file.
+        ("P4 P422 0:P43212 P422 0:", "P43212"),
+    ],
+)
+def test_the_later_of_a_reindexing_and_a_new_cell_file_gives_the_space_group(story, last_given):
+    """A word opens an epoch with that space group, or indexes epoch 0 again with it."""
+    shift = Shift()
+    for word in story.split():
+        group = word.removeprefix("0:")
+        cell = Cell.from_space_group((79, 79, 38, 90, 90, 90), group).text() if group else None
+        shift.open(cell=cell) if group == word else shift.reindex(cell=cell, epochs=(0,))
+    epochs = shift.catalogue.epochs
+    assert parse_cell(newest_of_sample(epochs[0], epochs).cell).space_group.replace(" ", "") == last_given

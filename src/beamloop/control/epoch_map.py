@@ -251,8 +251,11 @@ class EpochMap:
         ]
         for epoch in (self.epochs[number] for number in numbers):
             superseded = *epoch.superseded, (epoch.indexing, epoch.cell)
+            cell, given_in = readable_cell(revision.cell), revision.cell_given_in
+            if given_in is msgspec.UNSET and cell == epoch.cell:
+                given_in = epoch.cell_given_in
             self.epochs[epoch.number] = replace(
-                epoch, indexing=revision.indexing, cell=readable_cell(revision.cell), superseded=superseded
+                epoch, indexing=revision.indexing, cell=cell, superseded=superseded, cell_given_in=given_in
             )
         return numbers
 

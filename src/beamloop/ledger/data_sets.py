@@ -5,6 +5,7 @@ divides it further, frame by frame. A setting of the reduction, such as the mask
 A stretch that a person has left out is in no data set.
 """
 
+import math
 import zlib
 from collections.abc import Callable, Container, Hashable, Iterator, Sequence
 from functools import lru_cache
@@ -85,16 +86,25 @@ def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig
 def newest_of_sample(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
     """The epoch whose cell file gives the space group to the data set that ends with `epoch`.
 
-    `epochs` are oldest first. If `epoch` was indexed again to replace a cell file, it keeps the one that it was given.
+    `epochs` are oldest first. If `reindex` gave `epoch` a cell file, it keeps that until the sample gets another.
     """
-    newest = next(
-        (it for it in reversed(epochs) if it.kind == "steady" and _sample(it) == _sample(epoch)), epoch
-    )
-    return (
-        epoch
-        if any(cell == newest.cell or cell not in (epoch.cell, NO_CELL) for _, cell in epoch.superseded)
-        else newest
-    )
+    sample = _sample(epoch)
+    alike = (it for it in reversed(epochs) if it.kind == "steady" and _sample(it) == sample)
+    newest = oldest_with_its_file = next(alike, epoch)
+    if newest.cell == epoch.cell or (given_in := _cell_given_in(epoch)) < 0:
+        return newest
+    for it in alike:
+        if it.at_version(0).cell != newest.at_version(0).cell:
+            break
+        oldest_with_its_file = it
+    return newest if max(oldest_with_its_file.number, _cell_given_in(newest)) > given_in else epoch
+
+
+def _cell_given_in(epoch: Epoch) -> float:
+    """The epoch during which `reindex` gave it its cell file, or -1. An undated one of 0.5.0 counts as the latest."""
+    if epoch.cell_given_in is not msgspec.UNSET:
+        return epoch.cell_given_in
+    return math.inf if any(cell not in (epoch.cell, NO_CELL) for _, cell in epoch.superseded) else -1
 
 
 def cell_for(books: Sequence[EpochEntries], tally: EpochJoin) -> str:

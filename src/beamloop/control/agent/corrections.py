@@ -15,6 +15,7 @@ from collections.abc import Callable, Hashable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
@@ -37,7 +38,7 @@ from beamloop.control.readable import storable_cell
 from beamloop.control.reduction import Surveyed
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
-from beamloop.model.indexing import NO_CELL, EnergySource, Indexing, Reindex, Revision
+from beamloop.model.indexing import NO_CELL, EnergySource, Reindex, Revision
 from beamloop.model.records import MAX_VERSION
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
@@ -160,7 +161,7 @@ def plan(
     with_geometry, with_cell, with_source = (
         {it.number for it in each} for each in (new_geometry, new_cell, new_source)
     )
-    groups, texts = defaultdict[tuple[Indexing, str], list[int]](list), dict[str, str]()
+    groups, texts = defaultdict[Revision, list[int]](list), dict[str, str]()
     for epoch in (epochs[number] for number in sorted({it.number for it in chosen} | with_source)):
         versions = other_past.next_versions(epoch)
         indexing = replace(epoch.indexing, indexer=current.indexing.indexer)
@@ -177,12 +178,12 @@ def plan(
         if epoch.number in with_source:
             source = request.energy_from or energy_source(current.indexing)
             indexing = replace(indexing, energy_from=source, replaced_ev=0.0)
-        its_cell = cell if epoch.number in with_cell else epoch.cell
+        its_cell, given_in = (cell, current.number) if epoch.number in with_cell else (epoch.cell, UNSET)
         for version in versions:
-            groups[replace(indexing, version=version), its_cell].append(epoch.number)
+            groups[Revision((), replace(indexing, version=version), its_cell, given_in)].append(epoch.number)
     if not groups:
         raise InputError(NOTHING_TO_DO)
-    revisions = [Revision(tuple(numbers), *key) for key, numbers in groups.items()]
+    revisions = [replace(it, epochs=tuple(numbers)) for it, numbers in groups.items()]
     revisions.sort(key=lambda it: it.indexing.version)
     geometries = {content_name(text.encode()): text for text in texts.values()}
     sizes = [len(packed) for it in geometries.items() for packed in geometry_writes(*it).values()]
