@@ -1,18 +1,20 @@
-# N1725: `retire` waits for the original of a copied `data`
+# N1725: `retire` waited for the original of a copied `data`
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested the fix of N608 on real processes.
 
-**How it showed.** It calls the original not linked, although all its hits have two copies. That is safe, and `--keep-disk` is offered.
+**How it showed.** It called the original not linked, although all its hits had two copies.
 
-**Cause.** The fix of N608 compares paths.
+**Cause.** The fix of N608 compared paths.
 
-**Fix.** None was kept. Passing over a folder whose segment files the node also has in its own did not cure the finder's case. Left to try:
-compare their batches. The fix of N608 stays, since the old bug lost frames.
+**Fix.** A folder is passed over if one that the node hands over has all its batches, by their indexes. An archive node needs their pixels
+too. Comparing the names of the segment files was tried first, and did not cure the finder's case.
 
-**Test.** `members/earlier_experiments::the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring` is an expected failure.
+**Test.** In `members/earlier_experiments`, `the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring` was an expected
+failure. `the_original_of_a_copy_that_lacks_batches_keeps_its_node_from_retiring` has real batches. On real processes, a copied `data` held
+`retire` up before the fix, and does not now.
 
-**Cost.** None.
+**Cost.** Such a node reads the indexes of both folders when it is retired. That was not measured.
 
 **Rank.** 3

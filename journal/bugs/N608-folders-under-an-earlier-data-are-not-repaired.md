@@ -10,7 +10,8 @@ called the node safe.
 **Cause.** A node looked for them under its present name, below the present `data`.
 
 **Fix.** Nodes note each `data` with the credentials, where the shipped service may write, and link the earlier experiments below the new
-one. Release 0.5.0 noted nothing, so `retire` also looks beside the cluster file and beside `data`. It waits, and names the folder, if it
+one. Release 0.5.0 noted nothing, so `retire` also looks beside the cluster file, and at every path that differs from `data` in one part,
+such as another disk or proposal. It waits, and names the folder, if it
 finds records of the node that it cannot hand over. It does so for an earlier name too.
 
 **Test.** In `members/earlier_experiments`, `an_experiment_under_an_earlier_data_folder_is_handed_over` and
@@ -20,5 +21,8 @@ on real processes. `an_experiment_under_a_nodes_earlier_name_is_repaired` is an 
 **Cost.** Such experiments are now scrubbed and repaired, which takes disk time and room. Delete one on every machine together.
 
 **Left.** A renamed node's folders are not repaired. A `data` that 0.5.0 left somewhere else is named by nothing on the machine, so `retire`
-still says which folders it covered. Linking what is only found nearby was dropped: in a rolling upgrade, repair would give the nodes of
+still says which folders it covered. `a_data_folder_that_nothing_has_noted_is_found_further_away` fails without the wider search, and is an
+expected failure where two parts differ. Nor is a folder found in which `up` never ran, since it has no kept cluster file. Only a walk of
+every mounted file system could find all, which was not built: it has no bound on a facility's storage.
+Linking what is only found nearby was dropped: in a rolling upgrade, repair would give the nodes of
 0.5.0 new folders, which would then hide their own.

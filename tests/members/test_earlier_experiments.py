@@ -16,9 +16,11 @@ from beamloop.control.members.client import begin
 from beamloop.control.members.protocol import AddNode, RetireNode
 from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
 from beamloop.deploy.members import earlier_experiments
+from beamloop.errors import InputError
 from beamloop.net.disk import FolderDisk
 from beamloop.net.members_file import FILE, encode_members
 from beamloop.net.real import RealHost
+from beamloop.net.stamps import files_in, stamp_among
 from beamloop.storage.offline import read_folder
 from tests.members.test_changes import ChangingSite, node_of
 from tests.storage.site import EveryThirdHits
@@ -413,11 +415,51 @@ def after_a_change_of_data(tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing compares the original's batches with the copy's.")
 def test_the_original_of_a_data_folder_that_was_copied_keeps_no_node_from_retiring(tmp_path):
     started = after_a_change_of_data(tmp_path)
     shutil.copytree(tmp_path / "old", tmp_path / "data")
     assert not started().out_of_reach()
+
+
+def folders_under(site, machine, data):
+    cluster = replace(site.cluster, folder=str(machine), data=str(data))
+    return RealEarlierFolders(cluster, "edge0", lambda it: replace(cluster, experiment=it), KEPT_FILE)
+
+
+def test_the_original_of_a_copy_that_lacks_batches_keeps_its_node_from_retiring(tmp_path, monkeypatch):
+    site, machine = SecondBeamTime(tmp_path, monkeypatch), tmp_path / "edge0"
+    folders = folders_under(site, machine, shutil.copytree(machine / "data", machine / "copy").name)
+    assert not folders.out_of_reach()
+    max(machine.glob("copy/**/*.segment"), key=lambda it: it.stat().st_size).write_bytes(b"")
+    assert folders.out_of_reach() == [str(site.folder("edge0"))]
+
+
+def test_going_back_to_an_earlier_data_is_refused_until_the_copies_that_repair_made_are_moved(
+    tmp_path, monkeypatch
+):
+    site, machine = SecondBeamTime(tmp_path, monkeypatch), tmp_path / "edge0"
+    own, first = site.folder("edge0"), replace(site.cluster, folder=str(machine), experiment="first")
+    (machine / "later/experiments").mkdir(parents=True)
+    part = own.parent.rename(machine / "later/experiments" / stamp_among(files_in(own), own)) / "edge0"
+    start = partial(RealEarlierFolders, first, "edge0", None, KEPT_FILE, [machine / "later"])
+    with pytest.raises(InputError, match=f"in {part} into {own}"):
+        start()
+    own.parent.mkdir()
+    part.rename(own)
+    start()
+
+
+UNNAMED = pytest.mark.xfail(strict=True, reason="Release 0.5.0 left nothing that names an earlier `data`.")
+
+
+@pytest.mark.parametrize("today", ["mnt/p2/raw", "disk/p1/raw", pytest.param("disk/p2/raw", marks=UNNAMED)])
+def test_a_data_folder_that_nothing_has_noted_is_found_further_away(tmp_path, monkeypatch, today):
+    site, machine = SecondBeamTime(tmp_path, monkeypatch), tmp_path / "edge0"
+    (machine / "mnt/p1").mkdir(parents=True)
+    old = (machine / "data").rename(machine / "mnt/p1/raw")
+    for kept in old.rglob(KEPT_FILE):
+        write_cluster(replace(read_cluster(kept), data="mnt/p1/raw"), kept)
+    assert folders_under(site, machine, today).out_of_reach() == [str(old / "experiments/first/edge0")]
 
 
 def test_a_node_that_has_lost_the_disk_behind_its_link_takes_copies_again(tmp_path):

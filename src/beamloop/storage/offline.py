@@ -8,7 +8,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.disk import FolderDisk
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.segment import SEGMENT_SUFFIX, Segment, intact_batches, is_volume, mended
+from beamloop.storage.segment import SEGMENT_SUFFIX, Segment, intact_batches, is_volume, load, mended
 
 
 class Stored(NamedTuple):
@@ -24,6 +24,16 @@ def segment_names(folder: Path) -> list[str]:
     folders = [folder, *(path for path in folder.iterdir() if is_volume(path.name))]
     paths = (path for one in folders for path in one.glob(f"*{SEGMENT_SUFFIX}"))
     return [str(path.relative_to(folder)) for path in sorted(paths, key=lambda path: path.name)]
+
+
+def listed_in(folder: Path) -> tuple[BatchSet, BatchSet]:
+    """A node's batches, and those with pixels. This alone goes by the indexes. Raises `OSError`."""
+    batches, whole = BatchSet(), BatchSet()
+    for name in segment_names(folder):
+        segment = load(FolderDisk(folder), name, (folder / name).stat().st_size)
+        batches.update(segment.batches)
+        whole.update(segment.whole)
+    return batches, whole
 
 
 def read_segment(folder: Path, name: str) -> Iterator[Stored]:

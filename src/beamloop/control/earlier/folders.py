@@ -9,18 +9,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
+from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster, Node
 from beamloop.config.file import read_cluster
 from beamloop.config.members import MemberList
 from beamloop.control.earlier.links import experiments_nearby, experiments_under, link_below
-from beamloop.errors import InputError, Refused
+from beamloop.errors import BeamloopError, InputError, Refused
 from beamloop.net.access import experiments_here, folder_of, host_in, members_here
 from beamloop.net.disk import FolderDisk
 from beamloop.net.host import Opened
 from beamloop.net.members import EarlierList
 from beamloop.net.members_file import FILE, decode_members, encode_members, members_in
 from beamloop.net.stamps import DELETED_PREFIX, STAMP_SUFFIX, experiments_of, files_in, stamp_among
-from beamloop.storage.offline import segment_names
+from beamloop.storage.offline import listed_in, segment_names
 
 
 def folders_of_earlier(cluster: Cluster, name: str) -> dict[str, Path]:
@@ -62,7 +62,32 @@ class RealEarlierFolders:
         self._data = running.path(running.data)
         # A link of this name is hidden by the experiment that lies in `data` itself.
         self._earlier_data = *earlier_data, self._data / EXPERIMENTS_FOLDER / DEFAULT_EXPERIMENT
+        self._require_running_in_place()
         self._link()
+
+    def _require_running_in_place(self) -> None:
+        """Repair may have given this node its part of the running experiment while `data` was another."""
+        own = folder_of(self._running, self._node)
+        for experiment in experiments_under(self._earlier_data):
+            if (
+                has_batches(part := experiment / self._node)
+                and self._ran_here(part)
+                and not self._is_copy(own, part)
+            ):
+                raise InputError(
+                    f"{self._node} has its records of the experiment in {own.parent} under a later `data`. "
+                    f"Move all that is in {part} into {own}. For a new experiment, choose another `data`."
+                )
+
+    def _ran_here(self, part: Path) -> bool:
+        """Whether this folder lies under its experiment's identity, and that ran where the running one does."""
+        with suppress(InputError):
+            return (
+                stamp_among(files_in(part), part).endswith(part.parent.name)
+                and read_cluster(part.parent / self._kept_file).experiment_path
+                == self._running.experiment_path
+            )
+        return False
 
     def _link(self) -> list[Path]:
         """Returns the experiments under every earlier `data`, which a link that the user made may lead to as well."""
@@ -74,11 +99,24 @@ class RealEarlierFolders:
         found = *self._link(), *experiments_nearby(self._running, self._address(), self._kept_file)
         own = folder_of(self._running, self._node), *folders_of_earlier(self._running, self._node).values()
         holding = {(it / self._node).resolve() for it in found if has_batches(it / self._node)}
-        return sorted(map(str, holding - {it.resolve() for it in own}))
+        apart = holding - {it.resolve() for it in own}
+        return sorted(str(it) for it in apart if not any(self._is_copy(folder, it) for folder in own))
+
+    def _is_copy(self, folder: Path, original: Path) -> bool:
+        """Whether `folder` has every batch of `original`. An edge node trims only what the archive holds twice."""
+        with suppress(BeamloopError, OSError):
+            if stamp_among(files_in(folder), folder) == stamp_among(files_in(original), original):
+                (batches, whole), (needed, needed_whole) = listed_in(folder), listed_in(original)
+                may_trim = (node := self._own_node()) is not None and node.role == "edge"
+                return needed <= batches and (may_trim or needed_whole <= whole)
+        return False
+
+    def _own_node(self) -> Node | None:
+        nodes = members_here(self._running).with_all(self._running).node
+        return next((it for it in nodes if it.name == self._node), None)
 
     def _address(self) -> str | None:
-        nodes = members_here(self._running).with_all(self._running).node
-        return next((it.address for it in nodes if it.name == self._node), None)
+        return node.address if (node := self._own_node()) else None
 
     def names(self) -> list[str]:
         folders = folders_of_earlier(self._running, self._node)

@@ -69,12 +69,12 @@ def link_below(data: Path, experiments: Iterable[Path]) -> None:
 
 
 def experiments_nearby(cluster: Cluster, address: str | None, kept_file: str) -> Iterator[Path]:
-    """Those beside the cluster file or its `data` that ran where they lie, with a node at this address.
+    """Those near the cluster file or its `data` that ran where they lie, with a node at this address.
 
     Release 0.5.0 noted no change of `data`. A backup does not lie where it ran.
     """
-    places = {Path(cluster.folder), cluster.path(cluster.data).parent}
-    for data in (place / it for place in places for it in files_in(place)):
+    beside = (Path(cluster.folder, it) for it in files_in(Path(cluster.folder)))
+    for data in {*beside, *_with_one_other_part(cluster.path(cluster.data), len(Path(cluster.data).parts))}:
         for folder in experiments_under([data]):
             with suppress(InputError):
                 kept = read_cluster(folder / kept_file)
@@ -82,6 +82,13 @@ def experiments_nearby(cluster: Cluster, address: str | None, kept_file: str) ->
                     node.address == address for node in kept.node
                 ):
                     yield folder
+
+
+def _with_one_other_part(path: Path, among_last: int) -> Iterator[Path]:
+    """Such as /data/p1234/beamloop for /data/p1235/beamloop."""
+    for parent in path.parents[: max(among_last, 1)]:
+        rest = path.parts[len(parent.parts) + 1 :]
+        yield from (parent.joinpath(name, *rest) for name in files_in(parent))
 
 
 def _identity_of(folder: Path) -> str:
