@@ -39,6 +39,9 @@ class Winners:
         self._frames, self._outcomes, self._crystals = bytearray(), bytearray(), bytearray()
         self._peaks, self._n_peaks = peaks, 0
         self.n_refined = 0  # Of the winners, those that have an outcome. `tables` counts them.
+        self.spares = np.empty(
+            0, WINNER
+        )  # The whole records that have not won, by frame. `tables` finds them.
 
     def add(self, batch: BatchId, records: Records, chosen: npt.NDArray[np.bool_]) -> None:
         self.add_lot(Lot(records, [batch], [len(records.rows)]), chosen)
@@ -82,7 +85,10 @@ class Winners:
         self._frames = bytearray()
         # Where one record is stored in two batches, every reading must choose the same.
         ranks = row_rank(frames["row"], frames["kind"]), frames["stream"], frames["sequence"]
-        frames = frames.take(winning_places(frames["row"]["frame"], *ranks))
+        is_spare = frames["kind"] == Kind.FRAMES
+        is_spare[won := winning_places(frames["row"]["frame"], *ranks)] = False
+        spares, frames = frames.compress(is_spare), frames.take(won)
+        self.spares = spares.take(np.argsort(spares["row"]["frame"]))
         first_crystal = np.cumsum(outcomes["n_crystals"], dtype=np.int64) - outcomes["n_crystals"]
         best = winning_places(outcomes["frame"], outcome_rank(outcomes))
         _, ours, theirs = np.intersect1d(frames["row"]["frame"], outcomes["frame"][best], return_indices=True)

@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import math
 import tempfile
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, closing, suppress
@@ -39,6 +40,7 @@ _BYTES_A_HIT = 8 << 10  # Its peaks and lattices are about as much work as this 
 _ASK_SILENT_EVERY_S = 60.0
 
 Blobs = list[bytes | memoryview]
+_Fetched = tuple[range, bytes | memoryview | None]  # Places among the winners, and their pixels.
 
 
 class Hits(NamedTuple):
@@ -67,6 +69,7 @@ class Found(NamedTuple):
     without_pixels: Table = np.empty(
         0, WINNER
     )  # Hits of which only the row is stored. They are not in `winners`.
+    spares: Table = np.empty(0, WINNER)  # Further whole records of the winners' frames, by frame.
 
     @property
     def frames(self) -> Array:
@@ -86,6 +89,12 @@ class Found(NamedTuple):
         rows, pixels = winners["row"].copy(), np.frombuffer(b"".join(blobs), np.uint8)
         peaks = self.peaks.take(_places(winners["first_peak"], rows["n_peaks"]))
         return Hits(rows, peaks, pixels, winners["n_crystals"].astype(np.int64), self._crystals_of(winners))
+
+    def twins_of(self, place: int) -> list[np.void]:
+        """Where else this winner's record is stored, as when its lane has sent it twice."""
+        row, frames = self.winners["row"][place], self.spares["row"]["frame"]
+        spares = self.spares[bisect_left(frames, row["frame"]) : bisect_right(frames, row["frame"])]
+        return [it for it in spares if it["row"].tobytes() == row.tobytes()]
 
     def _crystals_of(self, winners: Table) -> Table:
         return self.crystals.take(_places(winners["first_crystal"], winners["n_crystals"]))
@@ -204,6 +213,7 @@ class Source:
             disputed,
             len(numbers),
             frames.compress(alone),
+            winners.spares,
         )
 
     async def hits(
@@ -251,7 +261,7 @@ class Source:
         frames, lengths = found.frames.tolist(), found.winners["row"]["pixel_bytes"].tolist()
         lowest_from = [*np.minimum.accumulate(found.frames[::-1])[::-1].tolist(), math.inf]
         waiting: list[tuple[int, int, memoryview]] = []
-        async with aclosing(self._fetched(found.winners, sizes)) as fetched:
+        async with aclosing(self._fetched(found, sizes)) as fetched:
             async for stretch, bulk in fetched:
                 rest = memoryview(bulk or b"")
                 for place in stretch if rest else ():
@@ -260,36 +270,47 @@ class Source:
                 while waiting and waiting[0][0] < lowest_from[stretch.stop]:
                     yield heapq.heappop(waiting)[1:]
 
-    async def _fetched(
-        self, winners: Table, sizes: Array
-    ) -> AsyncGenerator[tuple[range, bytes | memoryview | None], None]:
+    async def _fetched(self, found: Found, sizes: Array) -> AsyncGenerator[_Fetched, None]:
+        winners = found.winners
         new_batch = np.append(True, _batch_changes(winners))
         before = np.cumsum(sizes) - sizes
         within = before - np.maximum.accumulate(before * new_batch)
-        streams, sequences, rows = winners["stream"], winners["sequence"], winners["place"]
         log = LogClient(self._host, [node for node in self._nodes if node.name not in self.silent])
         whole = dict[str, BatchSet]()
 
-        async def fetch(first: int, end: int) -> tuple[range, bytes | memoryview | None]:
-            batch = BatchId(int(streams[first]), int(sequences[first]))
+        async def pixels_of(records: Table) -> bytes | memoryview | None:
+            batch, rows = (
+                BatchId(int(records["stream"][0]), int(records["sequence"][0])),
+                records["place"].tolist(),
+            )
             holders = [name for name, held in whole.items() if batch in held]
             for _ in range(_TRIES_A_FETCH if holders else 1):
                 with suppress(BeamloopError):
-                    records = await log.fetch(
-                        batch, rows[first:end].tolist(), pixels=True, holders=holders, patient=True
-                    )
-                    return range(first, end), records.bulk
-            return range(first, end), None
+                    return (await log.fetch(batch, rows, pixels=True, holders=holders, patient=True)).bulk
+            return None
 
-        fetches: deque[asyncio.Task[tuple[range, bytes | memoryview | None]]] = deque()
+        async def from_a_twin(place: int) -> bytes | memoryview | None:
+            for twin in found.twins_of(place):
+                if bulk := await pixels_of(np.array([twin])):
+                    return bulk
+            return None
+
+        async def fetch(first: int, end: int) -> list[_Fetched]:
+            if bulk := await pixels_of(winners[first:end]):
+                return [(range(first, end), bulk)]
+            return [(range(it, it + 1), await from_a_twin(it)) for it in range(first, end)]
+
+        fetches: deque[asyncio.Task[list[_Fetched]]] = deque()
         try:
             whole |= {name: held.whole for name, held in (await log.holdings()).items() if held}
             for first, end in _stretches(new_batch[1:] | (np.diff(within // _BYTES_A_GROUP) != 0)):
                 fetches.append(asyncio.create_task(fetch(first, end)))
                 if len(fetches) > _FETCHES_AHEAD:
-                    yield await fetches.popleft()
+                    for fetched in await fetches.popleft():
+                        yield fetched
             while fetches:
-                yield await fetches.popleft()
+                for fetched in await fetches.popleft():
+                    yield fetched
         finally:
             for task in fetches:
                 task.cancel()
