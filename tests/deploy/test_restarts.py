@@ -39,6 +39,13 @@ def test_the_next_shift_is_no_restart_and_a_crash_loop_is_bounded(life):
     assert len([life(86_400 + n, dies=True) for n in range(80)][-1]) == MAX_RESTARTS
 
 
+def test_an_orderly_stop_is_noted_though_no_new_file_can_be_written(life, tmp_path):
+    life(0, dies=True)
+    (tmp_path / "logs/node.starts.new").mkdir()
+    life(10)
+    assert life(20) == (Restart(0, False), Restart(10, True))
+
+
 def test_a_node_runs_with_a_damaged_or_unwritable_record(life, tmp_path):
     (tmp_path / "logs").write_text("no folder")
     assert life(0) == ()

@@ -52,7 +52,10 @@ def noting_restarts(file: Path) -> Iterator[None]:
 
 
 def _write(file: Path, starts: _Starts) -> None:
+    """In place, since a full disk has no room for a draft, and an orderly stop would then pass for a death."""
     with suppress(OSError):
         file.parent.mkdir(parents=True, exist_ok=True)
-        (draft := file.with_name(f"{file.name}.new")).write_bytes(msgspec.json.encode(starts))
-        draft.replace(file)
+        file.touch()
+        with file.open("r+b") as opened:
+            opened.write(msgspec.json.encode(starts))
+            opened.truncate()
