@@ -269,11 +269,12 @@ def test_the_prediction_is_given_the_mask_that_the_frames_were_reduced_with(jobs
     Shift(1, story).play()
 
 
-def test_steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export():
+@pytest.mark.parametrize("delays", [[0.6 * n for n in range(7)], [0, 1.6, 0.8], [0, 2, 1]])
+def test_steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export(delays):
     instrument = InstrumentConfig(
         "", knobs={"delay": KnobConfig(limits=(0, 10), tolerance=1.0, manual=True, start=0)}
     )
-    epochs = [Epoch(n, "steady", 0, n, n + 1, {"delay": 0.6 * n}) for n in range(7)]
+    epochs = [Epoch(n, "steady", 0, n, n + 1, {"delay": float(it)}) for n, it in enumerate(delays)]
     books = [SimpleNamespace(epoch=it) for it in epochs]
     for exported in divided_into_data_sets(epochs, instrument):
         for epoch in exported:

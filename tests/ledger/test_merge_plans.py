@@ -3,20 +3,23 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from beamloop.api.client import quality_client
 from beamloop.api.recent import Recent
+from beamloop.api.wording.quality_wording import worded_merge
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.quality.queries import QualityQuery
 from beamloop.ledger.quality.service import QualityService
 from beamloop.model.completeness import Aim
-from beamloop.model.entries import Grid
+from beamloop.model.entries import SLICE, Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
+from beamloop.model.quality import ANCHOR_FRAMES
 from beamloop.refine.quality.merger import Merger, _Order
 from beamloop.refine.quality.protocol import AskMergePlans, Figures, MergePlans
 from tests.ledger.hutch import CELL, RATE_HZ, READER
@@ -191,6 +194,36 @@ def test_no_file_outlasts_its_anchors(crystals):
         ledger._service._listing.anchors = lambda _, anchor=anchor: (anchor,)
         report, mtz = ledger.ask(0, mtz=True)
         assert (report.state, mtz) == ("working", b"")
+
+
+@pytest.mark.parametrize(("shed_in", "waits"), [(0, True), (1, True), (2, False)])
+def test_no_file_is_given_while_backfill_may_change_the_anchors(crystals, shed_in, waits):
+    (ledger := Ledger()).first_plans("a")
+    slices, listing = np.zeros(3, SLICE), ledger._service._listing
+    slices["hits"] = slices["refined"] = slices["indexed"] = ANCHOR_FRAMES // 2
+    book = SimpleNamespace(
+        epoch=ledger._service._book(0).epoch, grid=Grid.at(RATE_HZ), slices=slices, left_out=()
+    )
+    listing.anchors, listing._books_of = lambda _: (), lambda _: [book]
+    ledger.ask(0, mtz=True)
+    for shed in 1, 0:
+        slices["hits"][shed_in] = slices["refined"][shed_in] + shed
+        book.totals = {name: slices[name].sum() for name in SLICE.names}
+        ledger.merge_all(b"file", quality=SimpleNamespace(ambiguity="resolved"))
+        report, mtz = ledger.ask(0, mtz=True)
+        expected = (b"", True, {0}) if waits and shed else (b"file", False, set())
+        assert (mtz, "earliest hits" in report.reason, ledger._service.awaited_epochs()) == expected
+
+
+def test_without_a_broker_a_client_is_not_told_that_nothing_is_merged(crystals, monkeypatch):
+    (ledger := Ledger()).first_plans("a")
+    ledger.ask(0)
+    ledger.merge_all()
+    ledger.now += 5
+    monkeypatch.setattr(quality_client, "merged", lambda *_, **__: worded_merge(ledger.ask(0, mtz=True)[0]))
+    assert ledger.ask(0)[0].state == "current"
+    with pytest.raises(InputError, match=r"^There is no MTZ file\. The compute centre does not answer"):
+        quality_client.mtz_file(None, 0, 0, "", "", least_frames=5)
 
 
 def test_a_failure_that_nobody_has_looked_at_lately_is_not_repeated(crystals):

@@ -56,6 +56,12 @@ def test_backfill_gets_its_share_of_a_centre_that_frees_one_slot_at_a_time(secon
     }
 
 
+def test_an_epoch_that_an_mtz_file_waits_for_is_backfilled_before_older_ones():
+    review, _, _ = behind_a_backlog()
+    Hand(review, 1, 100_000).capture(flags(0.3, 1))
+    assert sizes(Scheduler(review, lambda: {1}).backfill(100)) == {(1, Priority.BACKFILL): 100}
+
+
 def test_a_reference_with_a_thin_sample_is_as_urgent_as_the_new_epoch():
     review = VerdictState(GRID)
     Hand(review).capture(flags(0.6, 2))

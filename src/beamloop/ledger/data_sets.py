@@ -63,8 +63,10 @@ def _numbers_with(epoch: Epoch, epochs: Sequence[Epoch], instrument: InstrumentC
     is_near = _belongs_with(epoch, instrument)
     if not (first := next(filter(is_near, epochs), None)):
         return set()
-    members = list(filter(_belongs_with(first, instrument), epochs))
-    if members[0] is not first:  # Only steps within a tolerance need all to be divided, which is slow.
+    # Only if an earlier data set is near enough to have taken some of them must all be divided, which is slow.
+    if next(filter(_belongs_with(first, instrument, tolerances_apart=2.01), epochs)) is first:
+        members = list(filter(_belongs_with(first, instrument), epochs))
+    else:
         members = next((it for it in divided_into_data_sets(epochs, instrument) if is_near(it[0])), [])
     return {it.number for it in members}
 
@@ -182,11 +184,13 @@ def _without(epoch: Epoch, ignored: Container[str]) -> dict[str, float | str]:
     return {knob: value for knob, value in epoch.setting.items() if knob not in ignored}
 
 
-def _belongs_with(epoch: Epoch, instrument: InstrumentConfig) -> Callable[[Epoch], bool]:
+def _belongs_with(
+    epoch: Epoch, instrument: InstrumentConfig, tolerances_apart: float = 1
+) -> Callable[[Epoch], bool]:
     """A test of whether another epoch is in this one's data set."""
     own = _without(epoch, ignored := _ignored(instrument))
     sample = _sample(epoch)
-    tolerances = {name: knob.tolerance for name, knob in instrument.knobs.items()}
+    tolerances = {name: tolerances_apart * knob.tolerance for name, knob in instrument.knobs.items()}
 
     def belongs(other: Epoch) -> bool:
         return (

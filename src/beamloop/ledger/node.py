@@ -175,7 +175,10 @@ class Ledger:
         self._accounts = accounts = LedgerState(host, cluster, reader)
         self._survey = LossRescan(host, cluster.nodes("edge"), accounts)
         self._keeper = Checkpointer(host, shelf, lending, accounts)
-        self._dispatcher = Dispatcher(host, accounts.judge.review, StoredHits(accounts.tally, edge_log))
+        self._quality = QualityService(host, cluster, accounts, lambda: tenure.active)
+        self._dispatcher = Dispatcher(
+            host, accounts.judge.review, StoredHits(accounts.tally, edge_log), self._quality.awaited_epochs
+        )
         self._hutch = accounts.judge.hutch and HutchIndexing(
             host, accounts.judge.hutch, StoredHits(accounts.tally, edge_log), open_engine
         )
@@ -199,7 +202,6 @@ class Ledger:
         self._glimpses = Glimpses(host, cluster, accounts, self._hutch.try_hits if self._hutch else None)
         self._live = LiveFrames(host, cluster, accounts, self._glimpses.last_second)
         accounts.for_viewers += [self._glimpses.note, self._live.note]
-        self._quality = QualityService(host, cluster, accounts, lambda: tenure.active)
         self._completeness = CompletenessService(
             host, cluster, accounts, edge_log, lambda: tenure.active, self._quality.is_wanted
         )

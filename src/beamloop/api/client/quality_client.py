@@ -5,8 +5,10 @@ from collections.abc import Callable
 from typing import TypeVar
 from urllib.parse import urlencode
 
+import msgspec
+
 from beamloop.api.client.transport import Transport, decoded, refusal
-from beamloop.api.wording.quality_wording import WordedMerge
+from beamloop.api.wording.quality_wording import NOTHING_MERGED, WordedMerge
 from beamloop.errors import InputError, Unreachable
 
 T = TypeVar("T")
@@ -46,12 +48,12 @@ def mtz_file(
 ) -> bytes:
     """Raises `InputError` if nothing is merged within `wait_s` seconds, or no file can be made of it.
 
-    Raises `Unreachable` if a merge that has begun again has not caught up by then.
+    Raises `Unreachable` if a merge that has begun again has not caught up by then, or its indexing is not settled.
     """
     deadline_s = time.monotonic() + wait_s
     report = merged(transport, epoch, wait_s, tag=tag, space_group=space_group, mtz="true")
     if report.figures is None:
-        raise InputError(report.headline)
+        raise InputError(report.headline.replace(NOTHING_MERGED, "There is no MTZ file."))
     behind = Unreachable(
         f"The merge has begun again, and holds {report.integrated:,} of {report.indexed:,} indexed frames. "
         "So there is no MTZ file yet. Try again."
@@ -61,7 +63,8 @@ def mtz_file(
     query = urlencode({"tag": tag, "space_group": space_group})
     while (answer := transport.request(f"/api/v1/epochs/{epoch}/merged.mtz?{query}")).status == 202:
         if time.monotonic() > deadline_s:
-            raise behind
+            reason = msgspec.json.decode(answer.body, type=WordedMerge).reason
+            raise Unreachable(f"There is no MTZ file yet. {reason} Try again.") if reason else behind
         time.sleep(_POLL_S)
     if answer.status != 200:
         raise refusal(answer)

@@ -16,6 +16,7 @@ _STATES: dict[MergeState, str] = {
     "failed": "",
 }
 OLD_AFTER_S = 15
+NOTHING_MERGED = "Nothing is merged."
 
 
 class WordedMerge(MergeReport, frozen=True, kw_only=True):
@@ -35,9 +36,7 @@ def is_old(state: str, age_s: float | None) -> bool:
 def worded_merge(it: MergeReport) -> WordedMerge:
     if (figures := it.figures) is None:
         why = it.reason or _STATES[it.state] or f"The integrator failed on all {it.broken:,} frames."
-        return WordedMerge(
-            **asdict(it), crystals=0, shells=[], headline=f"Nothing is merged. {why}", notes=[]
-        )
+        return WordedMerge(**asdict(it), crystals=0, shells=[], headline=f"{NOTHING_MERGED} {why}", notes=[])
     return WordedMerge(
         **asdict(it),
         crystals=figures.crystals,

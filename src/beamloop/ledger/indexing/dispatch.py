@@ -9,7 +9,7 @@ its books.
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NoReturn, Protocol
@@ -131,9 +131,15 @@ class _Broker:
 class Dispatcher:
     """Keeps every broker's credit filled, as far as the ledger has time for that."""
 
-    def __init__(self, host: Host, review: VerdictState, backlog: HitSource) -> None:
+    def __init__(
+        self,
+        host: Host,
+        review: VerdictState,
+        backlog: HitSource,
+        awaited: Callable[[], Container[int]] = tuple,
+    ) -> None:
         self._host, self._review, self._backlog = host, review, backlog
-        self._scheduler = Scheduler(review)
+        self._scheduler = Scheduler(review, awaited)
         self._brokers: list[_Broker] = []
         self._retries = Retries(review)
         self._crashed_once: set[tuple[int, int]] = set()  # Run and frame, until another broker has tried.

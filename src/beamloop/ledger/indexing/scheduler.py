@@ -13,7 +13,7 @@ Frames that were screened out as salt or ice are sent like hits: `ledger.judging
 import heapq
 import math
 import sys
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import NamedTuple, TypeGuard
 
 import numpy as np
@@ -43,9 +43,10 @@ class Order(NamedTuple):
 class Scheduler:
     """Chooses hits from the review's samples, and keeps count of the backfill that each priority owes."""
 
-    def __init__(self, review: VerdictState) -> None:
+    def __init__(self, review: VerdictState, awaited: Callable[[], Container[int]] = tuple) -> None:
+        """The `awaited` epochs are backfilled before older ones."""
         self.backfill_at: tuple[int, int] | None = None  # The epoch and a frame of the last backfill chosen.
-        self._review = review
+        self._review, self._awaited = review, awaited
         self._backfill_owed = dict.fromkeys(BACKFILL_FOR_ONE_HIT, 0.0)
 
     def choose(
@@ -135,9 +136,11 @@ class Scheduler:
     def _backfill(self, room: int, priority: Priority, stalled: Container[int]) -> list[Order]:
         orders: list[Order] = []
         slices_left = SLICES_AT_ONCE + room // 4
-        for number in sorted(
-            each for each in self._review.samples if each not in stalled and self._can_index(each)
-        ):
+        due, awaited = (
+            (it for it in self._review.samples if it not in stalled and self._can_index(it)),
+            self._awaited(),
+        )
+        for number in sorted(due, key=lambda it: (it not in awaited, it)):
             if room <= 0 or slices_left <= 0:
                 break
             sample, frames = self._review.samples[number], list[int]()

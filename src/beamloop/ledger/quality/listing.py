@@ -1,13 +1,13 @@
 """Tells brokers which frames of an epoch are indexed, and where they are stored. The ledger reads no pixels."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
 from beamloop.errors import Refused
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
-from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
+from beamloop.ledger.counting.rules import answered_in, candidates_in, counts_as_hit, lacks_pixels
 from beamloop.ledger.data_sets import are_kept, indexing_digest, mergeable, mergeable_by_slice
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.ledger_state import LedgerState
@@ -52,10 +52,7 @@ class Listing:
     def anchors(self, sample: tuple[object, str]) -> tuple[protocol.Anchor, ...]:
         """The earliest frames of this sample that can be merged, in whichever of its data sets."""
         anchors, lacking = [], ANCHOR_FRAMES
-        for book in self._accounts.tally.books:
-            epoch = book.epoch
-            if book.sparse or epoch.kind != "steady" or sample_of(book) != sample or not mergeable(book):
-                continue
+        for book in filter(mergeable, self._books_of(sample)):
             version, windows = version_of(book), self._windows(book)
             for window in np.flatnonzero(windows["count"]).tolist():
                 count, stamp = windows[window].item()
@@ -63,6 +60,22 @@ class Listing:
                 if (lacking := lacking - count) <= 0:
                     return tuple(anchors)
         return tuple(anchors)
+
+    def unsettled_epoch(self, sample: tuple[object, str]) -> int | None:
+        """The first with a hit that may yet displace one of the `anchors`, since it is not indexed yet."""
+        lacking = ANCHOR_FRAMES
+        for book in self._books_of(sample):
+            if answered_in(book.totals) < candidates_in(book.totals):
+                slices = book.slices[: np.searchsorted(np.cumsum(mergeable_by_slice(book)), lacking) + 1]
+                if (answered_in(slices) < candidates_in(slices)).any():
+                    return book.epoch.number
+            if (lacking := lacking - mergeable(book)) <= 0:
+                break
+        return None
+
+    def _books_of(self, sample: tuple[object, str]) -> Iterator[EpochEntries]:
+        books = self._accounts.tally.books
+        return (it for it in books if not it.sparse and it.epoch.kind == "steady" and sample_of(it) == sample)
 
     def _windows(self, book: EpochEntries) -> Table:
         counts = mergeable_by_slice(book)

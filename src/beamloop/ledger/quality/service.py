@@ -33,6 +33,9 @@ WANTED_FOR_S = 10.0  # After a question was last asked.
 CENTRE_SILENT_AFTER_S = 3.0
 # A data set then goes to another broker, which must integrate it all again. So this outlasts a short break of the link.
 BROKER_GONE_AFTER_S = 10.0
+UNSETTLED = (
+    "The sample's earliest hits decide between its possible indexings, and some are still to be indexed."
+)
 
 
 @dataclass
@@ -50,6 +53,7 @@ class _Wanted:
     turn_s: float | None = None  # Since when it has been one of those that are merged.
     anchors: tuple[protocol.Anchor, ...] = ()
     anchored_s: float = -math.inf  # Earlier plans had other anchors.
+    unsettled: int | None = None  # The epoch whose backfill may change them.
     cell: str = ""
     cell_since_s: float = -math.inf  # Earlier plans had another cell file.
     fullest: tuple[int, frozenset[EpochVersion]] = (0, frozenset())  # The most frames that figures have had.
@@ -119,6 +123,13 @@ class QualityService:
         """Whether brokers should ask for plans."""
         return bool(self._wanted and self._host.membership.members.known.read(self._archives))
 
+    def awaited_epochs(self) -> set[int]:
+        """Those whose backfill an MTZ file has to wait for."""
+        now = self._host.now()
+        return {
+            it.unsettled for it in self._wanted.values() if it.unsettled is not None and it.asked_lately(now)
+        }
+
     def _require_active(self) -> None:
         if not self._active() or self._accounts.tally.unread:
             raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
@@ -158,13 +169,15 @@ class QualityService:
 
         if books:
             wanted.note_cell(cell_for(books, self._accounts.tally), now)
-        epochs, answer = _epochs_of(books), asked.answer
+        epochs, answer, is_unsettled = _epochs_of(books), asked.answer, False
         if answer and not {it for it, _ in answer.epochs} <= {it for it, _ in epochs}:
             answer = None  # It rests on a geometry or a cell that has been corrected since.
         if answer and answer.figures.quality and answer.figures.quality.ambiguity != "none":
             wanted.note_anchors(self._listing.anchors(data_set.sample), now)
             if answer.at_s < wanted.anchored_s:  # Its indexing may no longer be the sample's.
                 answer = replace(answer, is_whole=False, figures=replace(answer.figures, mtz=b""))
+            wanted.unsettled = self._listing.unsettled_epoch(data_set.sample)
+            is_unsettled = wanted.unsettled is not None
         figures = answer.figures if answer else Figures()
         has_archive = self._host.membership.members.known.read(self._archives)
         reason = figures.reason if has_archive else NO_ARCHIVE
@@ -176,6 +189,8 @@ class QualityService:
             reason = (
                 reason or f"It waits for its turn, since {MAX_DATA_SETS} other data sets are being merged."
             )
+        if is_unsettled and query.mtz:
+            figures, reason = replace(figures, mtz=b""), reason or UNSETTLED
         without_pixels = sum(map(indexed_without_pixels, books))
         report = MergeReport(
             (books or [book])[-1].epoch.number,
