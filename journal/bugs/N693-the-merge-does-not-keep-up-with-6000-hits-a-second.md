@@ -15,7 +15,8 @@ change the leader; that was not seen again.
 **Fix.** The benchmark leaves out the results before the first known age. What is left is speed: one broker merges a data set, and on that
 loaded machine it merged 11%.
 
-**Test.** None but the benchmark.
+**Test.** None but the benchmark. The shortfall is real processor time. A test in virtual time would have to assume that cost, and so
+would show only its own assumption.
 
 **Cost.** None.
 

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import io
 from contextlib import closing
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -16,19 +17,24 @@ from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.completeness.service import CompletenessService
+from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.data_sets import data_set_of, divided_into_data_sets
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.queries.messages import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
+from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.setups import content_name
 from beamloop.net.background import Background
 from beamloop.net.calls import Caller
 from beamloop.refine.predicting import ORIENTED, Job, work_out
+from beamloop.science.cell import Cell
 from beamloop.sim.seeded.standins import CELL
 from beamloop.storage.service import READERS_WAIT_S, Storage
 from beamloop.verdicts.shift.comparability import Indexed
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
+from tests.ledger.hutch import READER
 
 AIM = Aim(resolution_a=8.0, half_width=0.005, completeness=0.01, multiplicity=1e4)
 
@@ -292,3 +298,28 @@ def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monk
         assert (await until(shift, lambda it: it.state == "current")).predicted.symmetry == "P 4"
 
     Shift(2, story).play()
+
+
+def test_a_transition_back_to_a_sample_is_in_that_samples_data_set():
+    other = Cell.from_space_group((64, 64, 45, 90, 90, 90), "P43").text()
+    story = ("steady", "a", ""), ("steady", "b", other), ("transition", "a", other)
+    books = [
+        SimpleNamespace(epoch=Epoch(n, kind, 1, n, n + 1, {"sample": sample}, cell=cell))
+        for n, (kind, sample, cell) in enumerate(story)
+    ]
+    first, _, back = (data_set_of(it, books, InstrumentConfig("")) for it in books)
+    assert back == first
+
+
+def test_a_failure_does_not_outlast_its_cell_file():
+    (tally := EpochJoin(Grid.at(100), READER)).apply_map([Epoch(0, "steady", 1, 0, 10, {})], None)
+    accounts = SimpleNamespace(tally=tally, instrument=InstrumentConfig(""))
+    host, cluster = SimpleNamespace(now=lambda: 0.0), SimpleNamespace(nodes=lambda _: [])
+    ledger = CompletenessService(host, cluster, accounts, None, lambda: True, bool)
+    ask = partial(ledger._answer, CompletenessQuery(0, Aim()), None)
+    asyncio.run(ask())
+    [question] = ledger._questions.values()
+    question.cell, question.reason = READER.cell_of(tally.books[0].epoch), "It does not fit."
+    assert "does not fit" in str(asyncio.run(ask()))
+    question.cell = "an earlier file"
+    assert "does not fit" not in str(asyncio.run(ask()))

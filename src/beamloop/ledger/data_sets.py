@@ -44,9 +44,19 @@ class DataSet(NamedTuple):
 
 def data_set_of(book: EpochEntries, books: Sequence[EpochEntries], instrument: InstrumentConfig) -> DataSet:
     """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
-    numbers = _numbers_with(book.epoch, [it.epoch for it in books], instrument)
+    epoch = _with_its_samples_cell(book.epoch, epochs := [it.epoch for it in books])
+    numbers = _numbers_with(epoch, epochs, instrument)
     members = [it for it in books if it.epoch.number in numbers]
-    return DataSet(sample_of(book), separating_knobs((members or [book])[0].epoch, instrument), members)
+    return DataSet(_sample(epoch), separating_knobs((members or [book])[0].epoch, instrument), members)
+
+
+def _with_its_samples_cell(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
+    """A transition has the name of the sample that comes, but the cell of the one that goes."""
+    if epoch.kind == "steady":
+        return epoch
+    before = (it for it in reversed(epochs) if it.kind == "steady" and it.number < epoch.number)
+    last = next((it for it in before if it.setting.get("sample") == epoch.setting.get("sample")), epoch)
+    return msgspec.structs.replace(epoch, cell=last.cell)
 
 
 def epochs_with(book: EpochEntries, tally: EpochJoin, instrument: InstrumentConfig) -> Table:

@@ -123,7 +123,7 @@ class CompletenessService:
             self._questions.popitem(last=False)
         self._asked.set()
         if books and question.cell != cell_for(books, tally):
-            question.progress = None
+            question.progress, question.reason = None, ""
         if (state := self._state(question, books)) == "current":
             question.as_of = now
         newest = books[-1] if books else book
@@ -245,7 +245,7 @@ class CompletenessService:
             if (answer := await self._at_the_centre(job)) is None:
                 return
             if isinstance(answer, str):
-                question.reason = answer
+                question.progress, question.cell, question.reason = None, cell, answer
                 return
             question.predicted, question.placed_as, question.reason = answer, self._placed_as(sample), ""
             lately = sample.tag_share(LATEST_INDEXED)
