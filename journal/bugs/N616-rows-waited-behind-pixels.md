@@ -39,6 +39,15 @@ It no longer does (`test_a_full_network_holds_back_only_the_raw_blocks_that_cros
 1.74 s on SQLite. **`narrow-network` still fails**, with 2.19 and 2.86 s. These are single runs, and the host's load varied. The
 trace also showed a lane's one lot of rows taking 1 to 2.4 s to cross, while all later rows waited. That is not mended.
 
+**On four full cores of a busy host, both plans fail on both stores.** These are single runs at cfbae5e0:
+
+| Plan | Longest wait: etcd, SQLite | Blocks not stored: etcd, SQLite |
+|---|---|---|
+| `slow-disks` | 2.49 s, 2.02 s | 1, 3 |
+| `narrow-network` | 12.02 s, 3.48 s | 320, 0 |
+
+Nearly all those blocks were not reduced in time. An earlier `narrow-network` on SQLite, beside a compilation, gave 5.26 s and one block.
+
 **What failed.** Starting no second copy for a while after rows were late gave 3.0 and 6.0 s, and was removed. Two and four lots under way at once, on connections of their own, gave 2.84 and 2.47 s
 at 20 times, against 2.98 s with one (`NoisySurge`, one seed). That misses the limit too, and would add syncs on slow disks, so it was not kept.
 
