@@ -15,6 +15,7 @@ that only go on with an older file change nothing. A reindexing by 0.5.0 has no 
 **Test.** `control/corrections::the_later_of_a_reindexing_and_a_new_cell_file_gives_the_space_group` and
 `adapters/export_data_sets::an_export_takes_the_later_of_a_reindexing_and_a_new_cell_file` fail without the fix. They replace an expected
 failure that asked for two answers to one input.
+On real processes, `quality` followed P4, a reindexing to P43212 and then P422, and the export had the last.
 
 **Cost.** A revision has a new optional field, which 0.5.0 passes over.
 

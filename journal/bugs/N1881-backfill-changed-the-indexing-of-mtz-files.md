@@ -15,6 +15,7 @@ since they are the same in any indexing.
 
 **Test.** `ledger/merge_plans::no_file_is_given_while_backfill_may_change_the_anchors` and
 `ledger/scheduler::an_epoch_that_an_mtz_file_waits_for_is_backfilled_before_older_ones` fail without the fix.
+The finder's case passes on real processes, for all five samples.
 
 **Cost.** In a surge, such a sample's first file comes later. That was not measured.
 

@@ -14,6 +14,7 @@ identity, which needs no move. Linking the folder unasked was not done: whoever 
 
 **Test.** `members/earlier_experiments::going_back_to_an_earlier_data_is_refused_until_the_copies_that_repair_made_are_moved` fails without
 the fix.
+In the finder's case both nodes now refuse. The move was not tried there.
 
 **Cost.** None.
 

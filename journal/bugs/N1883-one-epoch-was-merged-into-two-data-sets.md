@@ -12,6 +12,7 @@
 
 **Test.** Two new sets of steps in `ledger/completeness::steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export` fail without
 the fix.
+The finder's case passes.
 
 **Cost.** Scans with steps of one to two tolerances take the slow way too. That was not measured.
 

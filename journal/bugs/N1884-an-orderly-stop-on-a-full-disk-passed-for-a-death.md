@@ -11,6 +11,7 @@
 **Fix.** The note is written in place. A torn one counts as none.
 
 **Test.** `deploy/restarts::an_orderly_stop_is_noted_though_no_new_file_can_be_written` fails without the fix.
+On real processes, none of the six is now said to have died.
 
 **Cost.** None. A file system that copies on write may still refuse the note.
 

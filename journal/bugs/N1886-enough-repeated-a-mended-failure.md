@@ -11,6 +11,7 @@
 **Fix.** A failure is kept with its cell file, and goes with it.
 
 **Test.** `ledger/completeness::a_failure_does_not_outlast_its_cell_file` fails without the fix.
+The finder's case passes.
 
 **Cost.** None.
 

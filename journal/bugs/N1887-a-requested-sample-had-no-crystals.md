@@ -11,6 +11,7 @@
 **Fix.** Its data set goes by the cell that the new sample last had.
 
 **Test.** `ledger/completeness::a_transition_back_to_a_sample_is_in_that_samples_data_set` fails without the fix.
+The finder's case passes.
 
 **Cost.** None.
 

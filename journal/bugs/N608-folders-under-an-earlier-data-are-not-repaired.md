@@ -17,6 +17,7 @@ finds records of the node that it cannot hand over. It does so for an earlier na
 **Test.** In `members/earlier_experiments`, `an_experiment_under_an_earlier_data_folder_is_handed_over` and
 `a_node_is_not_retired_with_records_under_a_data_folder_that_nothing_has_noted` fail without the fix. N1093's case, without its link, passes
 on real processes. `an_experiment_under_a_nodes_earlier_name_is_repaired` is an expected failure.
+On real processes, with the note removed, `retire` called a node safe after a move to another proposal, and now waits.
 
 **Cost.** Such experiments are now scrubbed and repaired, which takes disk time and room. Delete one on every machine together.
 

@@ -268,3 +268,14 @@ def test_an_earlier_data_set_is_merged_in_the_space_group_of_the_samples_newest_
         assert ledger.merge_all().plan.cell == cell and ledger.ask(0)[0].state == "current"
     first.epoch = replace(first.epoch, indexing=Indexing(1), superseded=((Indexing(), CELL),))
     assert ledger.merge_all().plan.cell == lower
+
+
+@pytest.mark.xfail(strict=True, reason="Each plan is made anew from all of its epochs.")
+def test_a_plan_at_rest_does_not_read_every_epoch_again(monkeypatch):
+    ledger, read = Ledger(), []
+    epochs = [Epoch(n, "steady", 1, 10 * n, 10 * n + 10, {"delay": 0}) for n in range(1, 100)]
+    ledger._service._accounts.tally.apply_map(epochs, None)
+    ledger.first_plans("a")
+    monkeypatch.setattr("beamloop.ledger.quality.service.progress", lambda it: read.append(it) or (0, 0))
+    ledger.plans("a")
+    assert len(read) < len(epochs)
