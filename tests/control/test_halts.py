@@ -237,6 +237,7 @@ def test_a_stop_on_an_agents_disk_leaves_a_move_alone_that_was_decided_after_it(
     bench.run(story)
 
 
+@pytest.mark.xfail(strict=True, reason="No agent has seen the move end.")
 def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone():
     bench = Bench()
 

@@ -9,7 +9,7 @@ import math
 import secrets
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import Protocol, TypeAlias
 
 import msgspec
@@ -38,8 +38,6 @@ AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run
 MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
 _PERMITS_KEPT_S = 3.0  # After a reading by permit. Another agent that reads meanwhile may be a deposed one.
 _LONG_AGO_S = 1.0
-_OWN_READING_EVERY_S = 0.25  # Of the knobs, while a move may be under way that no agent watches.
-_ENDED_AFTER_S = 1.0  # Of rest in those readings.
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 
 
@@ -362,28 +360,6 @@ def serve_counter(
     answer_health(router, Health)  # A gateway with more to report replaces this afterwards.
 
 
-class _UnwatchedMove:
-    """Whether the latest move has ended while no agent read the knobs. Any later motion is somebody else's. Pure."""
-
-    def __init__(self, cleared: dict[str, str]) -> None:
-        self.has_ended = False
-        self._cleared = cleared
-        self._rest: tuple[dict[str, str], float] | None = None  # Its stamps, and since when.
-
-    @property
-    def is_open(self) -> bool:
-        return bool(self._cleared) and not self.has_ended
-
-    def see(self, reading: KnobReading, now: float) -> None:
-        stamps = stamps_of(reading)
-        if reading.moving or reading.tentative or self._cleared.items() <= stamps.items():
-            self._rest = None
-        elif self._rest and self._rest[0] == stamps:
-            self.has_ended = now >= self._rest[1] + _ENDED_AFTER_S
-        else:
-            self._rest = stamps, now
-
-
 def serve_knobs(router: Router, knobs: Knobs) -> None:
     """Fences off deposed agents, and carries out each order at most once and never after a later one."""
     newest_term, newest_order, latest_move = 0, (0, False), 0
@@ -392,7 +368,6 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     start = secrets.token_hex(8)
     halts = deque[HaltKnobs]([], 64)  # The newest. Each agent sends each, and again for each retry.
     stop_knobs = getattr(knobs, "stop_knobs", None)
-    unwatched, read_at = _UnwatchedMove({}), -math.inf
 
     def fence(term: int) -> None:
         nonlocal newest_term
@@ -404,18 +379,8 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         newest_term = term
 
     async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:
-        nonlocal read_at
         fence(request.term)
-        read_at = asyncio.get_running_loop().time()
         return read()
-
-    async def keep_watching(_: Host) -> None:
-        while True:
-            await asyncio.sleep(_OWN_READING_EVERY_S)
-            now = asyncio.get_running_loop().time()
-            if unwatched.is_open and now > read_at + _OWN_READING_EVERY_S:
-                with suppress(Exception):  # The gateway's own code may fail. The next agent will say so.
-                    unwatched.see(read(), now)
 
     def read() -> KnobReading:
         reading = knobs.read()
@@ -427,7 +392,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         )
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
-        nonlocal newest_order, latest_move, unwatched
+        nonlocal newest_order, latest_move
         fence(request.term)
         # A move that takes too long is stopped under its own order number.
         if (order := (request.order, not request.targets)) > newest_order:
@@ -441,7 +406,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
                 raise Refused(TURNED_MEANWHILE)
             newest_order = order
             if request.targets:
-                latest_move, unwatched = request.order, _UnwatchedMove(request.cleared)
+                latest_move = request.order
                 knobs.move(request.command, request.targets)
             elif not restarted or (reading := knobs.read()).moving or reading.tentative:
                 stop(request.command, request.only)
@@ -459,8 +424,6 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         return Done()
 
     def stop(command: str, only: tuple[str, ...]) -> None:
-        if only and unwatched.has_ended:
-            return
         if only and stop_knobs:
             stop_knobs(command, only)
         else:
@@ -470,4 +433,3 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     router.call(MoveKnobs, answer_move)
     router.call(AskLatestMove, answer_latest_move)
     router.call(HaltKnobs, answer_halt)
-    router.background.append(keep_watching)
