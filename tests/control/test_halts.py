@@ -328,3 +328,22 @@ def test_the_cancel_of_a_tune_in_an_outage_halts_only_its_own_knobs(state, monke
         assert (await bench.send(id="try-tune-t-2", set={"jet_um": 1.0})).code == "trial_not_running"
 
     bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A standby notes no halt on the move.")
+def test_a_cancel_that_a_standby_has_carried_out_leaves_a_later_turn_by_hand_alone(monkeypatch):
+    monkeypatch.delattr(Instrument, "stop_knobs")
+    bench = Bench()
+
+    async def story():
+        await bench.send(id="try-tune-t-begin")
+        await begin_long_move(bench, "try-tune-t-1")
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        await bench.send(id="cancel-tune-t", epoch=-1, stop=True)
+        bench.instrument.turn("dilution", 30.0)
+        bench.world.start("store0")
+        await asyncio.sleep(11)
+        assert bench.instrument.values(bench.world.now())["dilution"] == 30
+
+    bench.run(story)
