@@ -43,7 +43,7 @@ def test_the_manual_names_every_expected_failure_and_only_tests_that_exist():
 def test_no_further_known_issue_lacks_a_test():
     rows = re.findall(r"^\| .* \| (.*) \|$", (DOCS / "reference/known-issues.md").read_text(), re.MULTILINE)
     untested = [it for it in rows if "::" not in it and it not in ("Test", "Named there")]
-    assert len(untested) <= 2  # Lower it with each that gets one.
+    assert len(untested) <= 1  # Lower it with each that gets one.
 
 
 def test_every_benchmark_that_the_manual_or_the_journal_names_exists():

@@ -377,8 +377,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1721](N1721-an-epochs-edited-geometry-was-overwritten.md) | 2 | fixed |
 | [N1722](N1722-an-earlier-data-was-forgotten-with-another-cluster-file.md) | 1 | fixed |
 | [N1723](N1723-a-cxi-file-was-known-by-its-stream-or-receipt.md) | 1 | fixed |
-| [N1724](N1724-a-reindexed-space-group-was-ignored.md) | 1 | open |
-| [N1725](N1725-retire-waited-for-the-original-of-a-copied-data.md) | 3 | open |
+| [N1724](N1724-a-reindexed-space-group-was-ignored.md) | 1 | fixed |
+| [N1725](N1725-retire-waited-for-the-original-of-a-copied-data.md) | 3 | fixed |
 | [N1726](N1726-a-link-to-a-lost-disk-stopped-repair.md) | 2 | fixed |
 | [N1727](N1727-an-edit-of-the-same-size-entered-the-data-set.md) | 2 | fixed |
 | [N1800](N1800-a-backlog-was-hashed-three-times.md) | 2 | fixed |
@@ -397,3 +397,15 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1860](N1860-hung-hits-made-a-gain-go-back.md) | 3 | fixed |
 | [N1861](N1861-a-cancel-in-an-outage-halted-every-motor.md) | 2 | fixed |
 | [N1862](N1862-long-upsets-that-vary-were-unlearnt.md) | 1 | fixed |
+| [N1880](N1880-an-export-tried-only-one-batch-of-a-hit.md) | 2 | fixed |
+| [N1881](N1881-backfill-changed-the-indexing-of-mtz-files.md) | 1 | fixed |
+| [N1882](N1882-going-back-to-an-earlier-data-hid-repaired-copies.md) | 2 | fixed |
+| [N1883](N1883-one-epoch-was-merged-into-two-data-sets.md) | 3 | fixed |
+| [N1884](N1884-an-orderly-stop-on-a-full-disk-passed-for-a-death.md) | 3 | fixed |
+| [N1885](N1885-nothing-is-merged-below-the-merged-figures.md) | 3 | fixed |
+| [N1886](N1886-enough-repeated-a-mended-failure.md) | 3 | fixed |
+| [N1887](N1887-a-requested-sample-had-no-crystals.md) | 3 | fixed |
+| [N1888](N1888-each-merge-plan-reads-every-epoch.md) | S | open |
+| [N1900](N1900-a-rolled-back-machine-opened-an-old-store.md) | 1 | fixed |
+| [N1901](N1901-the-watermarks-keepers-lay-in-too-few-racks.md) | 1 | fixed |
+| [N1902](N1902-two-full-disks-kept-the-store-sealed.md) | 2 | fixed |
