@@ -15,12 +15,8 @@ In one run on real processes the background was 0.2 too, and the verdict stayed 
 
 Leaving out every tile with twice the usual variance called light of up to 0.016 photons dark.
 
-**A partial fix.** Tiles that vary more than their neighbouring pixels do are left out, since photons cannot cause that. It is done only if tiles differ in a way that no radial profile explains, and for at most a third of the sample.
-Of 480 synthetic steps, of 0.3 to 1.8 photons in noise of 0.03 to 0.2, those that passed for light fell from 315 to 62. Light of 0.004 photons beside a step is still light.
+**Tried and undone.** 4eef9295 left out tiles that vary more than their neighbouring pixels do. Of 480 synthetic steps, those that passed for light fell from 315 to 62.
+But a model that tested it found lit frames stored as dark, without a warning. With photons blurred by 0.7 pixels, a ring at 0.15 photons a pixel and one panel 0.9 photons high, 225 of 639 were, against 9 of 609 before.
+By reading, blurred photons also vary less between neighbours, so the best-lit tiles were left out as steps.
 
-**What is left.** A step near the frame's edge, which is nearly radial, and some steps in much noise.
-
-**Cost.** Frames whose panels or tiles have unlike offsets, and some nearly empty ones, take three more passes over 4,096 samples. That was not timed on a quiet machine.
-Of 54 synthetic set-ups with blurred photons, 15 are called dark in place of 14. The new one has 0.1 photons a pixel, blurred by two pixels, and is half in shadow.
-
-**Test.** `test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel` in `tests/science/test_light.py`. Two cases failed before, and that of a strip is expected to fail. On real processes, a dark JUNGFRAU with 300 rows 0.9 photons high had a background of 0.034 and a ring of 0.089 before, and 0 after.
+**Test.** The expected failure `test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel` in `tests/science/test_light.py`.

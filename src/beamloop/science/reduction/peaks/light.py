@@ -2,8 +2,7 @@
 
 Such an error raises neighbouring pixels alike, and their noise is symmetric. Light comes in photons, so the third
 moment of the pixels equals their mean number, whatever the pedestal and the noise. And it varies with the distance from
-the beam. Both are measured within tiles of the panels, since each may have its own error. A few tiles
-in which the pedestal has a step are left out.
+the beam. Both are measured within tiles of the panels, since each may have its own error.
 """
 
 import math
@@ -32,17 +31,13 @@ _TILES = 8  # Along each side of the frame.
 _CHANCE_CHI_SQUARED = 50  # Of so many shells, once in 100,000 frames.
 _SMALL_SHARE = 0.1  # Of the background. Photons that are shared between pixels still show a third of it.
 _GLANCE_SAMPLES, _DARK_SAMPLES = 512, 4096
-_STEP_EXCESS = 2.2  # A lone photon gives up to 2, if the pixel beside it is not looked at itself.
-_MOST_STEPPED = 1 / 3  # Of the sample. More may be the light on a detector that blurs its photons.
 
 
 class Regions(NamedTuple):
     """A division of the background's sample, and room to work."""
 
     region: Array  # Of each place in the sample, or -1.
-    beside: Array  # For each place, that of a pixel close beside it in its region, or -1.
-    stepped: Array  # The regions that are left out.
-    sums: Array  # (regions, 3): count, sum, and what `_find_steps` adds up.
+    sums: Array  # (regions, 2): count and sum.
     shells: Array  # (shells, 2): the same, less the regions' means.
 
 
@@ -52,13 +47,7 @@ def tiles_of(plan: Plan, panel: Array) -> Regions:
     row, column = np.divmod(plan.slot_pixel, n_columns)
     labels = panel * _TILES**2 + row * _TILES // n_rows * _TILES + column * _TILES // n_columns
     numbers = np.where(panel < 0, -1, np.unique(labels, return_inverse=True)[1]).astype(np.int32)
-    beside, n_regions = np.full(len(numbers), -1, np.int32), numbers.max() + 1
-    one, other = plan.sample_slot[:-1], plan.sample_slot[1:]
-    close = (np.diff(plan.sample_pixel) <= 2) & (numbers[one] == numbers[other])
-    beside[other[close]], beside[one[close]] = one[close], other[close]
-    return Regions(
-        numbers, beside, np.zeros(n_regions, bool), np.zeros((n_regions, 3)), np.zeros((_SHELLS, 2))
-    )
+    return Regions(numbers, np.zeros((numbers.max() + 1, 2)), np.zeros((_SHELLS, 2)))
 
 
 @step()
@@ -68,53 +57,11 @@ def measure_light(background: Background, row: Any, tiles: Regions, light: Any) 
     if not light["variance"] < _MOST_READ_VARIANCE:
         return
     noise, small = math.sqrt(abs(light["variance"])), max(_SMALL_SHARE * abs(row["background"]), DARK_PHOTONS)
-    for region in range(len(tiles.stepped)):
-        tiles.stepped[region] = False
-    variance, photons = _moments(background, _GLANCE_SAMPLES, noise, tiles)
-    if light["variance"] > 2 * variance:  # Tiles differ in a way that no radial profile explains.
-        _find_steps(background, noise, tiles)
-        _, photons = _moments(background, _GLANCE_SAMPLES, noise, tiles)
+    _, photons = _moments(background, _GLANCE_SAMPLES, noise, tiles)
     if photons < small + noise**3 / 2:  # That is five times what chance gives at a glance.
         variance, photons = _moments(background, _DARK_SAMPLES, noise, tiles)
         if photons < small and _is_flat(tiles.shells, variance, small / _TILES):
             light["most_photons"] = max(photons, 0.0)
-
-
-@step()
-def _find_steps(background: Background, noise: float, room: Regions) -> None:
-    """Mark the regions that vary more than their neighbouring pixels do, which photons cannot cause."""
-    samples, sums = background.samples, room.sums
-    _moments(background, _DARK_SAMPLES, noise, room)
-    for region in range(len(sums)):
-        sums[region, 2] = 0
-    for slot in range(min(_DARK_SAMPLES, len(samples))):
-        own = room.region[slot]
-        if own >= 0 and _is_usual(background, slot, noise):
-            sums[own, 2] += _excess(background, slot, room.beside[slot], sums[own, 1] / sums[own, 0], noise)
-    count = stepped = 0.0
-    for region in range(len(sums)):
-        count, stepped = count + sums[region, 0], stepped + sums[region, 0] * (sums[region, 2] > 0)
-    for region in range(len(sums)):
-        room.stepped[region] = sums[region, 2] > 0 and stepped < _MOST_STEPPED * count
-
-
-@step()
-def _excess(background: Background, slot: int, beside: int, mean: float, noise: float) -> float:
-    value = background.samples[slot]
-    if beside >= 0 and _is_usual(background, beside, noise):
-        return float((value - mean) ** 2 - _STEP_EXCESS * (value - background.samples[beside]) ** 2 / 2)
-    return 0.0
-
-
-@step()
-def _is_usual(background: Background, slot: int, noise: float) -> bool:
-    return bool(abs(background.samples[slot] - background.mean[slot % len(background.mean)]) < _reach(noise))
-
-
-@step()
-def _reach(noise: float) -> float:
-    """A pixel that is further from the background is hot, or lies in a spot."""
-    return 2 + 6 * noise
 
 
 @step()
@@ -129,7 +76,7 @@ def _is_flat(shells: Array, variance: float, within: float) -> bool:
 @step()
 def _moments(background: Background, n_samples: int, noise: float, room: Regions) -> tuple[float, float]:
     """The second and third, about each region's mean, of about so many samples. Spots and hot pixels are left out."""
-    samples, n_bins, reach = background.samples, len(background.mean), _reach(noise)
+    samples, n_bins, reach = background.samples, len(background.mean), 2 + 6 * noise
     for sums in room.sums, room.shells:
         for at in range(len(sums)):
             sums[at, 0] = sums[at, 1] = 0
@@ -138,7 +85,7 @@ def _moments(background: Background, n_samples: int, noise: float, room: Regions
         for first in range(0, min(n_samples, len(samples)), n_bins):
             for b in range(n_bins):
                 value, region = samples[first + b], room.region[first + b]
-                if region < 0 or room.stepped[region] or not abs(value - background.mean[b]) < reach:
+                if region < 0 or not abs(value - background.mean[b]) < reach:
                     continue
                 if has_means:
                     value -= room.sums[region, 1] / room.sums[region, 0]
