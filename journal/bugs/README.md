@@ -355,7 +355,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1423](N1423-a-stop-withdrew-a-manual-request-silently.md) | 2 | fixed |
 | [N1424](N1424-the-waiting-half-of-a-move-ignored-a-person.md) | 2 | fixed |
 | [N1425](N1425-a-cancel-stranded-a-half-written-turn.md) | 2 | fixed |
-| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | 3 | fixed |
+| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | 3 | open |
 | [N1427](N1427-a-cancelled-tune-was-reported-as-stalled.md) | 3 | fixed |
 | [N1450](N1450-page-retries-a-start-in-silence.md) | 3 | fixed |
 | [N1520](N1520-a-closed-shutter-was-not-dark.md) | 2 | fixed |
@@ -397,6 +397,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1860](N1860-hung-hits-made-a-gain-go-back.md) | 3 | fixed |
 | [N1861](N1861-a-cancel-in-an-outage-halted-every-motor.md) | 2 | fixed |
 | [N1862](N1862-long-upsets-that-vary-were-unlearnt.md) | 1 | fixed |
+| [N1863](N1863-half-a-move-follows-a-turn-back.md) | 2 | open |
+| [N1864](N1864-a-cancel-halts-again-after-the-outage.md) | 3 | open |
 | [N1880](N1880-an-export-tried-only-one-batch-of-a-hit.md) | 2 | fixed |
 | [N1881](N1881-backfill-changed-the-indexing-of-mtz-files.md) | 1 | fixed |
 | [N1882](N1882-going-back-to-an-earlier-data-hid-repaired-copies.md) | 2 | fixed |
