@@ -388,6 +388,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1821](N1821-a-slow-series-misdated-the-next.md) | 2 | fixed |
 | [N1822](N1822-a-reindexing-after-a-pause-misdated-its-epoch.md) | 3 | fixed |
 | [N1823](N1823-a-backup-after-an-upgrade-used-a-run-again.md) | 1 | fixed |
+| [N1824](N1824-fresh-glimpses-of-short-series-are-called-old.md) | 3 | open |
 | [N1840](N1840-an-acquisition-joined-a-run-that-had-ended.md) | 1 | fixed |
 | [N1841](N1841-a-short-series-ignores-the-counter-pv.md) | 3 | open |
 | [N1842](N1842-a-partial-readout-was-blamed-on-the-network.md) | 3 | fixed |

@@ -218,9 +218,9 @@ def test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh():
     hutch.run(story)
 
 
-async def send_a_second_of_the_next_series(hutch):
+async def send_a_second_of_the_next_series(hutch, run=2):
     for first in range(0, RATE_HZ, 20):
-        hutch.host.spawn(hutch.log.save(frame_records(first + np.arange(20), run=2)))
+        hutch.host.spawn(hutch.log.save(frame_records(first + np.arange(20), run=run)))
         await asyncio.sleep(20 / RATE_HZ)
 
 
@@ -248,6 +248,22 @@ def test_a_series_that_is_evenly_late_from_its_start_does_not_pass_for_fresh():
         await asyncio.sleep(3)
         await send_a_second_of_the_next_series(hutch)
         assert (await glimpse(hutch)).age_s > 2.5
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each series' clock is learnt anew.")
+def test_the_start_of_each_short_series_in_an_outage_is_fresh():
+    hutch = Hutch()
+
+    async def story():
+        hutch.world.power_loss("store0")
+        hutch.beam_on = False
+        for run in range(2, 7):
+            await send_a_second_of_the_next_series(hutch, run)
+        hutch.host.spawn(send_a_second_of_the_next_series(hutch, 7))
+        await asyncio.sleep(0.3)
+        assert (await glimpse(hutch)).age_s < 1
 
     hutch.run(story)
 
