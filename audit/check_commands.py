@@ -150,7 +150,8 @@ def _halts_of_ended_tunes(record):
     """The places in `told` where the newest move of a tune that was ended is halted under its own id."""
     orders = (it for it in enumerate(record["told"]) if not it[1]["id"].startswith(HALT_PREFIX))
     for (_, move), (place, halt) in itertools.pairwise(orders):
-        if move["id"] == halt["id"] and move["targets"] and halt["targets"] is None:
+        settled = (record["decisions"].get(move["id"]) or {}).get("state") == "settled"
+        if move["id"] == halt["id"] and move["targets"] and halt["targets"] is None and not settled:
             for tune in (it for it in record["tunes"] if it["how"].split("+")[0] in HALTING_ENDINGS):
                 if halt["id"].startswith(f"try-{tune['request']['id']}-") and halt["t"] > tune["struck_t"]:
                     yield place

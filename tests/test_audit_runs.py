@@ -46,6 +46,8 @@ def test_a_tunes_move_may_be_halted_once_and_only_for_its_end(how, later, breach
     record["told"] = [{"t": t, "id": command["id"], "targets": it} for t, it in [(1, command["set"]), *later]]
     record["tunes"] = [{"how": how, "request": {"id": "tune-0"}, "struck_t": 2}]
     assert any(check_commands.moves_happen_once_and_in_order(record)) == breach
+    decision["state"] = "settled"
+    assert any(check_commands.moves_happen_once_and_in_order(record))
 
 
 @pytest.mark.system

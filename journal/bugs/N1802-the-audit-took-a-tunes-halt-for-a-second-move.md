@@ -11,6 +11,8 @@
 **Fix.** It allows one halt: of the newest move, after its tune was stopped, cancelled or interrupted by a command. A second halt,
 an earlier one, one after a turn by hand and a repeated move are still breaches.
 
+Another model found that this also excused the halt of a move that had settled. It no longer does.
+
 **Test.** `test_a_tunes_move_may_be_halted_once_and_only_for_its_end` in `tests/test_audit_runs.py`.
 
 **Cost.** None.

@@ -395,6 +395,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1843](N1843-a-late-tail-put-a-port-a-round-ahead.md) | 2 | fixed |
 | [N1844](N1844-a-module-of-the-next-short-acquisition.md) | 2 | fixed |
 | [N1845](N1845-a-port-with-its-own-delay-stayed-masked.md) | 2 | fixed |
+| [N1846](N1846-a-port-stays-masked-in-short-acquisitions.md) | 2 | open |
 | [N1860](N1860-hung-hits-made-a-gain-go-back.md) | 3 | fixed |
 | [N1861](N1861-a-cancel-in-an-outage-halted-every-motor.md) | 2 | fixed |
 | [N1862](N1862-long-upsets-that-vary-were-unlearnt.md) | 1 | fixed |
@@ -412,3 +413,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1900](N1900-a-rolled-back-machine-opened-an-old-store.md) | 1 | fixed |
 | [N1901](N1901-the-watermarks-keepers-lay-in-too-few-racks.md) | 1 | fixed |
 | [N1902](N1902-two-full-disks-kept-the-store-sealed.md) | 2 | fixed |
+| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | 1 | open |

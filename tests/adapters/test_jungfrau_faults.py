@@ -191,3 +191,10 @@ def test_ports_with_unlike_delays_or_clocks_get_back_in_step(unlike, fault, coun
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its parts look like those of a late port.")
 def test_a_port_whose_stream_lost_a_very_short_acquisition_is_not_joined_with_it():
     UnlikePorts("clock", "outage", 2, 0.04).check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="So short an overlap proves nothing.")
+def test_a_late_port_whose_stream_lost_a_short_acquisition_is_soon_unmasked():
+    story = UnlikePorts("delay", "outage", 40, 1.5)
+    saved = [it.pixels for it in story.images() if isinstance(it.pixels, np.ndarray)]
+    assert not [it for it in saved[-140:] if MISSING in it]

@@ -57,3 +57,8 @@ def test_the_third_rack_shows_that_the_store_is_old(old, paused):
 @pytest.mark.parametrize(("old", "paused"), [((0, 1), 2), ((2, 3), 0)])
 def test_one_node_of_the_second_rack_shows_that_the_store_is_old(old, paused):
     roll_back("aabb", old, [paused])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a restart beside a dead node.")
+def test_one_rack_cannot_vouch_for_the_store_while_the_only_other_is_silent():
+    roll_back("aab", [0, 1], [2])
