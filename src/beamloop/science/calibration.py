@@ -82,8 +82,9 @@ class Jungfrau(Calibration):
         gain: npt.ArrayLike,
         photon_energy_ev: float,
         storage_cell: int | None = None,
+        per_photon: bool = False,
     ) -> None:
-        super().__init__(pedestal, gain, photon_energy_ev)
+        super().__init__(pedestal, gain, photon_energy_ev, per_photon)
         if storage_cell is not None:
             self.storage_cell = storage_cell
         if self.stages != 3:
@@ -104,10 +105,11 @@ def read_calibration(path: str | Path, content: bytes | None = None) -> Calibrat
             version = file["version"].item() if "version" in file else 1
             if version == VERSION:
                 pedestal, gain, photon_ev = file["pedestal"], file["gain"], file["photon_energy_ev"].item()
+                per_photon = bool(file.get("per_photon", False))
                 if pedestal.ndim == 3 and len(pedestal) == 3:
                     cell = int(file["storage_cell"].item()) if "storage_cell" in file else None
-                    return Jungfrau(pedestal, gain, photon_ev, cell)
-                return Calibration(pedestal, gain, photon_ev, bool(file.get("per_photon", False)))
+                    return Jungfrau(pedestal, gain, photon_ev, cell, per_photon)
+                return Calibration(pedestal, gain, photon_ev, per_photon)
     except (OSError, ValueError, KeyError, zipfile.BadZipFile) as error:
         raise InputError(
             f"Cannot use the calibration {path}: {error} "
