@@ -18,6 +18,7 @@ import zstandard
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
 from beamloop.verdicts.counts.dropouts import PER_FRAME, Dropouts, times_factor
+from beamloop.verdicts.counts.empty_end import EmptyEnd
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
 from beamloop.verdicts.counts.rates import hit_counts, yield_from
 from beamloop.verdicts.counts.stoppage import Stoppage
@@ -102,6 +103,7 @@ class Evidence:
     left_out_s: float = 0.0
     hidden_s: float = 0.0  # For this long an upset hid the level that `start` gives.
     stoppage: Stoppage = field(default_factory=Stoppage)
+    empty_end: EmptyEnd = field(default_factory=EmptyEnd)
 
     @property
     def seconds(self) -> float:

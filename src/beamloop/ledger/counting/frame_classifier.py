@@ -30,7 +30,7 @@ from beamloop.science.energies import (
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening.screening import DRIFT_PHOTONS, Finding, Screener
 
-VERSION = 8  # Raise it when marks or tallies change, so that checkpoints with the old ones are not used.
+VERSION = 9  # Raise it when marks or tallies change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]
@@ -41,10 +41,12 @@ def distance_of(epoch: Epoch) -> float | None:
 
 
 def may_be_dark(rows: Table) -> Table:
-    """Which frames have no more background than an error of the pedestal could give behind a closed shutter."""
-    return np.asarray(
-        ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
-    )
+    """Which frames may have been taken behind a closed shutter.
+
+    No monitor shows beam in them, and they have no more background than an error of the pedestal could give.
+    """
+    is_faint = ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
+    return np.asarray(is_faint & ~(rows["monitor"] > 0))
 
 
 class FrameClassifier:

@@ -24,6 +24,7 @@ from beamloop.model.results import IndexedRate, Interval, JetStep, Verdict
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
 from beamloop.verdicts.counts.dropouts import dropouts_of_stay
+from beamloop.verdicts.counts.empty_end import empty_end_of
 from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.stoppage import stoppage_of
 from beamloop.verdicts.counts.tally import with_screened
@@ -306,10 +307,12 @@ class VerdictState:
                     slices, sample.kept.spread_of(slices), slice_s, before.end.dropouts
                 )
                 if steady:
-                    stoppage = stoppage_of(
-                        sample.kept.ends_of(slices), sample.book.dark, slice_s, before.stoppage
+                    ends, dark = sample.kept.ends_of(slices), sample.book.dark
+                    evidence = dataclasses.replace(
+                        evidence,
+                        stoppage=stoppage_of(ends, dark, slice_s, before.stoppage),
+                        empty_end=empty_end_of(ends, dark, slice_s),
                     )
-                    evidence = dataclasses.replace(evidence, stoppage=stoppage)
                 history.record(each, evidence.with_dropouts(*dropouts))
                 self._tags.outdate(each)
 

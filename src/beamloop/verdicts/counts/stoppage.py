@@ -38,11 +38,8 @@ def stoppage_of(slices: Table, dark: Table, slice_s: float, before: Stoppage) ->
 
     `dark` counts the dark frames among those without a ring, for the first slices. In later ones all may be dark.
     """
-    runs = np.maximum(slices["usable"], slices["hits"]) > STRAY_SHARE * (slices["usable"] + slices["no_jet"])
-    lit = slices["no_jet"].copy()
-    lit[: len(dark)] -= dark[: len(lit)]
+    runs, lit, since = _jet_runs(slices), lit_without_jet(slices, dark), end_of_jet(slices)
     gone = ~runs & (2 * lit > slices["included"])
-    since = int(np.flatnonzero(runs).max(initial=-1)) + 1
     ended_s = slice_s * np.bincount(runs[:since].cumsum(), gone[:since])
     longest_s = float(
         ended_s.max(initial=before.longest_s * 0.5 ** (len(runs) * slice_s / SPELL_HALF_LIFE_S))
@@ -52,6 +49,23 @@ def stoppage_of(slices: Table, dark: Table, slice_s: float, before: Stoppage) ->
         return Stoppage(unseen_s, longest_s=longest_s)
     most_hit_rate = float((slices["hits"][seen].sum() + CHANCE_HITS) / lit[seen].sum())
     return Stoppage(unseen_s, int(seen[0]) * slice_s, len(seen) * slice_s, most_hit_rate, longest_s)
+
+
+def _jet_runs(slices: Table) -> Table:
+    with_beam = slices["usable"] + slices["no_jet"]
+    return np.asarray(np.maximum(slices["usable"], slices["hits"]) > STRAY_SHARE * with_beam)
+
+
+def end_of_jet(slices: Table) -> int:
+    """The slice after the last one in which the jet was seen to run."""
+    return int(np.flatnonzero(_jet_runs(slices)).max(initial=-1)) + 1
+
+
+def lit_without_jet(slices: Table, dark: Table) -> Table:
+    """How many frames of each slice have no jet, and are not among the `dark` ones."""
+    lit: Table = slices["no_jet"].copy()
+    lit[: len(dark)] -= dark[: len(lit)]
+    return lit
 
 
 def is_the_moves_doing(
