@@ -232,6 +232,8 @@ class Advice(Snapshot, frozen=True):
     offer: Reindex | None = None  # Send it as a command's `reindex`.
     summary: str = ""  # The measurement in words.
     warnings: tuple[str, ...] = ()  # What is wrong. They are also among the result's warnings.
+    # The clock time of the newest hit that it was measured or checked on. Release 0.6 and earlier did not say.
+    newest_unix_s: float | msgspec.UnsetType = msgspec.UNSET
 
 
 class IndexingState(Snapshot, frozen=True):
