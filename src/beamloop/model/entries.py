@@ -61,6 +61,7 @@ class Fact(IntFlag):
     TO_RECHECK = 16  # Screening took it for salt or ice. It is indexed too, and a lattice makes it a hit.
     ROW_ALONE = 32  # The record that counts is of the kind ROWS, so it has no pixels.
     PIXELS_LOST = 64  # The edge had trimmed them, and the archive has lost them.
+    DEFAULT_HIT = 128  # Some record of it is a near miss that the default thresholds take for a hit.
 
 
 SLICE = np.dtype(

@@ -31,7 +31,7 @@ ROW = np.dtype(
         *FRAME_INFO.descr,
         ("flags", "<u2"),  # RowFlag, and above it the tag that the sender gave: see `sent_tags`.
         ("reduction", "<u2"),  # Version of the settings that made this row: see `reduction_version`.
-        ("n_peaks", "<u2"),  # Peaks stored for this frame: 0 for a blank.
+        ("n_peaks", "<u2"),  # Peaks stored for this frame: 0 for a blank, unless it is a near miss.
         ("n_found", "<u2"),  # Peaks found, also for a blank.
         ("n_hot", "<u2"),  # Pixels or clusters set aside as stuck.
         ("n_dark_modules", "<u2"),
@@ -77,10 +77,12 @@ class RowFlag(IntFlag):
         16  # In a blank with NO_SOLVENT: a jet or sample that gives no crystals would look the same.
     )
     HOT_PIXELS = 32  # Stored as a hit, with all its peaks, but it has too few besides those that seem stuck.
+    NEAR_MISS = 32  # Without HIT: see `are_near_misses`. Release 0.6.0 reads such a row as a blank.
     MODULE_DRIFT = (
         64  # A module's pedestal has drifted apart from `offset`. That too is off the stored pixels.
     )
     FULL_TRIAL = 128  # With ARTEFACTS: two lines and long cell edges were tried too. 0.3.0 never sets it.
+    DEFAULT_HIT = 128  # In a near miss: the default thresholds take it for a hit, without the user's mask.
 
 
 class Status(IntEnum):
@@ -157,6 +159,11 @@ DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {
     Kind.OUTCOMES: CRYSTAL,
     Kind.WITNESS: np.dtype("u1"),
 }
+
+
+def are_near_misses(rows: Table) -> npt.NDArray[np.bool_]:
+    """Which frames count as blanks, but may be hits under other settings. Those that were kept have peaks and pixels."""
+    return np.asarray(rows["flags"] & (RowFlag.HIT | RowFlag.NEAR_MISS).value == RowFlag.NEAR_MISS.value)
 
 
 def sent_tags(rows: Table) -> npt.NDArray[np.uint8]:

@@ -46,6 +46,16 @@ class PixelCopies(Snapshot, frozen=True):
     lost: int = 0  # It falls if a sender delivers them after all.
 
 
+class NearMisses(Snapshot, frozen=True):
+    """An epoch's frames that count as blanks, but may be hits under other thresholds, another mask or energy."""
+
+    kept: int = 0  # Their peaks and pixels are saved on two nodes.
+    not_kept: int = 0  # They gave way to hits, or their pixels are still on their way.
+    default_hits: int = (
+        0  # Of both: those that the default thresholds take for hits, without the user's mask.
+    )
+
+
 class EdgeResult(Snapshot, frozen=True):
     coverage: Coverage
     missing: int
@@ -56,6 +66,7 @@ class EdgeResult(Snapshot, frozen=True):
     # Included numbers under which different frames arrived. They are no hits, even if they were counted as such before.
     disputed: int = 0
     pixels: PixelCopies = PixelCopies()
+    near_misses: NearMisses | msgspec.UnsetType = msgspec.UNSET  # Results before release 0.7 lack it.
 
     def __post_init__(self) -> None:
         if (
