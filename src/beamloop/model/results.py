@@ -51,9 +51,8 @@ class NearMisses(Snapshot, frozen=True):
 
     kept: int = 0  # Their peaks and pixels are saved on two nodes.
     not_kept: int = 0  # They gave way to hits, or their pixels are still on their way.
-    default_hits: int = (
-        0  # Of both: those that the default thresholds take for hits, without the user's mask.
-    )
+    # Of both: those that the default thresholds take for hits, without the user's mask.
+    default_hits: int = 0
 
 
 class EdgeResult(Snapshot, frozen=True):
@@ -67,6 +66,9 @@ class EdgeResult(Snapshot, frozen=True):
     disputed: int = 0
     pixels: PixelCopies = PixelCopies()
     near_misses: NearMisses | msgspec.UnsetType = msgspec.UNSET  # Results before release 0.7 lack it.
+    # The batches of the whole experiment whose two copies lie in one rack now, and that the archive lacks. Only the
+    # current epoch's result has it, and only if the edge nodes stand in several racks or machines.
+    batches_in_one_rack: int | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if (
