@@ -162,7 +162,7 @@ DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {
 
 
 def are_near_misses(rows: Table) -> npt.NDArray[np.bool_]:
-    """Which frames count as blanks, but may be hits under other settings. Those that were kept have peaks and pixels."""
+    """Which frames count as blanks, but may be hits under other settings. The kept ones have peaks and pixels."""
     return np.asarray(rows["flags"] & (RowFlag.HIT | RowFlag.NEAR_MISS).value == RowFlag.NEAR_MISS.value)
 
 
