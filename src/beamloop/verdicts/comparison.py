@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
+from beamloop.verdicts.counts import empty_end
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.counts.stoppage import is_the_moves_doing
 from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
@@ -105,7 +106,7 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     question = Question(
         calls, limits, ratios, pair.earlier, pair.later, pair.gap_s, drift, least, terms.is_open
     )
-    headline, detail = explain(question)
+    headline, detail = _on_an_empty_stay(pair, terms) or explain(question)
     return Verdict(
         terms.against,
         calls["hit_rate"],
@@ -121,15 +122,28 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     )
 
 
+def _last_hit_rate(stay: Evidence) -> float:
+    """0 if it had no hit."""
+    level = stay.end.estimates.get("hit_rate")
+    return 0.0 if level is None or level.none_seen else math.exp(level.log_value)
+
+
+def _on_an_empty_stay(pair: Pair, terms: Terms) -> tuple[str, str] | None:
+    """The headline and the detail, if the later stay lost its jet or its beam before it could be judged."""
+    if terms.backwards or pair.later.has_settled:
+        return None
+    return empty_end.describe(
+        pair.later.empty_end, _last_hit_rate(pair.earlier), follows_a_move=pair.move_s is not None
+    )
+
+
 def _stopped_the_jet(pair: Pair) -> bool:
-    earlier, later = pair.earlier, pair.later
-    level = earlier.end.estimates.get("hit_rate")
-    if pair.move_s is None or level is None or level.none_seen:
+    earlier, later, hit_rate = pair.earlier, pair.later, _last_hit_rate(pair.earlier)
+    if pair.move_s is None or not hit_rate:
         return False
     old = earlier.stoppage._replace(unseen_s=earlier.stoppage.unseen_s + pair.gap_s - pair.move_s)
-    watched_s, hit_rate = earlier.lessons.watched_s, math.exp(level.log_value)
     return is_the_moves_doing(
-        later.stoppage, old, pair.move_s, later.wait_s, watched_s=watched_s, hit_rate=hit_rate
+        later.stoppage, old, pair.move_s, later.wait_s, watched_s=earlier.lessons.watched_s, hit_rate=hit_rate
     )
 
 
