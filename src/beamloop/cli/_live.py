@@ -20,7 +20,7 @@ from beamloop.model.results import Result
 from beamloop.model.user_metrics import UserMetric
 
 REDRAW_S = 0.2
-PANEL_LINES = 24
+PANEL_LINES = 25
 MAX_EARLIER_EPOCHS = 8
 LINE_EVERY_S = 5.0
 GLIMPSE_EVERY_S, GLIMPSE_SHOWN_FOR_S = 0.5, 2.5

@@ -212,17 +212,20 @@ class _MetricTable:
                 mixes_versions(result, against),
             )
             before = ["pending" if mixed and it.name != "hit rate" else it.value for it in earlier]
-            columns.append((Column(f"epoch {against.epoch}", justify="right"), before))
+            columns.append((Column(f"mean of\nepoch {against.epoch}", justify="right"), before))
         columns.append(
-            (Column(f"epoch {result.epoch}", justify="right", style="bold"), [it.value for it in now])
+            (
+                Column(f"mean of\nepoch {result.epoch}", justify="right", style="bold"),
+                [it.value for it in now],
+            )
         )
         if not against or options.max_width >= BOTH_INTERVALS_WIDTH:
             columns.append((Column("interval", style="dim", min_width=16), [it.range for it in now]))
         if against:
             calls = [Text(f"{SYMBOLS[it.call]} {it.call}", COLOURS[it.call]) for it in now]
             columns += [
-                (Column("verdict"), calls),
-                (Column("change", style="dim"), [it.factor for it in now]),
+                (Column("verdict\nat the move"), calls),
+                (Column("change\nat the move", style="dim"), [it.factor for it in now]),
             ]
         table = Table(*(column for column, _ in columns), box=box.SIMPLE_HEAD, pad_edge=False)
         for row in zip(*(cells for _, cells in columns), strict=True):

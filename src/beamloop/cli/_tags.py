@@ -29,7 +29,7 @@ def tag_view(result: Result, colours: Mapping[str, str]) -> RenderableType:
         moved = tag_metrics(tag, tag.verdict)
         table.add_row(Text(tag.name, "bold"), "", *(Text(it.value, "bold") for it in moved))
         if tag.verdict.against is not None:
-            table.add_row("", f"against epoch {tag.verdict.against}", *calls(moved))
+            table.add_row("", f"against epoch {tag.verdict.against}, at the move", *calls(moved))
         if tag.contrast:
             table.add_row("", Text(f"against {tag.contrast.against}"), *calls(tag_metrics(tag, tag.contrast)))
     counts = Table.grid(padding=(0, 2))

@@ -118,9 +118,8 @@ def _known(limits: Interval) -> str:
         return ""
     # Rounded outwards to tens, so that the words seldom change.
     fall, rise = (10 * math.ceil(10 * min(max(it, 0), 10)) for it in (1 - limits.low, limits.high - 1))
-    return (
-        f"Yield changed by between -{fall}% and +{rise}%" if rise < 1000 else f"Yield fell by {fall}% at most"
-    )
+    upper = f"+{rise}%" if rise < 1000 else "+1000% or more"
+    return f"Yield changed by between -{fall}% and {upper}"
 
 
 def _waiting_helps(question: Question) -> bool:

@@ -8,16 +8,14 @@ import msgspec
 
 from beamloop.model.results import Interval, JetStep, Result
 from beamloop.model.trials import has_won, trial_behind, tune_behind
+from beamloop.verdicts.whole_epochs import METRIC_NAMES as METRIC_NAMES
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
-METRIC_NAMES = {
-    "yield": "yield",
-    "resolution": "resolution",
-    "hit_rate": "hit rate",
-    "index_rate": "indexing rate",
-}
 INDEXED_AT = {"hutch": "indexed at the hutch", "centre": "indexed at the compute centre"}
+FIGURES_AND_VERDICTS = (
+    "Figures are means over a whole epoch. A verdict compares only the seconds on either side of the move."
+)
 SYMBOLS: dict[str, str] = {
     "better": "▲",
     "worse": "▼",
