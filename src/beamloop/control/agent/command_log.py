@@ -127,7 +127,7 @@ class CommandLog:
         head.stop_only = stop_only
         head.commanded = head.commanded | targets
         reply = Reply("accepted", command.id, head.order)
-        if reindexed:
+        if command.reindex:
             decision = self._log(command, sender, reply, "settled", {}, reindexed)
         else:
             state: Literal["started", "accepted"] = "started" if command.confirm else "accepted"

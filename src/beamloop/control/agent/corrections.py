@@ -4,6 +4,7 @@ A correction replaces one old value: that of the current epoch or, if that has b
 before it. It applies to all epochs with that geometry or indexer, and to those of the current sample with that cell.
 A command that names its epochs changes only those, and only by what it gives. Either way they get the indexer in force.
 An offer names those that are known to have its fault, and the later ones join them that were taken alike.
+An offer that names only the epoch after the current one changes no epoch that has begun, and applies from now on.
 A camera length or photon energy replaces one old value too, and epochs that had another keep theirs.
 `energy_from` goes to the epochs whose geometry has the photon energy of the current one.
 
@@ -65,6 +66,7 @@ OUTDATED_OFFER = (
 class Correction(NamedTuple):
     revisions: list[Revision]
     geometries: dict[str, str]  # The texts that they name.
+    onward: Revision | None = None  # For the epoch that opens, if the current one is left as it is.
 
 
 class OtherPast(NamedTuple):
@@ -110,6 +112,10 @@ def plan(
 ) -> Correction:
     """Raises `InputError` if it cannot be done, or would change nothing."""
     epochs = catalogue.epochs
+    if request.basis and request.epochs == (len(epochs),):
+        on_current = replace(request, epochs=(len(epochs) - 1,))
+        revisions, geometries, _ = plan(on_current, cluster, catalogue, cell_on_file, surveyed=surveyed)
+        return Correction([], geometries, next(each for each in revisions if len(epochs) - 1 in each.epochs))
     named = None if request.epochs is None else _named(request.epochs, epochs)
     current, in_force = epochs[-1], request == Reindex()
     gives_file = request.geometry is not None

@@ -41,6 +41,8 @@ def command_words(decision: Decision, before: Setting) -> str:
     who = who_sent(command, decision.sender)
     if command.stop:
         return f"{who} stopped the motors"
+    if command.reindex and not decision.reindexed:
+        return f"{who} corrected the geometry or the cell"
     if command.reindex:
         return f"{who} had {len(decision.reindexed)} epochs indexed again"
     if command.confirm:

@@ -45,7 +45,7 @@ from beamloop.control.reduction import StoredSetup
 from beamloop.control.unknown_fields import UnknownFields
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.indexing import Indexer, Reindex
+from beamloop.model.indexing import Indexer, Indexing, Reindex
 from beamloop.model.tags import Tagging
 
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
@@ -391,8 +391,11 @@ class Sequencer:
         writes = map_writes(self.timeline.take_unwritten(), None)
         writes = catalogue.with_geometries(writes | revision_writes(self.head.order, correction.revisions))
         catalogue.note_all()
-        self.head.cell = catalogue.epochs[-1].cell
-        self.begin("steady", cause, self.head.setting)
+        onward = correction.onward
+        self.head.cell = (onward or catalogue.epochs[-1]).cell
+        self.begin(
+            "steady", cause, self.head.setting, indexing=onward and replace(onward.indexing, version=0)
+        )
         self.write(now, writes)
 
     def _adopt(self, new: reduction.Reduction, stored: StoredSetup | None) -> dict[str, bytes]:
@@ -495,11 +498,12 @@ class Sequencer:
         setting: Setting,
         *warnings: str,
         by_hand: tuple[str, ...] = (),
+        indexing: Indexing | None = None,
     ) -> None:
         """Begin an epoch at the watermark, under the reduction, the indexer and the tags in force."""
         head, version = self.head, self.head.reduction.version_of(self.head.reduction.digest)
         setup = head.reduction.setup
-        indexing = replace(self.catalogue.indexing_under(setup), indexer=head.indexer)
+        indexing = replace(indexing or self.catalogue.indexing_under(setup), indexer=head.indexer)
         epoch = Epoch(
             0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=setup, indexing=indexing
         )
