@@ -9,7 +9,7 @@ import pytest
 
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
-from beamloop.science.geometry import parse_geometry
+from beamloop.science.geometry import parse_geometry, read_geometry
 from beamloop.science.reduction.photons import Converter
 from tests.adapters.masters import (
     GEOMETRY,
@@ -133,11 +133,37 @@ def test_swissfels_mask_is_true_for_good_pixels(path, meta, bad_rows):
     assert flagged_at(frame) == np.argwhere(~good).tolist()
 
 
-def test_swissfels_frames_in_kev_need_a_scale(path):
-    line = write_swissfel(path, np.ones(SHAPE, bool), np.nan)
+@pytest.mark.parametrize(("factor", "photon"), [(np.nan, 12.4), (1.0, 12.4), (10.0, 1.24), (12.38, 1.0)])
+def test_swissfels_frames_are_scaled_by_their_factor_and_the_photon_energy(path, factor, photon):
+    line = write_swissfel(path, np.ones(SHAPE, bool), factor)
+    prepared(path, geometry=line + UNSCALED)
+    [panel] = read_geometry(path.parent / "detector.geom").panels
+    assert panel.adu_of_a_photon(12400) == pytest.approx(photon)
+
+
+@pytest.mark.parametrize("factor", [np.nan, 1.0])
+def test_a_geometry_that_contradicts_swissfels_factor_is_refused(path, factor):
+    line = write_swissfel(path, np.ones(SHAPE, bool), factor)
     with pytest.raises(InputError, match="conversion_factor"):
-        prepared(path, geometry=line + UNSCALED)
+        prepared(path, geometry=line + COMPLETE)
     prepared(path, geometry=line + "adu_per_eV = 0.001\n" + UNSCALED)
+    prepared(path, geometry=line + COMPLETE, adu_per_photon=12.4)
+
+
+def test_swissfels_factor_gives_no_scale_without_a_photon_energy(path):
+    line = write_swissfel(path, np.ones(SHAPE, bool), 1.0)
+    with pytest.raises(InputError, match="conversion_factor"):
+        prepared(path, geometry=line + UNSCALED.replace("photon_energy = 12400\n", ""))
+
+
+@pytest.mark.parametrize(("beside", "cause"), [("frame_ptr", "densify"), ("radius", "curves and no frames")])
+def test_a_stack_of_curves_is_not_taken_for_a_frame(path, beside, cause):
+    with h5py.File(path, "w") as file:
+        group = file.create_group("entry/data")
+        group["background_avg"], group[beside] = np.ones(SHAPE), np.arange(7)
+        group.attrs["signal"], group["background_avg"].attrs["interpretation"] = "background_avg", "spectrum"
+    with pytest.raises(InputError, match=cause):
+        prepared(path, geometry=COMPLETE)
 
 
 @pytest.mark.parametrize(

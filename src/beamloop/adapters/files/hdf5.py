@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import reduce
 from itertools import groupby
@@ -16,12 +15,13 @@ from beamloop.adapters.files.companions import Companions, groups_beside
 from beamloop.adapters.files.fields import Fields, detector_groups
 from beamloop.adapters.files.frame_file import Corrections, FrameFile, as_real, flagged
 from beamloop.adapters.files.geometry_paths import DataFileMaps, header_values, matching, named_masks
+from beamloop.adapters.files.hdf5_file import opened
 from beamloop.adapters.files.headers import Module, believed_distance, believed_energy, geometry_of
 from beamloop.adapters.files.jungfrau import high_gain_of, storage_cells_of
 from beamloop.adapters.files.scaling import Scaling
 from beamloop.adapters.files.series import Axes, Series, Stack
-from beamloop.adapters.files.sls_hdf5 import TYPE_FIELD, recorded_settings
-from beamloop.errors import InputError, require
+from beamloop.adapters.files.sls_hdf5 import open_sls_hdf5
+from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
 from beamloop.science.reduction.masks import ValueLimits, counts_are_signed
 from beamloop.science.reduction.photons import Array
@@ -108,7 +108,9 @@ def open_hdf5(
 ) -> FrameFile:
     if geometry:
         geometry.require_usual_axes()
-    with _opened(path) as file:
+    with opened(path) as file:
+        if (recording := open_sls_hdf5(path, file, geometry, skip_absent, ignored)) is not None:
+            return recording
         entry = nxmx.Entry(file, geometry.dataset if geometry else None)
         parts = [
             _part(file, entry, *found, geometry, corrections, ignored)
@@ -146,15 +148,13 @@ def open_hdf5(
         for reader in readers:
             notes += (*_absent_fields(file, reader.absent, skip_absent), *reader.try_out(events))
         daq_rec = series.beside_frames(file, "daq_rec", events)
-        other_units = readers[0].scaling.sign_of_other_units()
+        adu_per_photon, other_units = readers[0].scaling.own_scale(known_ev)
         sign_of_stages = getattr(readers[0].companions.sign_of_stages, "name", "")
-        if (settings := recorded_settings(file, series, events)) is not None:
-            daq_rec, sign_of_stages = settings if settings.size else daq_rec, f"`{TYPE_FIELD}`"
         is_rescaled = any(reader.scaling.changes_values for reader in readers)
         cells = storage_cells_of(daq_rec) | _listed_cells(file, series, events, ignored)
 
     def frames() -> Iterator[Array]:
-        with _opened(path) as file:
+        with opened(path) as file:
             readers = [_PartReader(file, part, geometry) for part in parts]
             maps = DataFileMaps(file, geometry, series) if geometry else None
             limits = ValueLimits(geometry) if geometry and is_rescaled else None
@@ -166,7 +166,7 @@ def open_hdf5(
                 yield flagged(_corrected(frame, event, readers))
 
     def own_geometry() -> Geometry:
-        with _opened(path) as file:
+        with opened(path) as file:
             return geometry_of(_modules(file, parts, events))
 
     return FrameFile(
@@ -178,30 +178,13 @@ def open_hdf5(
         own_geometry,
         notes,
         high_gain_of(daq_rec),
-        np.nan if other_units else 1.0,
+        adu_per_photon,
         other_units,
         sign_of_stages,
         is_rescaled,
         stores_integers=series.stacks[0].written.dtype.kind != "f",
         storage_cells=cells,
-        settings=frozenset(() if settings is None else np.unique(settings).tolist()),
     )
-
-
-@contextmanager
-def _opened(path: Path) -> Iterator[Any]:
-    h5py = require("h5py", "files")
-    require("hdf5plugin", "files")
-    try:
-        with h5py.File(path, "r", swmr=True) as file:
-            yield file
-    except InputError:
-        raise
-    except (OSError, RuntimeError, KeyError, ValueError, TypeError, IndexError, AttributeError) as error:
-        raise InputError(
-            f"Cannot read {path}: {error}. Check that it is whole, that the data files it points to lie "
-            "beside it, and that the geometry is the right one."
-        ) from None
 
 
 def _find_frames(file: Any, entry: nxmx.Entry, geometry: Geometry | None) -> list[tuple[list[str], Any]]:
@@ -245,7 +228,10 @@ def _part(
     corrections: Corrections,
     ignored: Collection[str],
 ) -> _Part:
-    shape = next((dataset.shape for dataset in map(file.get, names) if dataset is not None), ())
+    first = next((dataset for dataset in map(file.get, names) if dataset is not None), None)
+    if first is not None:
+        nxmx.require_images(first)
+    shape = () if first is None else first.shape
     channels, channel = entry.channels(detector)
     axes = nxmx.axes_of(len(shape), detector, channels, channel, geometry.n_slabs if geometry else 1)
     if geometry and geometry.n_slabs == 1 and axes.modules and geometry.shape[0] in shape[-2:-1]:

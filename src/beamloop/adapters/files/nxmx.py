@@ -83,6 +83,21 @@ def frames_in(group: Any) -> list[str]:
     return [f"{group.name}/{name}" for _, name in numbered]
 
 
+def require_images(dataset: Any) -> None:
+    """A stack of curves has two dimensions, like one frame. NeXus tells them apart by their `interpretation`."""
+    if nexus.attribute(dataset, "interpretation") != "spectrum" or dataset.ndim != 2:
+        return
+    if "frame_ptr" in dataset.parent:
+        raise InputError(
+            f"{dataset.file.filename} is a sparse file of pyFAI, which holds only the brightest pixels and a "
+            "background curve. Make whole frames from it with fabio's densify-Bragg, and give those."
+        )
+    raise InputError(
+        f"{dataset.name} in {dataset.file.filename} holds curves and no frames, as its `interpretation` says. Give "
+        "the file with the detector's images, or say where they are with a `data = /path` line in the geometry."
+    )
+
+
 def modules_of(detector: Any) -> list[Any]:
     return list(
         dict.fromkeys(it for it in detector.values() if nexus.is_group(it) and "fast_pixel_direction" in it)

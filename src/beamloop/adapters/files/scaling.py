@@ -13,6 +13,7 @@ from beamloop.adapters.files.frame_file import Corrections, as_real
 from beamloop.science.reduction.photons import Array
 
 _NOT_PHOTONS = ("adu", "adus", "ev", "kev")
+_SAME_ENERGY = 0.02  # Photons whose energies differ by less than this share have one scale.
 
 
 class Scaling:
@@ -53,18 +54,25 @@ class Scaling:
         parts = self._table, self._flat, self._offset, self._scale, self._divisor
         return any(part is not None for part in parts)
 
-    def sign_of_other_units(self) -> str:
-        """What shows that the corrected values are still not photons. Empty if nothing does."""
+    def own_scale(self, photon_ev: Array) -> tuple[float, str]:
+        """The corrected value of one photon, or NaN if that is unknown, and the field that shows it, if any.
+
+        `photon_ev` has the frames' energies, as far as they are known.
+        """
         if self._has_scale:
-            return ""
+            return 1.0, ""
+        if (factor := self._data.first("conversion_factor")) is not None:
+            return _scale_of_swissfel(factor, photon_ev)
+        sign = self._sign_of_other_units()
+        return np.nan if sign else 1.0, sign
+
+    def _sign_of_other_units(self) -> str:
+        """What shows that the corrected values are still not photons. Empty if nothing does."""
         if (unit := nexus.attribute(self._frames, "units")).lower() in _NOT_PHOTONS:
             return f"{self._frames.name} has the units {unit}"
         for dataset in self._anywhere("counts_per_joule"):
             if (per_ev := nexus.numbers(dataset).max() * electron_volt) > 0:
                 return f"{dataset.name} means `adu_per_eV = {per_ev:.6g}`"
-        for dataset in self._data.all("conversion_factor"):  # SwissFEL divides keV by it.
-            if np.isnan(nexus.numbers(dataset)).all():
-                return f"{dataset.name} is unset, which means `adu_per_eV = 0.001`"
         for dataset in self._anywhere("gain"):
             if dataset.shape != self._frames.shape and (abs(nexus.numbers(dataset) - 1) > 1e-6).any():
                 return f"{dataset.name} is not 1"
@@ -119,6 +127,17 @@ class Scaling:
             raise refusal(flat, problem, "Give it as the gain of a --calibration")
         values = nexus.numbers(flat).astype(np.float32)
         return np.where(values > 0, values, np.nan)
+
+
+def _scale_of_swissfel(factor: Any, photon_ev: Array) -> tuple[float, str]:
+    """SwissFEL stores keV divided by this factor, which users choose. If it is unset, the values are keV."""
+    kev = nexus.numbers(factor).max()
+    per_ev = 0.001 / kev if kev > 0 else 0.001
+    sign = f"{factor.name} means `adu_per_eV = {per_ev:.6g}`"
+    if not len(photon_ev) or np.ptp(photon_ev) > _SAME_ENERGY * photon_ev.max():
+        return np.nan, sign
+    adu_per_photon = per_ev * float(np.median(photon_ev))
+    return 1.0 if abs(adu_per_photon - 1) < _SAME_ENERGY else adu_per_photon, sign
 
 
 def _unless_neutral(dataset: Any, neutral: float) -> Any:

@@ -14,6 +14,7 @@ from beamloop.science.reduction.photons import Array
 
 _SAME_PLACE_MM = 0.1
 _BELOW_ANY_COUNT = -(2.0**30)
+_SAME_SCALE = 0.1  # A geometry's scale may differ from a file's by this share.
 
 
 def own_geometry(files: list[FrameFile]) -> Geometry:
@@ -50,22 +51,39 @@ def with_scale(
         note = f"{files[0].path} is of a photon counter, so the geometry's adu_per_eV is not applied."
         files = [replace(files[0], notes=(*files[0].notes, note)), *files[1:]]
     elif not option and stated and any(panel.adu_per_photon or panel.adu_per_ev for panel in geometry.panels):
+        _require_same_scale(geometry, files)
         return geometry, files
     scale = option or _own_scale(files)
     panels = (replace(panel, adu_per_photon=scale, adu_per_ev=None) for panel in geometry.panels)
     return replace(geometry, panels=tuple(panels)), files
 
 
+def _require_same_scale(geometry: Geometry, files: list[FrameFile]) -> None:
+    """A geometry is often copied from another beam time, and says that pixels are photons though these are not."""
+    doubted = next((file for file in files if file.sign_of_other_units and file.adu_per_photon > 0), None)
+    if doubted is None:
+        return
+    photon_ev = geometry.photon_ev or float(np.nanmedian(doubted.photon_ev))
+    stated = float(np.median([panel.adu_of_a_photon(photon_ev) for panel in geometry.panels]))
+    if abs(stated / doubted.adu_per_photon - 1) > _SAME_SCALE:
+        raise InputError(
+            f"The geometry says that a photon has the value {stated:.4g}, but in {doubted.path} it has "
+            f"{doubted.adu_per_photon:.4g} ({doubted.sign_of_other_units}). Remove the scale from the geometry, or "
+            "give the right one as --adu-per-photon."
+        )
+
+
 def _own_scale(files: list[FrameFile]) -> float:
     """The value of one photon. Taken for photons, the noise of an integrating detector would make hits."""
-    # NaN differs even from itself.
-    if doubted := next((file for file in files if file.adu_per_photon != files[0].adu_per_photon), None):
+    scale = files[0].adu_per_photon
+    # NaN is not even close to itself. A scale that follows from the photon energy jitters with it.
+    if doubted := next((file for file in files if not np.isclose(file.adu_per_photon, scale, 0.02)), None):
         sign = f" ({doubted.sign_of_other_units})" if doubted.sign_of_other_units else ""
         raise InputError(
             f"The pixels of {doubted.path} are not photon counts{sign}, and the headers give no single scale. "
             "Give --adu-per-photon, --calibration, or --geom with `adu_per_photon`."
         )
-    return files[0].adu_per_photon
+    return scale
 
 
 def with_limits_applied(geometry: Geometry, files: list[FrameFile]) -> tuple[Geometry, list[FrameFile]]:

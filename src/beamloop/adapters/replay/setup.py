@@ -1,6 +1,7 @@
 """Writes the folder of a replay's cluster. Whatever is wrong with the input shows here, before any process starts."""
 
 import os
+import shlex
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -123,10 +124,10 @@ def _require_stages(files: list[FrameFile], calibration: Path | None) -> None:
             raise InputError(f"Cannot use the frames of {file.path}. {cause}")
     raw = next((file for file in files if file.sign_of_stages), None)
     if raw and not (calibration and read_calibration(calibration).stages == 3):
+        field = shlex.quote(raw.sign_of_stages.rpartition("/")[2])
         raise InputError(
-            f"{raw.sign_of_stages} in {raw.path} shows that its frames are raw values of three gain stages. Give a "
-            f"--calibration of three stages, or --ignore-field {raw.sign_of_stages.rpartition('/')[2]} if they are "
-            "corrected already."
+            f"`{raw.sign_of_stages}` in {raw.path} shows that its frames are raw values of three gain stages. Give a "
+            f"--calibration of three stages, or --ignore-field {field} if they are corrected already."
         )
 
 
