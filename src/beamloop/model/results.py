@@ -15,6 +15,7 @@ Site = Literal["hutch", "centre"]
 
 STALE_AFTER_S = 1.0
 REMOTE_STALE_AFTER_S = 5.0
+EARLIER = "earlier"  # The condition of an open epoch's warnings about trouble that has passed.
 
 
 class Snapshot(msgspec.Struct, frozen=True):
