@@ -18,15 +18,15 @@ CELL = Cell.from_space_group((79.1, 79.1, 38, 90, 90, 90), "P43212")
 OTHER = Cell.from_space_group((61, 72, 104, 90, 90, 90), "P212121")
 
 
-def advise(forms, given, shift_mm=(0, 0, 0), found_before=None):
+def advise(forms, given, shift_mm=(0, 0, 0), found_before=None, standing=None, seed=1):
     """A form of None has no lattice. The geometry is told with its panels shifted."""
-    random, told, hits = np.random.default_rng(1), shifted(TRUE, shift_mm), []
+    random, told, hits = np.random.default_rng(seed), shifted(TRUE, shift_mm), []
     for cell in random.permutation(np.array(forms, object)):
         q = patterns.crystal(random, cell, 45, 2.5, 0.002)[0] if cell else patterns.scattered(random, 45)
         fs, ss = TRUE.pixels(q)
         hits.append(told.q(fs[np.isfinite(fs)], ss[np.isfinite(fs)]).astype(np.float32))
     blank = Advice(0, "basis", len(hits), len(hits))
-    return answer(Question(blank, hits, told, given.text() if given else "", found_before))
+    return answer(Question(blank, hits, told, given.text() if given else "", found_before, standing))
 
 
 def conditions(advice):
@@ -79,3 +79,35 @@ def test_peaks_without_a_lattice_get_no_cell():
 def test_it_says_whether_distance_and_cell_can_be_told_apart(unsure, condition):
     found = GeometryAdvice(*[Measured(0.0, 0.1)] * 3, False, False, 1.02, unsure)
     assert conditions(with_words(Advice(0, "", 9, 9, geometry=found), has_cell=True)) == [condition]
+
+
+USUAL = [CELL] * 18 + [None] * 12
+
+
+@pytest.mark.parametrize("error_mm", [(0, 0, 0), (1.5, -1.2, 3.0)])
+def test_advice_goes_on_holding_while_nothing_changes(error_mm):
+    advice = advise(USUAL * 3, CELL, error_mm).advice
+    for seed in range(2, 12):
+        assert advise(USUAL, CELL, error_mm, standing=advice, seed=seed).advice == advice
+
+
+@pytest.mark.parametrize(
+    ("before_mm", "after_mm"),
+    [
+        ((0, 0, 0), (0.75, -0.45, 0)),
+        ((0, 0, 0), (0.15, 0, 0)),
+        ((0, 0, 0), (0, 0, 3.0)),
+        ((1.5, -1.2, 0), (0, 0, 0)),
+        ((1.5, -1.2, 0), (-1.5, 0, 0)),
+    ],
+    ids=["six pixels", "one pixel", "distance", "back again", "from wrong to wrong"],
+)
+def test_advice_no_longer_holds_once_the_beam_has_jumped(before_mm, after_mm):
+    advice = advise(USUAL * 3, CELL, before_mm).advice
+    assert advise(USUAL, CELL, after_mm, standing=advice, seed=2).advice is None
+
+
+def test_advice_that_found_no_lattice_no_longer_holds_once_crystals_come():
+    advice = advise([None] * 40, CELL).advice
+    assert advise([None] * 30, CELL, standing=advice, seed=2).advice == advice
+    assert advise(USUAL, CELL, standing=advice, seed=2).advice is None

@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
-from beamloop.advice.reach import Earlier, with_reach
-from beamloop.advice.wording import APPLY, with_words
+from beamloop.advice.reach import Earlier, sparing_a_sound_start, with_reach
+from beamloop.advice.wording import APPLY, with_age, with_words
 from beamloop.model.indexing import Reindex
 from beamloop.model.results import Advice, GeometryAdvice, Measured
 from beamloop.science.cell import Cell
@@ -53,3 +53,38 @@ def test_an_offer_does_not_grow_with_the_epochs_that_it_reaches():
     earlier = [Earlier(number, "here", None, 0, 0) for number in range(100_000)][::-1]
     offered = msgspec.structs.replace(advice(cell=CELL), epoch=100_000)
     assert len(msgspec.msgpack.encode(with_reach(offered, earlier))) < 10_000
+
+
+@pytest.mark.parametrize(
+    ("held", "refined", "indexed", "epochs"),
+    [
+        (advice(), 0, 0, (10,)),
+        (None, 40, 35, (10,)),
+        (advice(shift_mm=(2.1, 0, 0)), 40, 4, (8, 9)),
+        (None, 40, 4, (8, 9)),
+        (None, 0, 0, (8, 9)),
+    ],
+    ids=["measured as sound", "indexed well", "measured alike", "indexed poorly", "nothing known"],
+)
+def test_an_offer_leaves_an_epoch_alone_that_began_without_the_fault(held, refined, indexed, epochs):
+    found = msgspec.structs.replace(advice(shift_mm=(2.0, 0, 0)), warnings=(f"geometry: it is off. {APPLY}",))
+    offered = sparing_a_sound_start(found, Earlier(9, "here", held, refined, indexed))
+    assert reach(offered, ("here", None, 0, 0)) == epochs
+    assert ("applies only to later epochs" in offered.warnings[0]) == (epochs == (10,))
+
+
+def test_a_later_offer_stops_at_the_epoch_in_which_the_fault_appeared():
+    found = advice(shift_mm=(2.0, 0, 0))
+    jumped = sparing_a_sound_start(
+        msgspec.structs.replace(found, epoch=7), Earlier(7, "here", advice(), 0, 0)
+    )
+    short = "here", None, 0, 0
+    assert reach(found, short, ("here", jumped, 100, 12), short) == (8, 9)
+
+
+def test_the_summary_gives_one_age_however_often_it_is_brought_up_to_date():
+    found = with_age(msgspec.structs.replace(advice(), summary="It is fine."), 3)
+    assert found.summary.endswith("came less than 10 s before the newest frame.")
+    assert with_age(found, 310).summary == (
+        "It is fine. The newest hit that this was checked on came over 5 min before the newest frame."
+    )

@@ -4,10 +4,11 @@ import asyncio
 from contextlib import nullcontext
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from beamloop.advice.question import Answer
-from beamloop.advice.wording import NO_CELL_YET
+from beamloop.advice.wording import APPLY, NO_CELL_YET
 from beamloop.ledger import advisor, node
 from beamloop.model.indexing import Reindex
 from beamloop.model.records import Kind, RowFlag
@@ -22,6 +23,8 @@ def with_analysis(monkeypatch, cpu_s=0.0):
     async def analyse(_, question):
         asked.append(question)
         await asyncio.sleep(0.5)
+        if question.standing:
+            return Answer(question.standing, None, 0.0)
         offer = Reindex(shift_mm=(0.0, 1.0, 0.0), basis=question.blank.basis)
         return Answer(replace(question.blank, offer=offer, warnings=("geometry: it is off.",)), None, cpu_s)
 
@@ -52,6 +55,73 @@ def test_advice_comes_without_the_link_outlasts_its_ledger_and_applies_once(monk
     (shift := Shift(2, story)).world.set_link_down(True)
     shift.play()
     assert all(0 < len(it.q) <= advisor.FULL_SAMPLE for it in asked)
+
+
+def with_a_beam_that_jumps(monkeypatch):
+    """The beam is right until `has_jumped` is set. With `stalls`, no analysis gets any CPU time."""
+    beam, run = SimpleNamespace(has_jumped=False, stalls=False, sizes=[]), node.Ledger.run
+
+    async def analyse(_, question):
+        while beam.stalls:
+            await asyncio.sleep(0.5)
+        blank, standing = question.blank, question.standing
+        if standing:
+            return Answer(standing if bool(standing.offer) == beam.has_jumped else None, None, 0.01)
+        beam.sizes.append(blank.hits)
+        advice = replace(blank, indexed=blank.hits, indexed_after=blank.hits, summary="It is fine.")
+        if beam.has_jumped:
+            offer = Reindex(shift_mm=(0.0, 1.0, 0.0), basis=blank.basis)
+            advice = replace(
+                advice, offer=offer, indexed=blank.hits - 1, warnings=(f"geometry: off. {APPLY}",)
+            )
+        return Answer(advice, None, 0.5)
+
+    monkeypatch.setattr(node, "Background", lambda only_idle: nullcontext(SimpleNamespace(run=analyse)))
+    monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
+    return beam
+
+
+def has_full_advice(results):
+    return results and newest(results).advice and newest(results).advice.hits == advisor.FULL_SAMPLE
+
+
+@pytest.mark.parametrize("moves_first", [False, True])
+def test_a_jump_is_advised_within_seconds_and_its_correction_leaves_its_epoch_alone(monkeypatch, moves_first):
+    async def story(shift):
+        before = newest(await shift.until(has_full_advice, within_s=200))
+        beam.has_jumped, beam.sizes = True, []
+        jumped = newest(await shift.until(lambda it: newest(it).advice.offer, within_s=15))
+        assert jumped.epoch == before.epoch and beam.sizes[0] <= advisor.CHECK_SAMPLE
+        assert any("applies only to later epochs" in warning for warning in jumped.warnings)
+        if moves_first:
+            await shift.moves(1, 2)
+        assert await shift.command(reindex=jumped.advice.offer)
+        assert not await shift.command(reindex=jumped.advice.offer)
+        await shift.moves(1, 2)
+        results = await shift.results()
+        assert (results[before.epoch].indexing, results[before.epoch].geometry) == (
+            before.indexing,
+            before.geometry,
+        )
+        geometries = {
+            it.geometry for it in results.values() if it.epoch > before.epoch and it.kind == "steady"
+        }
+        assert len(geometries) == 1 and geometries != {before.geometry}
+
+    beam = with_a_beam_that_jumps(monkeypatch)
+    Shift(2, story).play()
+
+
+def test_advice_that_cannot_be_checked_says_how_old_it_is(monkeypatch):
+    async def story(shift):
+        await shift.until(has_full_advice, within_s=200)
+        await asyncio.sleep(15)
+        assert "came less than 10 s before" in newest(await shift.results()).advice.summary
+        beam.stalls = True
+        await shift.until(lambda it: "came over 20 s before" in newest(it).advice.summary, within_s=22)
+
+    beam = with_a_beam_that_jumps(monkeypatch)
+    Shift(2, story).play()
 
 
 def test_costly_analyses_stop_when_their_budget_is_spent(monkeypatch):

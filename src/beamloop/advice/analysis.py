@@ -9,6 +9,7 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.advice.question import Answer, Question
+from beamloop.advice.recheck import still_holds
 from beamloop.advice.wording import with_words
 from beamloop.model.indexing import Reindex
 from beamloop.model.results import Advice, Form, GeometryAdvice, Measured, UnitCell
@@ -30,6 +31,8 @@ FITTING_SHARE = 0.1
 def analyse(question: Question) -> Answer:
     began_s = time.process_time()
     analysis = _Analysis(question)
+    if standing := question.standing:
+        return Answer(standing if analysis.confirms(standing) else None, None, time.process_time() - began_s)
     axes_in_doubt = bool(question.cell) and len(Lattice(parse_cell(question.cell)).tables.relabellings) > 0
     advice = with_words(analysis.advice(), has_cell=bool(question.cell), axes_in_doubt=axes_in_doubt)
     return Answer(advice, analysis.searched, time.process_time() - began_s)
@@ -43,6 +46,10 @@ class _Analysis:
         self._question = question
         self._patterns = patterns_of(question.q, question.geometry)
         self._pixel_mm = 1000 / question.geometry.panels[0].pixels_per_m
+
+    def confirms(self, standing: Advice) -> bool:
+        cell = parse_cell(standing.cell.file if standing.cell else self._question.cell)
+        return still_holds(standing, self._patterns, cell, self._pixel_mm)
 
     def advice(self) -> Advice:
         advice, text = self._question.blank, self._question.cell

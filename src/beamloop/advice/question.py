@@ -21,9 +21,11 @@ class Question:
     cell: str  # Empty if it has none.
     # The cells that a recent search of this sample found. None asks for a new search, if one is needed.
     found_before: tuple[str, ...] | None = None
+    # With this, it is only asked whether that advice still holds for these hits, which are newer than its own.
+    standing: Advice | None = None
 
 
 class Answer(NamedTuple):
-    advice: Advice
+    advice: Advice | None  # None if the standing advice no longer holds.
     searched: tuple[str, ...] | None  # The cells that a search found. None if there was no search.
     cpu_s: float

@@ -14,6 +14,7 @@ NO_CELL = (
     "no cell: nothing is indexed, so there is no yield, and verdicts are on hit rate. Every hit is kept."
 )
 NO_CELL_YET = f"{NO_CELL} The cell is being sought in the hits."
+_AGE = " The newest hit that this was checked on came "
 
 
 def with_words(advice: Advice, *, has_cell: bool, axes_in_doubt: bool = False) -> Advice:
@@ -25,6 +26,28 @@ def with_words(advice: Advice, *, has_cell: bool, axes_in_doubt: bool = False) -
 def without_instructions(warning: str) -> str:
     """For where they cannot be followed, or just have been."""
     return warning.removesuffix(APPLY).removesuffix(SAVE).rstrip()
+
+
+def with_age(advice: Advice, age_s: float) -> Advice:
+    """Its summary then ends with how long before the newest frame its newest hit came, in steps that seldom change."""
+    if age_s < 10:
+        age = "less than 10 s"
+    elif age_s < 120:
+        age = f"over {age_s // 10 * 10:.0f} s"
+    else:
+        age = f"over {age_s // 60:.0f} min"
+    return replace(advice, summary=f"{advice.summary.partition(_AGE)[0]}{_AGE}{age} before the newest frame.")
+
+
+def with_epoch_left_alone(advice: Advice) -> Advice:
+    """Says that the offer does not apply to the epoch in which the fault appeared."""
+    why = (
+        f"The fault appeared during epoch {advice.epoch}. The correction would spoil the hits from before then, so it "
+        "applies only to later epochs."
+    )
+    return replace(
+        advice, warnings=tuple(words.replace(APPLY, f"{why} {APPLY}") for words in advice.warnings)
+    )
 
 
 def _summary(advice: Advice) -> str:

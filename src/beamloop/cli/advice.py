@@ -19,7 +19,7 @@ WAIT_FOR_ADVICE_S = 30.0
 def advice(
     epoch: Annotated[int | None, typer.Argument(min=0, help="Default: the current one.")] = None,
     apply: Annotated[
-        bool, typer.Option("--apply", help="Accept the offer, and index the earlier epochs again.")
+        bool, typer.Option("--apply", help="Accept the offer, and index the epochs with this fault again.")
     ] = False,
     save_cell: Annotated[
         Path | None, typer.Option(dir_okay=False, help="Write a cell that was found to this new file.")

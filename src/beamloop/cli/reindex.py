@@ -75,11 +75,14 @@ def report_reindexing(
     if reply.status == "accepted" and not as_json:
         with still_accepted():
             chosen = client.decision(reply).reindexed
-            print(f"Accepted as command {reply.order}. To be indexed again: {epochs_text(chosen)}.")
+            effect = "It applies from now on, and no epoch is indexed again."
+            if chosen:
+                effect = f"To be indexed again: {epochs_text(chosen)}."
+            print(f"Accepted as command {reply.order}. {effect}")
     if reply.status == "accepted" and wait:
         with stands_if_interrupted():
             results = client.wait_for_reindexing(reply, timeout_s=wait)
-        if not as_json:
+        if results and not as_json:
             indexed, hits = sum(it.remote.indexed for it in results), sum(it.edge.hits for it in results)
             print(f"Done: {indexed:,} of their {hits:,} hits are indexed.")
     raise typer.Exit(EXIT_CODES[reply.status])

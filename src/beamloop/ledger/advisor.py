@@ -1,19 +1,24 @@
 """Has a sample of each steady epoch's hits analysed in the background, and keeps the advice for the results.
 
+The beam may jump at any time. So every few seconds, the advice on an open epoch is checked on its newest hits. If it
+no longer holds, the hits until then are set aside, and the analysis starts again with those that follow.
+
 Only the ledger that publishes does so. Nothing waits for it, and it needs neither the link nor the compute centre.
 """
 
 import asyncio
+import dataclasses
 import logging
 import math
 from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from beamloop.advice.question import Answer, Question
-from beamloop.advice.reach import Earlier, with_reach
+from beamloop.advice.reach import Earlier, sparing_a_sound_start, with_reach
 from beamloop.advice.wording import with_words
 from beamloop.control.epoch_map import basis_of
 from beamloop.errors import BeamloopError
@@ -21,6 +26,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.indexing.dispatch import HitSource
+from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.results import Advice
 from beamloop.net.host import Host
@@ -31,7 +37,11 @@ log = logging.getLogger(__name__)
 FULL_SAMPLE, FIRST_SAMPLE = 200, 25
 LOOK_EVERY_S = 0.5
 AFTER_S = 2.0  # An epoch's first seconds are left to its verdict.
-AGAIN_AFTER_S = 300.0  # The beam may wander during a long epoch, and another form may appear.
+AGAIN_AFTER_S = 300.0  # A check misses small shifts of the beam, and a rare second form.
+# A check takes the newest hits since the last one, up to so many. It waits for the least number, and for some seconds.
+CHECK_SAMPLE, LEAST_CHECK_SAMPLE, CHECK_EVERY_S = 30, 16, 3.0
+CHECK_CPU_SHARE = 0.02  # Where hits are slow to index, checks are spaced out to take this much of a core.
+START_HITS, START_S = 40, 60.0  # So many hits stand for the start of an epoch, if they come within this time.
 RETRY_AFTER_S = 10.0
 RECENT_EPOCHS = 16
 MOST_PAGES = 300
@@ -44,16 +54,23 @@ _NO_PROTEIN = (Finding.ICE | Finding.SALT).value << FINDINGS_SHIFT
 Analyse = Callable[[Question], Awaitable[Answer]]
 
 
-@dataclass
+@dataclasses.dataclass
 class _Watch:
     """What has been seen of a recent epoch under one indexing version."""
 
     since: float
     included: int = 0
     grew_at: float = 0.0
-    asked_hits: int = 0  # The epoch's hits at the last analysis.
+    first_frame: int = 0  # Hits before this one are set aside, since something changed after them.
+    hits_set_aside: int = 0
+    before_change: Advice | None = None  # What held until the first such change.
+    standing: Advice | None = None
+    asked_hits: int = 0  # The hits that were not set aside at the last analysis.
     asked_at: float = -math.inf
     not_before: float = 0.0
+    seen_hits: int = 0  # All the epoch's hits at the last analysis or check.
+    seen_frame: int = -1  # The newest hit in its sample.
+    check_at: float = 0.0
 
 
 class _Search(NamedTuple):
@@ -86,12 +103,14 @@ class Advisor:
                 continue
             book, watch = due
             try:
-                hits = book.totals["hits"]
-                advice = self._measured[book.epoch.number] = await self._advice(book, hits)
-                # What an earlier epoch has shown changes the reach of the newest offer too.
-                for number in sorted({advice.epoch, max(self._measured)}):
-                    give(with_reach(self._measured[number], self._before(number)))
-                watch.asked_hits, watch.asked_at = hits, now
+                if _needs_analysis(watch, book.totals["hits"], now) or not await self._check(book, watch):
+                    await self._measure(book, watch)
+                    # What an earlier epoch has shown changes the reach of the newest offer too.
+                    for number in sorted({book.epoch.number, max(self._measured)}):
+                        self._measured[number] = with_reach(self._measured[number], self._before(number))
+                        give(self._measured[number])
+                else:
+                    give(self._measured[book.epoch.number])
             except BeamloopError as error:
                 log.warning("no advice on epoch %d for now: %s", book.epoch.number, error)
                 watch.not_before = self._host.now() + RETRY_AFTER_S
@@ -113,43 +132,75 @@ class Advisor:
             watch = self._watches[key] = watches.get(key) or _Watch(now)
             if book.included != watch.included:
                 watch.included, watch.grew_at = book.included, now
-            if _is_due(watch, book.totals["hits"], now):
+            if _needs_analysis(watch, book.totals["hits"], now) or _needs_check(watch, book, now):
                 due = book, watch
         return due
 
-    async def _advice(self, book: EpochEntries, of_hits: int) -> Advice:
-        epoch, reader = book.epoch, self._tally.reader
-        if not (frames := await _newest_crystals(book)):
-            return with_words(Advice(epoch.number, basis_of(epoch), 0, of_hits), has_cell=epoch.has_cell)
+    async def _check(self, book: EpochEntries, watch: _Watch) -> bool:
+        """Whether the standing advice holds for the newest hits. If not, all hits before those are set aside."""
+        number, hits, cpu_s = book.epoch.number, book.totals["hits"], 0.0
+        frames = await _newest_crystals(book, watch.seen_frame + 1, CHECK_SAMPLE)
+        if len(frames) >= LEAST_CHECK_SAMPLE:
+            question = await self._question(book, frames, hits)
+            answer = await self._ask(dataclasses.replace(question, standing=watch.standing))
+            if answer.advice is None:
+                # The change may have come in the middle of these hits, so only the newer half is kept.
+                kept = frames[: len(frames) // 2]
+                watch.first_frame, watch.hits_set_aside, watch.asked_hits = kept[-1], hits - len(kept), 0
+                watch.before_change, self._search = watch.before_change or watch.standing, None
+                return False
+            self._measured[number] = _dated(self._measured[number], book, frames[0])
+            watch.seen_frame, cpu_s = frames[0], answer.cpu_s
+        watch.seen_hits = hits
+        watch.check_at = self._host.now() + max(CHECK_EVERY_S, cpu_s / CHECK_CPU_SHARE)
+        return True
+
+    async def _measure(self, book: EpochEntries, watch: _Watch) -> None:
+        epoch, hits, now = book.epoch, book.totals["hits"], self._host.now()
+        advice = with_words(Advice(epoch.number, basis_of(epoch), 0, hits), has_cell=epoch.has_cell)
+        if frames := await _newest_crystals(book, watch.first_frame, FULL_SAMPLE):
+            question = await self._question(book, frames, hits)
+            cells = self._cells_found_lately(question.blank, now)
+            answer = await self._ask(dataclasses.replace(question, found_before=cells))
+            if answer.searched is not None:
+                self._search = _Search(question.blank.basis, question.blank.hits, now, answer.searched)
+            advice, watch.seen_frame = _dated(answer.advice or advice, book, frames[0]), frames[0]
+        start = Earlier(epoch.number, advice.basis, watch.before_change, *_first_outcomes(book))
+        watch.standing, self._measured[epoch.number] = advice, sparing_a_sound_start(advice, start)
+        watch.asked_hits, watch.asked_at = hits - watch.hits_set_aside, now
+        watch.seen_hits, watch.check_at = hits, now + CHECK_EVERY_S
+
+    def _cells_found_lately(self, blank: Advice, now: float) -> tuple[str, ...] | None:
+        last = self._search
+        if (
+            last
+            and last.basis == blank.basis
+            and blank.hits < 2 * last.hits
+            and now < last.at + AGAIN_AFTER_S
+        ):
+            return last.cells
+        return None
+
+    async def _question(self, book: EpochEntries, frames: list[int], of_hits: int) -> Question:
+        epoch = book.epoch
         hits = await self._backlog.vectors(epoch.number, frames)
         if len(hits.frames) < len(frames):  # The others have been asked for from the edge nodes by now.
             await asyncio.sleep(LOOK_EVERY_S)
             hits = await self._backlog.vectors(epoch.number, frames)
         if 2 * len(hits.frames) <= len(frames) or hits.indexing != epoch.indexing:
             raise BeamloopError("its peaks are not at hand, or it is being indexed again")
-        blank, now, last = (
-            Advice(epoch.number, basis_of(epoch), len(hits.frames), of_hits),
-            self._host.now(),
-            self._search,
-        )
-        holds = (
-            last
-            and last.basis == blank.basis
-            and blank.hits < 2 * last.hits
-            and now < last.at + AGAIN_AFTER_S
-        )
-        geometry = reader.geometry_of(epoch).supplied(distance_of(epoch))
-        vectors = [hit.q for hit in hits.each()]
-        answer = await self._analyse(
-            Question(blank, vectors, geometry, hits.cell, last.cells if last and holds else None)
-        )
-        self._paid_at = max(self._paid_at, now) + answer.cpu_s / CPU_SHARE
-        if answer.searched is not None:
-            self._search = _Search(blank.basis, blank.hits, now, answer.searched)
-        return answer.advice
+        blank = Advice(epoch.number, basis_of(epoch), len(hits.frames), of_hits)
+        geometry = self._tally.reader.geometry_of(epoch).supplied(distance_of(epoch))
+        return Question(blank, [hit.q for hit in hits.each()], geometry, hits.cell)
+
+    async def _ask(self, question: Question) -> Answer:
+        asked_at, answer = self._host.now(), await self._analyse(question)
+        self._paid_at = max(self._paid_at, asked_at) + answer.cpu_s / CPU_SHARE
+        return answer
 
 
-def _is_due(watch: _Watch, hits: int, now: float) -> bool:
+def _needs_analysis(watch: _Watch, all_hits: int, now: float) -> bool:
+    hits = all_hits - watch.hits_set_aside
     if hits <= watch.asked_hits or now < max(watch.since + AFTER_S, watch.not_before):
         return False
     if watch.asked_hits >= FULL_SAMPLE:
@@ -158,14 +209,37 @@ def _is_due(watch: _Watch, hits: int, now: float) -> bool:
     return has_stopped or hits >= min(max(FIRST_SAMPLE, 3 * watch.asked_hits), FULL_SAMPLE)
 
 
-async def _newest_crystals(book: EpochEntries) -> list[int]:
-    """The frames of the newest hits that show neither ice nor salt."""
+def _needs_check(watch: _Watch, book: EpochEntries, now: float) -> bool:
+    """Without any cell, given or found, there is nothing to check the hits with."""
+    if watch.standing is None or not (book.epoch.has_cell or watch.standing.cell):
+        return False
+    has_new_hits = book.totals["hits"] >= watch.seen_hits + LEAST_CHECK_SAMPLE
+    return book.epoch.end_frame is None and has_new_hits and now >= max(watch.check_at, watch.not_before)
+
+
+def _dated(advice: Advice, book: EpochEntries, newest_frame: int) -> Advice:
+    unix_s = unix_time_of(book.epoch.frame_times, newest_frame, book.rate_hz)
+    return replace(advice, newest_unix_s=UNSET if unix_s is None else unix_s)
+
+
+def _first_outcomes(book: EpochEntries) -> tuple[int, int]:
+    """How many of the epoch's first hits have an outcome, and how many of those were indexed."""
+    slices = book.slices[: round(START_S / book.slice_s)]
+    first = slices[: int(np.searchsorted(slices["refined"].cumsum(), START_HITS)) + 1]
+    return int(first["refined"].sum()), int(first["indexed"].sum())
+
+
+async def _newest_crystals(book: EpochEntries, first_frame: int, most: int) -> list[int]:
+    """The frames of the newest hits from `first_frame` on that show neither ice nor salt, newest first."""
     frames: list[int] = []
-    windows = np.unique(np.flatnonzero(book.slices["usable_hits"]) // book.grid.window_slices)
-    for number in windows[::-1][:MOST_PAGES].tolist():
+    first_slice = book.slice_of(max(first_frame, book.epoch.first_frame))
+    with_hits = first_slice + np.flatnonzero(book.slices["usable_hits"][first_slice:])
+    for number in np.unique(with_hits // book.grid.window_slices)[::-1][:MOST_PAGES].tolist():
         marks = (await book.loaded_page(number))["marks"]
-        places = np.flatnonzero(marks & (_CRYSTAL | _NO_PROTEIN) == _CRYSTAL)[::-1]
-        frames += (book.first_frame_of_window(number) + places[: FULL_SAMPLE - len(frames)]).tolist()
-        if len(frames) == FULL_SAMPLE:
+        found = book.first_frame_of_window(number) + np.flatnonzero(
+            marks & (_CRYSTAL | _NO_PROTEIN) == _CRYSTAL
+        )
+        frames += found[found >= first_frame][::-1][: most - len(frames)].tolist()
+        if len(frames) == most:
             break
     return frames

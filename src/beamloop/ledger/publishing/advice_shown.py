@@ -1,16 +1,20 @@
 """Which advice a result shows, and what that does to its warnings. No I/O."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from beamloop.advice.wording import NO_CELL_YET
+from beamloop.advice.wording import NO_CELL_YET, with_age
 from beamloop.control.epoch_map import basis_of
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.publishing.warnings import UNEXPLAINED_LATTICES
+from beamloop.model.clock_time import unix_time_of
 from beamloop.model.results import Advice, Result
 
 KEPT = 64
 # While less than this share of the hits index, a second form is a poor guess. It is held back for so long of an epoch.
 FEW_INDEXED, AWAITED_S = 0.25, 10.0
+# A jump of the beam looks like a second form too. So a guess that arises after advice has come waits for the next.
+CHECK_AWAITED_S = 15.0
 
 
 class AdviceShown:
@@ -19,6 +23,10 @@ class AdviceShown:
     def __init__(self) -> None:
         self.is_expected = False  # This ledger has an advisor.
         self._given: dict[int, Advice] = {}
+        self._guess_began = (
+            -1,
+            0,
+        )  # The open epoch whose counts suggest a second form, and its frames by then.
 
     def give(self, advice: Advice) -> None:
         self._given[advice.epoch] = advice
@@ -42,8 +50,25 @@ class AdviceShown:
             if self.is_expected and few and is_open and book.captured < AWAITED_S * book.rate_hz:
                 warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
             return replace(result, warnings=(*warnings, *[NO_CELL_YET] * (not epoch.has_cell)))
-        if advice.offer:
+        if advice.offer or (is_open and self._is_new_guess(book, warnings, old) and not advice.other_forms):
             warnings = tuple(it for it in warnings if not it.startswith("second_cell:"))
         elif advice.other_forms:
             warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
+        newest_unix_s = unix_time_of(epoch.frame_times, epoch.first_frame + book.captured, book.rate_hz)
+        if advice.newest_unix_s is not UNSET and newest_unix_s is not None:
+            advice = with_age(advice, newest_unix_s - advice.newest_unix_s)
         return replace(result, advice=advice, warnings=(*warnings, *advice.warnings))
+
+    def _is_new_guess(self, book: EpochEntries, warnings: tuple[str, ...], old: Result | None) -> bool:
+        """Whether the open epoch's counts have only lately begun to suggest a second form."""
+        if not self.is_expected or not _names_a_second_form(warnings):
+            self._guess_began = -1, 0
+            return False
+        if self._guess_began[0] != book.epoch.number:
+            self._guess_began = book.epoch.number, book.captured
+        is_young = book.captured < self._guess_began[1] + CHECK_AWAITED_S * book.rate_hz
+        return is_young and not (old and _names_a_second_form(old.warnings))
+
+
+def _names_a_second_form(warnings: tuple[str, ...]) -> bool:
+    return any(warning.startswith("second_cell:") for warning in warnings)

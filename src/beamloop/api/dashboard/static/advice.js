@@ -17,12 +17,14 @@ byId("apply-advice").addEventListener("click", async (event) => {
 export function showAdvice({ advice }) {
   shown = advice;
   byId("advice").hidden = !advice;
-  if (!advice || drawn === (drawn = JSON.stringify(advice))) return;
+  if (!advice) return;
   const { offer, cell, other_forms } = advice;
-  const actions = [offer?.cell && "use this cell", offer?.shift_mm && "correct the geometry"].filter(Boolean).join(", ");
   setText("measured", advice.summary);
+  if (drawn === (drawn = JSON.stringify([offer, cell, other_forms]))) return;
+  const reach = offer?.epochs?.[0] > advice.epoch ? `after epoch ${advice.epoch} only` : "and index earlier epochs too";
+  const actions = [offer?.cell && "use this cell", offer?.shift_mm && "correct the geometry"].filter(Boolean).join(", ");
   byId("apply-advice").hidden = !offer;
-  setText("apply-advice", `${actions.replace(/^./, (first) => first.toUpperCase())}, and index earlier epochs too`);
+  setText("apply-advice", `${actions.replace(/^./, (first) => first.toUpperCase())}, ${reach}`);
   const others = other_forms.map((form, place) => saveButton(form, `Save the cell of form ${place + 2}`, `form${place + 2}.cell`));
   byId("found-cells").replaceChildren(...(cell ? [saveButton(cell, "Save this cell", "found.cell")] : []), ...others.flatMap((button) => [" ", button]));
 }
