@@ -18,7 +18,7 @@ import typer
 import xxhash
 
 from beamloop.api.documents import Instrument
-from beamloop.api.wording.wording import setting_text
+from beamloop.api.wording.wording import STOP_CAME_TOO_LATE, setting_text
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.errors import InputError, Refused, Unreachable
@@ -94,10 +94,7 @@ def steer(
         elif reply.status == "accepted":
             print(f"Accepted as command {reply.order}, against epoch {epoch}.")
         elif stop and reply.status == "rejected" and time.monotonic() > sent_s + HALT_AFTER_S:
-            print(
-                f"Rejected, but it may have halted the motors while it waited. {reply.reason}",
-                file=sys.stderr,
-            )
+            print(f"Rejected. {reply.reason} {_on_a_slow_stop(client, reply)}", file=sys.stderr)
         else:
             say_unless_accepted(client, reply, undone)
         if reply.status == "accepted":
@@ -196,20 +193,48 @@ def say_unless_accepted(client: "Client", reply: Reply, undone: str) -> None:
         print(f"The outcome is unknown. {reply.reason}\n{advice}", file=sys.stderr)
 
 
+def _on_a_slow_stop(client: "Client", reply: Reply) -> str:
+    """A stop that had to wait halts the motors before it is decided. The last move's decision shows whether it did."""
+    with suppress(Unreachable):
+        current = client.current()
+        is_at_rest = reply.code == "nothing_moves" and current.epoch == reply.epoch
+        if is_at_rest and (move := _decision(client, current.cause)) and move.targets:
+            if move.state == "settled":
+                return (
+                    f"It did not stop the last move, to {setting_text(move.targets)}, which was made in full."
+                )
+            if move.failure_code == "stopped":
+                return f"The last move, to {setting_text(move.targets)}, was halted on its way."
+    return "It may have halted the motors while it waited."
+
+
 def _see_stop_arrive(client: "Client", reply: Reply) -> None:
-    """Raises `Refused` if a motor has ignored it. Unless it is seen to reach them all, the outcome is unknown."""
-    deadline_s = time.monotonic() + STOP_WITHIN_S
+    """Raises `Refused` if a motor has ignored it, or it came too late.
+
+    Unless it is seen to reach all motors, the outcome is unknown.
+    """
+    deadline_s, decision = time.monotonic() + STOP_WITHIN_S, None
     try:
-        while (decision := _decision(client, reply.id)) and decision.state == "accepted":
+        while (decision := _decision(client, reply.id)) and _is_stopping(decision):
             if time.monotonic() > deadline_s:
                 raise Unreachable("It has not reached every motor yet. See `beamloop status`.")
             time.sleep(STOP_POLL_S)
     except Unreachable as error:
-        print(f"The stop stands, but a motor may still be moving. {error}", file=sys.stderr)
-        raise typer.Exit(EXIT_CODES["unknown"]) from None
+        if decision is None or decision.state == "accepted":
+            print(f"The stop stands, but a motor may still be moving. {error}", file=sys.stderr)
+            raise typer.Exit(EXIT_CODES["unknown"]) from None
+        print(
+            "The motors were told to stop, and are not at rest yet. See `beamloop status`.", file=sys.stderr
+        )
     # A stop that is `stopped` has had its place taken by another.
     if decision and decision.failure and decision.failure_code != "stopped":
         raise Refused(f"The stop failed. {decision.failure}")
+    if decision and decision.too_late:
+        raise Refused(STOP_CAME_TOO_LATE)
+
+
+def _is_stopping(stop: Decision) -> bool:
+    return stop.state == "accepted" or (stop.state == "started" and not stop.failure)
 
 
 def _decision(client: "Client", command_id: str) -> Decision | None:

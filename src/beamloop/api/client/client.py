@@ -25,7 +25,7 @@ from beamloop.api.client.trial_client import attend, end_trial, later_state
 from beamloop.api.held import aged
 from beamloop.api.wording.completeness_wording import Worded
 from beamloop.api.wording.quality_wording import WordedMerge
-from beamloop.api.wording.wording import METRIC_NAMES
+from beamloop.api.wording.wording import METRIC_NAMES, STOP_CAME_TOO_LATE
 from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
@@ -494,6 +494,7 @@ class Client:
     def wait_for_move(self, reply: Reply, timeout_s: float = 300.0) -> None:
         """Wait until the move has settled. Raises `Refused` if it was rejected or failed.
 
+        A stop has failed too if it came too late, so that the move was made in full.
         While the reply is `unknown`, the command is sent again under its id. So is a stop that got no answer.
         """
         deadline_s = time.monotonic() + timeout_s
@@ -504,6 +505,8 @@ class Client:
                 raise Refused(reply.reason)
             with suppress(Unreachable):
                 if (decision := self._sender.decision(reply.id)) and decision.state == "settled":
+                    if decision.too_late:
+                        raise Refused(STOP_CAME_TOO_LATE)
                     return
                 if decision and decision.state == "rejected" and self._sender.may_send_anew(reply):
                     decision = None

@@ -16,6 +16,7 @@ INDEXED_AT = {"hutch": "indexed at the hutch", "centre": "indexed at the compute
 FIGURES_AND_VERDICTS = (
     "Figures are means over a whole epoch. A verdict compares only the seconds on either side of the move."
 )
+STOP_CAME_TOO_LATE = "Stop came too late: the move has been made in full."
 SYMBOLS: dict[str, str] = {
     "better": "▲",
     "worse": "▼",

@@ -12,6 +12,9 @@ const WITHDRAW_AFTER_S = 30; // By then nobody expects the motor to obey.
 const RESULT_WITHIN_S = 1.5;
 const STOPS_ANYTHING_FOR_S = 10; // Later, a stop is only for what was under way at the press.
 const STOP_OUTLASTS_RELOAD_MS = 60000;
+const NO_ANSWER_AFTER_MS = 800;
+const NO_ANSWER_TO_STOP = "? No answer yet, so it may or may not have stopped. Asking again.";
+const TOO_LATE = "! Stop came too late: the move has been made in full.";
 
 const undecided = new Map(); // By id: what withdraws the command, and gives its reply.
 const untold = new Map(JSON.parse(sessionStorage.untold ?? "[]")); // By id: the command, and when it was sent.
@@ -87,8 +90,9 @@ export async function stop({ ageS = 0, epoch = shown?.epoch ?? 0 } = {}) {
   stopping = true;
   haltsAt = now() + HALTS_AFTER_S;
   const line = newLine();
+  const moves = movesUnderWay();
   const slow = setTimeout(() => {
-    line("mixed", "? No answer yet, so it may or may not have stopped. Asking again.", { open: true });
+    line("mixed", NO_ANSWER_TO_STOP, { open: true });
     if (!isOldPress()) halt(); // Withdrawals need the store, and a halt does not.
   }, 1000);
   line("undecided", "Stopping…", { open: true });
@@ -106,8 +110,24 @@ export async function stop({ ageS = 0, epoch = shown?.epoch ?? 0 } = {}) {
   countDecisions(); // So that this stop does not hold against the next move, should that one's count be slow.
   forget(command);
   if (reply.overtaken) line("worse", "✕ Stop had no answer in time, and something else is moving now. Press Stop again to halt that.");
-  else if (reply.code === "nothing_moves" && now() > haltsAt) line("better", "✓ Nothing is moving any more.");
+  else if (reply.code === "nothing_moves" && (moves.length || now() > haltsAt)) line(...(await outcomeOfStopAtRest(moves)));
   else tell(command, reply, line);
+}
+
+// The ids of the commands whose motors may be running, as far as this page knows.
+function movesUnderWay() {
+  const own = [...untold.values()].filter(([command]) => command.set).map(([command]) => command.id);
+  return [...new Set([...own, ...(shown?.kind === "transition" ? [shown.cause] : [])])];
+}
+
+// A stop that finds nothing moving may have halted the motors while it waited, or have come after the end of the move.
+// Only the decisions on the moves can tell which.
+async function outcomeOfStopAtRest(moves) {
+  const found = await Promise.all(moves.map((id) => get(`commands/${encodeURIComponent(id)}`).catch(() => null)));
+  const ended = found.filter((decision) => decision?.targets);
+  if (ended.some(({ state }) => state === "settled")) return ["mixed", TOO_LATE];
+  if (ended.some(({ failure_code }) => failure_code === "stopped")) return ["better", "✓ The motors have stopped."];
+  return ["mixed", "! Nothing is moving now, but Stop may have halted nothing. Check where the knobs are."];
 }
 
 // Whether a stop against `epoch` would end a move or a trial that somebody has begun since the press.
@@ -182,13 +202,17 @@ function decide(command, line, { withdrawn = false } = {}) {
       if (status === 200) ownIds = [...ownIds, id].slice(-OWN_COMMANDS_KEPT);
       if ([200, 409].includes(status) || (status < 500 && !mayHaveArrived)) return reply;
       mayHaveArrived = true;
-      line("mixed", `? No answer yet, so it may or may not have ${command.stop ? "stopped. Asking again." : "moved. Asking again; it cannot move twice."}`, { open: true });
+      line("mixed", command.stop ? NO_ANSWER_TO_STOP : "? No answer yet, so it may or may not have moved. Asking again; it cannot move twice.", { open: true });
       if (!breaker.signal.aborted) await pause(0.5);
     }
   }
   remember(command);
   line("undecided", command.stop ? "Stopping…" : "Sending…", { open: true });
-  const decided = ask().finally(() => undecided.delete(id));
+  const unanswered = command.stop && setTimeout(() => line("mixed", NO_ANSWER_TO_STOP, { open: true }), NO_ANSWER_AFTER_MS);
+  const decided = ask().finally(() => {
+    clearTimeout(unanswered);
+    undecided.delete(id);
+  });
   undecided.set(id, () => {
     withdrawn = true;
     breaker.abort();
@@ -201,7 +225,7 @@ async function tell(command, reply, line) {
   if (reply.status !== "accepted") {
     line("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : command.reindex ? "changed" : "moved"}. ${reply.reason ?? reply.detail}`);
   } else if (command.set || command.stop) line(...(await follow(command, line)));
-  else line("better", `✓ Accepted.${command.reindex ? " The table of epochs shows how far indexing has come." : ""}`);
+  else line("better", `✓ Accepted.${command.reindex ? " The table of epochs shows which are indexed again, and how far that has come." : ""}`);
   forget(command);
 }
 
@@ -222,7 +246,7 @@ async function follow({ id, epoch, stop }, line) {
   // The next move is sent against the new epoch, so the page should have that first.
   settledFrom = epoch;
   for (const until = now() + RESULT_WITHIN_S; lacksOwnMove() && now() < until; ) await pause(0.05);
-  if (decision.too_late) return ["mixed", "! Stop came too late: the move has been made in full."];
+  if (decision.too_late) return ["mixed", TOO_LATE];
   return ["better", stop ? "✓ The motors have stopped." : "✓ The move has settled."];
 }
 
