@@ -1,6 +1,7 @@
 """Warnings, plots and summaries, from records alone."""
 
 import asyncio
+import re
 from dataclasses import replace
 
 import numpy as np
@@ -111,6 +112,40 @@ def test_a_fault_that_has_just_begun_shows_in_a_long_epoch():
     records = frame_records(np.arange(100_000), hit=False)
     records.rows["n_dark_modules"][-300:] = 1
     assert warnings(records, frames=100_000, closed=False)["detector"].startswith("in the last few seconds")
+
+
+def spoil(rows, fault):
+    if fault == "jet off":
+        rows["flags"] |= RowFlag.NO_SOLVENT.value
+    else:
+        column, value = {
+            "beam off": ("monitor", 0),
+            "detector": ("n_dark_modules", 1),
+            "reduction": ("reduction", 1),
+        }[fault]
+        rows[column] = value
+
+
+@pytest.mark.parametrize("fault", ["jet off", "beam off", "detector", "reduction"])
+def test_a_fault_is_warned_of_while_it_lasts_and_is_then_told_in_the_past_tense(fault):
+    def warned_after(seconds, **options):
+        records = frame_records(np.arange(1000 * seconds), hit=False)
+        spoil(records.rows[10_000:25_000], fault)
+        return warnings(records, frames=1000 * seconds, **options)
+
+    assert list(warned_after(25, closed=False)) == [fault]
+    passed = warned_after(30, closed=False)
+    assert list(passed) == ["earlier"] and re.search(
+        r"15(\.0 s|,000 frames).* That has passed", passed["earlier"]
+    )
+    assert list(warned_after(30)) == [fault]
+
+
+def test_a_rare_fault_has_not_passed_just_because_the_last_seconds_lack_it(monkeypatch):
+    monkeypatch.setattr("beamloop.science.screening.screening._LEAST_SHARE", 0.0005)
+    records = frame_records(np.arange(60_000), hit=False)
+    records.rows["n_dark_modules"][::1000] = 1
+    assert list(warnings(records, frames=60_000, closed=False)) == ["detector"]
 
 
 def test_rows_of_another_reduction_are_warned_of():

@@ -12,8 +12,9 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from beamloop.api.documents import NodeReport
 from beamloop.api.services import Services
 from beamloop.api.wording.wording import intervals
-from beamloop.model.results import Result
+from beamloop.model.results import EARLIER, Result, Window
 
+NOW_WINDOWS = 5  # The rates are those of so many of the newest finished seconds.
 _NODE_HELP = {
     "node_up": "1 if the node answers.",
     "node_ready": "1 if the node has caught up, or stands by.",
@@ -28,7 +29,9 @@ def add_metrics(app: FastAPI, services: Services) -> None:
     @app.get("/metrics", response_class=Response)
     async def metrics() -> Response:
         """Prometheus metrics of the whole cluster. They are served also while results are not."""
-        scrape = _Scrape(await services.monitor.reports(), services.feed.held())
+        nodes, result = await services.monitor.reports(), services.feed.held()
+        windows = services.feed.windows(result.epoch, NOW_WINDOWS)[-NOW_WINDOWS:] if result else []
+        scrape = _Scrape(nodes, result, windows)
         return Response(generate_latest(scrape), media_type=CONTENT_TYPE_LATEST)
 
 
@@ -36,6 +39,7 @@ def add_metrics(app: FastAPI, services: Services) -> None:
 class _Scrape:
     nodes: Sequence[NodeReport]
     result: Result | None
+    windows: Sequence[Window]  # The newest of the result's epoch.
 
     def collect(self) -> Iterator[Metric]:
         # Workers that the cluster file does not list have a new name at each start, so none gets a series of its own.
@@ -50,6 +54,8 @@ class _Scrape:
         )
         if self.result:
             yield from _result_metrics(self.result)
+            yield from _rate_metrics(self.result, self.windows)
+            yield from _warning_metrics(self.result)
 
 
 def _node_metrics(nodes: Sequence[NodeReport]) -> Iterator[Metric]:
@@ -101,8 +107,47 @@ def _result_metrics(result: Result) -> Iterator[Metric]:
         "hits_pending": remote.hits_pending,
         "hits_shed": remote.hits_shed,
         "indexed": remote.indexed,
-        "warnings": len(result.warnings),
     }
-    estimates = intervals(result)
-    for name, value in (counts | {name: it.value for name, it in estimates.items() if it}).items():
+    for name, value in counts.items():
         yield GaugeMetricFamily(f"beamloop_result_{name}", f"The current epoch's {name}.", value)
+
+
+def _rate_metrics(result: Result, windows: Sequence[Window]) -> Iterator[Metric]:
+    means = {name: interval.value for name, interval in intervals(result).items() if interval}
+    for name, value in means.items():
+        yield GaugeMetricFamily(f"beamloop_result_mean_{name}", f"The {name} over the whole epoch.", value)
+    if "resolution" in means:
+        words = "The resolution over the whole epoch."
+        yield GaugeMetricFamily("beamloop_result_resolution", words, means.pop("resolution"))
+    # In an epoch's first second, its means are of now.
+    for name, value in (_rates_now(result, windows) if windows else means).items():
+        yield GaugeMetricFamily(f"beamloop_result_{name}", f"The {name} in the last {NOW_WINDOWS} s.", value)
+
+
+def _rates_now(result: Result, windows: Sequence[Window]) -> dict[str, float]:
+    """A frame with beam but no jet counts as a blank here, so that the rates fall when the jet stops."""
+    with_beam = sum(each.edge.included - (each.lost_frames - each.no_jet) for each in windows)
+    if with_beam <= 0:
+        return {}
+    hits, answered = sum(each.hits for each in windows), sum(each.hits_refined for each in windows)
+    rates = {"hit_rate": hits / with_beam}
+    if answered:
+        rates["index_rate"] = sum(each.indexed for each in windows) / answered
+    elif hits and result.figures.index_rate:  # The compute centre has answered none of these hits.
+        rates["index_rate"] = result.figures.index_rate.value
+    if "index_rate" in rates or (not hits and result.indexing.has_cell):
+        rates["yield"] = rates["hit_rate"] * rates.get("index_rate", 0.0)
+    return rates
+
+
+def _warning_metrics(result: Result) -> Iterator[Metric]:
+    conditions = Counter(warning.partition(":")[0] for warning in result.warnings)
+    del conditions[EARLIER]
+    words = "The current epoch's warnings, without those about trouble that has passed."
+    yield GaugeMetricFamily("beamloop_result_warnings", words, conditions.total())
+    family = GaugeMetricFamily(
+        "beamloop_result_warning", "1 for each of their conditions.", labels=["condition"]
+    )
+    for condition in conditions:
+        family.add_metric([condition], 1)
+    yield family

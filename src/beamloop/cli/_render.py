@@ -31,7 +31,7 @@ from beamloop.api.wording.wording import (
 )
 from beamloop.cli import _user_metrics
 from beamloop.cli._tags import tag_line, tag_view
-from beamloop.model.results import Coverage, Result
+from beamloop.model.results import EARLIER, Coverage, Result
 from beamloop.model.user_metrics import UserMetric
 
 COLOURS = {
@@ -99,7 +99,9 @@ def result_view(result: Result, against: Result | None, own: Sequence[UserMetric
         parts.append(tag_view(result, COLOURS))
     parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]
     since = "" if result.began_unix_s is None else f" since {clock_time(result.began_unix_s)}"
-    parts += [plain(f"! {warning}", "bold yellow") for warning in result.warnings]
+    for warning in result.warnings:
+        has_passed = warning.startswith(f"{EARLIER}:")
+        parts.append(plain(f" {warning}", "dim") if has_passed else plain(f"! {warning}", "bold yellow"))
     age = "stale" if stale else f"{result.edge.age_s:.2f} s old" if result.state == "open" else result.state
     return Panel(
         Group(*parts),

@@ -1,7 +1,11 @@
-"""What a scientist should know about an epoch's counts. Each warning is "condition: a sentence"."""
+"""What a scientist should know about an epoch's counts. Each warning is "condition: a sentence".
 
+A closed epoch's warnings are about all its frames. An open epoch's are about now: trouble with the beam, the jet, the
+sample or the detector that has passed is told in the past tense, under the condition `earlier`.
+"""
+
+import math
 from collections.abc import Iterator
-from functools import partial
 
 import numpy as np
 
@@ -9,11 +13,15 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.publishing.tag_results import tag_warnings
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
+from beamloop.model.results import EARLIER
 from beamloop.refine.protocol import MISHAPS
 from beamloop.science.screening.screening import Finding, warnings_for
 from beamloop.verdicts.shift.comparability import Screened
 
 RECENT_WINDOWS = 4
+# A finding that is rare may be absent from the recent windows by chance. It has passed only once it is absent from a
+# time in which the epoch has on average had so many frames with it.
+TELLING_FRAMES = 16
 OTHER_RATE = 1.25  # A frame rate that is off by this factor is pointed out.
 PIXELS_LATE_S = 5.0
 _PIXELS_ADVICE = "`beamloop status` names the bottleneck."
@@ -26,6 +34,15 @@ UNEXPLAINED_LATTICES = (
     "distance or the cell file may be wrong, or the sample may have a second crystal form."
 )
 _NEED_THE_DISTANCE = Finding.ICE | Finding.SALT | Finding.NO_JET
+_PASSED = {
+    Finding.ICE: "{frames:,} frames had spots on the rings of ice.",
+    Finding.SALT: "{frames:,} frames had spots on powder rings.",
+    Finding.STREAK: "{frames:,} frames had a bright line.",
+    Finding.HOT_PIXELS: "hot pixels lit up in {frames:,} frames.",
+    Finding.PEDESTAL_DRIFT: "the pedestal had drifted in {frames:,} frames.",
+    Finding.DARK_MODULE: "a module was missing or dark in {frames:,} frames.",
+    Finding.NO_JET: "{seconds:.1f} s of frames showed no jet.",
+}
 
 
 def warnings_of(book: EpochEntries) -> tuple[str, ...]:
@@ -107,26 +124,54 @@ def _on_screening(book: EpochEntries) -> Iterator[str]:
             "screening: its geometry was corrected after its hits were screened, so those that do not index may "
             "be ice or salt. The limits of its hit rate and indexing rate allow for that, and its yield is unaffected."
         )
-    rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
-    first = max(0, len(rejected) - RECENT_WINDOWS)
-    recent = book.slices[first * book.grid.window_slices :]
-    worded = partial(warnings_for, jet_unknown=2 * book.findings.jet_unknown > totals["no_jet"])
     for finding in [Finding(1 << bit) for bit in seen.tolist()]:
-        if finding in _NEED_THE_DISTANCE and not knows_its_setting(book):
-            continue
-        counts = book.marked(finding << FINDINGS_SHIFT)
-        count = int(counts.sum())
-        found = worded(
-            {finding: count}, totals["included"], totals["hits"] - totals["recovered"] + int(rejected.sum())
-        )
-        if not found and book.epoch.end_frame is None:
-            frames, hits = (
-                int(recent["included"].sum()),
-                int(recent["hits"].sum() - recent["recovered"].sum() + rejected[first:].sum()),
-            )
-            lately = worded({finding: int(counts[first:].sum())}, frames, hits)
-            found = [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
-        yield from found
+        if knows_its_setting(book) or finding not in _NEED_THE_DISTANCE:
+            yield from _on_finding(book, finding)
+
+
+def _on_finding(book: EpochEntries, finding: Finding) -> list[str]:
+    counts = book.marked(finding << FINDINGS_SHIFT)
+    of_epoch = _warnings_of_last(len(counts), book, finding)
+    if book.epoch.end_frame is not None or len(counts) <= RECENT_WINDOWS:
+        return of_epoch
+    if lately := _warnings_of_last(RECENT_WINDOWS, book, finding):
+        return [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
+    if not of_epoch:
+        return []
+    frames = int(counts.sum())
+    telling_windows = math.ceil(TELLING_FRAMES * len(counts) / frames)
+    if finding != Finding.NO_JET and _warnings_of_last(max(telling_windows, RECENT_WINDOWS), book, finding):
+        return of_epoch
+    return [_earlier(_PASSED[finding].format(frames=frames, seconds=frames / book.rate_hz))]
+
+
+def _warnings_of_last(windows: int, book: EpochEntries, finding: Finding) -> list[str]:
+    """What screening warns of, if only so many of the newest windows are looked at."""
+    counts, rejected = (book.marked(each << FINDINGS_SHIFT) for each in (finding, Finding.NOT_A_CRYSTAL))
+    first = max(0, len(counts) - windows)
+    frames, hits, recovered = (_sum_from(first, book, name) for name in ("included", "hits", "recovered"))
+    return warnings_for(
+        {finding: int(counts[first:].sum())},
+        frames,
+        hits - recovered + int(rejected[first:].sum()),
+        jet_unknown=2 * book.findings.jet_unknown > book.totals["no_jet"],
+    )
+
+
+def _sum_from(first_window: int, book: EpochEntries, name: str) -> int:
+    if first_window == 0:
+        return book.totals[name]
+    return int(book.slices[name][first_window * book.grid.window_slices :].sum())
+
+
+def _present_sum(book: EpochEntries, name: str) -> int:
+    """A count over the recent windows of an open epoch, or over all of a closed one."""
+    is_open = book.epoch.end_frame is None
+    return _sum_from(max(0, len(book.notes) - RECENT_WINDOWS) if is_open else 0, book, name)
+
+
+def _earlier(sentence: str) -> str:
+    return f"{EARLIER}: {sentence} That has passed."
 
 
 def _on_counts(book: EpochEntries) -> Iterator[str]:
@@ -144,13 +189,23 @@ def _on_counts(book: EpochEntries) -> Iterator[str]:
             "beamloop seeing it."
         )
     if (lost_s := totals["no_beam"] / rate_hz) >= LEAST_LOST_S:
-        yield f"beam off: {lost_s:.1f} s without beam. Those frames are left out of the verdicts."
+        if _present_sum(book, "no_beam"):
+            yield f"beam off: {lost_s:.1f} s without beam. Those frames are left out of the verdicts."
+        else:
+            yield _earlier(f"{lost_s:.1f} s of frames had no beam, and were left out of the verdicts.")
     other = totals["other_reduction"]
-    if book.epoch.kind == "steady" and other > LEAST_OTHER_REDUCTION_SHARE * totals["included"]:
+    if book.epoch.kind != "steady":
+        return
+    if _present_sum(book, "other_reduction") > LEAST_OTHER_REDUCTION_SHARE * _present_sum(book, "included"):
         yield (
             f"reduction: {other:,} frames were reduced with another mask, calibration or threshold than this "
             "epoch's, or lack packets or modules, and are left out of the verdicts. Check that every edge node has "
             "loaded the change. If a module is dead, add it to the mask."
+        )
+    elif other > LEAST_OTHER_REDUCTION_SHARE * totals["included"]:
+        yield _earlier(
+            f"{other:,} frames were reduced with other settings than this epoch's, or lacked packets or modules, and "
+            "were left out of the verdicts."
         )
 
 

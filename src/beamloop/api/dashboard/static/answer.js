@@ -62,7 +62,7 @@ export function showAnswer({ result, headline }, before, news) {
   setText("basis", basis.filter(Boolean).join(" · "));
   byId("metrics").replaceChildren(...metricTiles(headline.of_trial ? { ...result, verdict: NO_VERDICT } : result, against));
   byId("news").replaceChildren(...news.slice(-NEWS_SHOWN).map((step) => element("li", {}, `⚡ ${newsText(step)}`)));
-  byId("warnings").replaceChildren(...result.warnings.map((warning) => element("li", {}, `⚠ ${warning}`)));
+  byId("warnings").replaceChildren(...result.warnings.map(warningItem));
   const { edge, remote } = result;
   for (const [id, { included, captured }] of [["counted", edge.coverage], ["refined", remote.coverage]]) {
     setText(id, `${count(included)} of ${count(captured)}`);
@@ -71,6 +71,10 @@ export function showAnswer({ result, headline }, before, news) {
   const pixels = Object.entries(states).filter(([state]) => edge.pixels[state]).map(([state, words]) => ` · pixels of ${count(edge.pixels[state])} ${words}`);
   setText("counted-note", `${count(edge.hits)} hits${pixels.join("")} · ${count(edge.missing)} frames missing`);
   setText("refined-note", `${count(remote.indexed)} of ${count(remote.hits_refined)} hits indexed · ${count(remote.hits_pending)} pending · ${count(remote.hits_shed)} shed`);
+}
+
+function warningItem(warning) {
+  return warning.startsWith("earlier:") ? element("li", { className: "quiet" }, warning) : element("li", {}, `⚠ ${warning}`);
 }
 
 // Two digits hold still, and can be read from afar.
@@ -151,7 +155,7 @@ export function showStrips(stretches, newest) {
 export function showSummary(summary, current) {
   if (summary?.epoch !== current.epoch) return byId("insight").replaceChildren();
   const { no_beam_s, no_jet_s, multi_lattice_share, indexed_so_far, target_indexed, beam_time_needed_s: needed } = summary;
-  const toGo = needed?.high ? `: ${duration(needed.low)} to ${duration(needed.high)} more for ${count(target_indexed)}` : "";
+  const toGo = needed?.high ? `: ${[...new Set([needed.low, needed.high].map(duration))].join(" to ")} more for ${count(target_indexed)}` : "";
   const lines = [
     `${count(indexed_so_far)} indexed in this data set${toGo}`,
     multi_lattice_share !== null && `${percent(multi_lattice_share)} with several lattices`,
