@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import beamloop
@@ -69,3 +70,11 @@ def test_the_page_predicts_for_a_tag_and_a_space_group(site, page):
     expect(page.locator("#enough-notes")).to_contain_text("indexed in 2 ways", timeout=200_000)
     expect(page.locator("#enough-answer")).to_contain_text("Predicted")
     expect(page.locator("#enough-shells tr")).to_have_count(12)
+
+
+def test_a_tag_without_frames_is_not_reported_on_and_not_waited_for(tmp_path):
+    scenario = replace(SCENARIO, tags=TagsConfig(("off", "on"), "sender"))
+    with running_beamline(scenario, tmp_path) as url, beamloop.connect(url) as client:
+        next(it for it in client.watch(120) if it.kind == "steady" and it.remote.indexed > 50)
+        assert client.completeness(wait_s=0).tags == ("off", "on")
+        assert client.completeness(tag="untagged", wait_s=0).state == "no_crystals"

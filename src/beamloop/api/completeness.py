@@ -4,16 +4,18 @@ from functools import partial
 
 import msgspec
 from fastapi import Response
+from msgspec.structs import replace
 
 from beamloop.api.recent import Recent
 from beamloop.api.routes import Number, known_epoch
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
-from beamloop.api.wording.completeness_wording import Worded, worded
+from beamloop.api.wording.completeness_wording import Worded, is_enough, judged_by_each_tag, worded
 from beamloop.errors import InputError
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery
 from beamloop.model.completeness import Aim
+from beamloop.model.tags import UNTAGGED
 
 _REFUSALS = {
     "space_group": "The name of a space group has at most 40 characters.",
@@ -36,12 +38,22 @@ def check_aim(aim: Aim) -> None:
 def add_completeness_routes(routes: Routes, services: Services) -> None:
     recent = Recent()
 
-    async def encoded(epoch: int, aim: Aim) -> bytes:
+    async def answer_to(epoch: int, aim: Aim) -> Worded:
         # First, so that a broker hears of the merge before it is busy with the prediction.
         merged = await services.ask_ledger(QualityQuery(epoch, aim), QualityAnswer)
         least = (figures.crystals_needed or 0) if (figures := merged.report.figures) else 0
         answer = await services.ask_ledger(CompletenessQuery(epoch, aim, least), CompletenessAnswer)
-        return msgspec.json.encode(worded(answer.completeness, merged.report))
+        return worded(answer.completeness, merged.report)
+
+    async def encoded(epoch: int, aim: Aim) -> bytes:
+        answer = await answer_to(epoch, aim)
+        # Until all tags together are enough, no single one is, so the compute centre is spared those questions.
+        if not aim.tag and answer.predicted and is_enough(answer) and len(answer.tags) > 1:
+            tags = [tag for tag in answer.tags if tag != UNTAGGED]
+            answer = judged_by_each_tag(
+                answer, [await answer_to(epoch, replace(aim, tag=tag)) for tag in tags]
+            )
+        return msgspec.json.encode(answer)
 
     @routes.get("/epochs/{n}/completeness", Worded)
     async def completeness(

@@ -211,3 +211,12 @@ def _belongs_with(
         )
 
     return belongs
+
+
+def count_of_tag(books: Sequence[EpochEntries], tag: str, count: int) -> int:
+    """One of the counts of `tag_counts`, for this tag in all these epochs."""
+    return sum(
+        int(book.tags.totals[labels.index(tag), count])
+        for book in books
+        if tag in (labels := book.epoch.tagging.labels)
+    )

@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from beamloop.api.client.transport import Transport, decoded, refusal
-from beamloop.api.wording.quality_wording import NOTHING_MERGED, WordedMerge
+from beamloop.api.wording.quality_wording import WordedMerge, why_without_figures
 from beamloop.errors import InputError, Unreachable
 
 T = TypeVar("T")
@@ -53,7 +53,7 @@ def mtz_file(
     deadline_s = time.monotonic() + wait_s
     report = merged(transport, epoch, wait_s, tag=tag, space_group=space_group, mtz="true")
     if report.figures is None:
-        raise InputError(report.headline.replace(NOTHING_MERGED, "There is no MTZ file."))
+        raise InputError(f"There is no MTZ file. {why_without_figures(report)}")
     behind = Unreachable(
         f"The merge has begun again, and holds {report.integrated:,} of {report.indexed:,} indexed frames. "
         "So there is no MTZ file yet. Try again."

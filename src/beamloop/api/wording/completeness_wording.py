@@ -1,13 +1,16 @@
 """A predicted completeness in words, the same for the terminal and the dashboard."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import asdict, replace
 
-from beamloop.api.wording.quality_wording import WordedMerge, is_old, worded_merge
+from beamloop.api.wording.quality_wording import WordedMerge, has_nothing_merged, is_old, worded_merge
 from beamloop.api.wording.wording import setting_text
 from beamloop.ledger.quality.queries import NO_ARCHIVE
 from beamloop.model.completeness import Completeness, Prediction, State
 from beamloop.model.quality import USEFUL_CC_HALF, MergeReport, Quality
 
+ENOUGH = "Enough."
 _STATES: dict[State, str] = {
     "current": "",
     "working": "The compute centre is working it out.",
@@ -49,7 +52,7 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
         figures
         and f"Every shell must also have a CC1/2 of {USEFUL_CC_HALF:g}, to {figures.aimed_resolution_a:.2f} Å.",
         figures is None
-        and "Nothing is integrated yet, so this is only a prediction: the data may still be poor.",
+        and f"{_without_figures(report)}, so this is only a prediction: the data may still be poor.",
         f"The prediction rests on the orientations of {predicted.crystals:,} crystals"
         + (f", by a sample of {predicted.crystals_used:,}" if sampled else "")
         + f", each to its own resolution and within {predicted.half_width:g} /Å of the Ewald sphere. "
@@ -66,10 +69,47 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
     return Worded(**asdict(it), headline=headline, notes=[note for note in notes if note], merged=merged)
 
 
+def is_enough(answer: Worded) -> bool:
+    return bool(answer.merged and answer.merged.figures and answer.merged.figures.is_enough)
+
+
+def judged_by_each_tag(pooled: Worded, of_tags: Sequence[Worded]) -> Worded:
+    """`pooled` is enough with all tags merged together. But each tag is a data set, so each must be enough itself."""
+    if not (lacking := [answer for answer in of_tags if not is_enough(answer)]):
+        return pooled
+    awaited = [answer for answer in lacking if _is_awaited(answer)]
+    short = [answer for answer in lacking if not _is_awaited(answer)]
+    names = " and ".join(f"tag {answer.aim.tag}" for answer in short or awaited)
+    opening = f"Not enough for {names}." if short else f"Not known yet for {names}."
+    pooled = replace(pooled, target_indexed=None, beam_time_needed_s=None)
+    times = [answer.beam_time_needed_s for answer in lacking if answer.beam_time_needed_s]
+    if len(times) == len(lacking) and (longest := max(times, key=lambda needed: needed.value)).value:
+        target = max(answer.target_indexed or 0 for answer in lacking)
+        pooled = replace(pooled, target_indexed=target, beam_time_needed_s=longest)
+        opening += f" That takes about {_duration(longest.value)} more."
+    if awaited:  # So that a client goes on waiting.
+        pooled = replace(pooled, state="working", age_s=None)
+    together = "The figures here are of all tags merged together, which would be enough."
+    return replace(pooled, headline=f"{opening} {together}{pooled.headline.removeprefix(ENOUGH)}")
+
+
+def _without_figures(report: MergeReport | None) -> str:
+    if report is None or has_nothing_merged(report):
+        return "Nothing is integrated yet"
+    return "There are no merged figures for this question yet"
+
+
+def _is_awaited(answer: Worded) -> bool:
+    """Whether the compute centre is still working out its first figures."""
+    merged = answer.merged
+    is_merging = merged is not None and merged.figures is None and merged.state == "working"
+    return is_merging or (answer.predicted is None and answer.state == "working")
+
+
 def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
     """Orientations alone are never enough."""
     if report and report.figures and report.figures.is_enough:
-        return "Enough."
+        return ENOUGH
     if not by_orientations.startswith("Enough"):
         return by_orientations
     if report and report.reason == NO_ARCHIVE:
@@ -81,7 +121,7 @@ def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
         return f"Not known yet: the merged intensities meet the aim, but their symmetry is in doubt. {advice}"
     if report and report.figures:
         return "Not enough: the orientations would do, but the merged intensities do not meet the aim yet."
-    return "Not known yet: the orientations would do, but no intensities are merged."
+    return "Not known yet: the orientations would do, but there are no merged figures for this question."
 
 
 def _answer(it: Completeness, predicted: Prediction, figures: Quality | None) -> str:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import asdict
 
 from beamloop.api.wording.wording import setting_text
+from beamloop.ledger.quality.queries import NO_ARCHIVE
 from beamloop.model.quality import USEFUL_CC_HALF, MergedShell, MergeReport, MergeState, Quality
 
 _STATES: dict[MergeState, str] = {
@@ -17,6 +18,7 @@ _STATES: dict[MergeState, str] = {
 }
 OLD_AFTER_S = 15
 NOTHING_MERGED = "Nothing is merged."
+NO_FIGURES = "There are no figures for this question yet."
 
 
 class WordedMerge(MergeReport, frozen=True, kw_only=True):
@@ -33,10 +35,19 @@ def is_old(state: str, age_s: float | None) -> bool:
     return state != "current" and (state != "working" or (age_s or 0) > OLD_AFTER_S)
 
 
+def has_nothing_merged(report: MergeReport) -> bool:
+    """Each aim gets figures of its own. So a report without any may well be about a merge of many crystals."""
+    return report.state in ("no_crystals", "current") or report.reason == NO_ARCHIVE
+
+
+def why_without_figures(report: MergeReport) -> str:
+    return report.reason or _STATES[report.state] or f"The integrator failed on all {report.broken:,} frames."
+
+
 def worded_merge(it: MergeReport) -> WordedMerge:
     if (figures := it.figures) is None:
-        why = it.reason or _STATES[it.state] or f"The integrator failed on all {it.broken:,} frames."
-        return WordedMerge(**asdict(it), crystals=0, shells=[], headline=f"{NOTHING_MERGED} {why}", notes=[])
+        headline = f"{NOTHING_MERGED if has_nothing_merged(it) else NO_FIGURES} {why_without_figures(it)}"
+        return WordedMerge(**asdict(it), crystals=0, shells=[], headline=headline, notes=[])
     return WordedMerge(
         **asdict(it),
         crystals=figures.crystals,

@@ -21,7 +21,8 @@ from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, Stretc
 from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS, CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
-from beamloop.ledger.data_sets import DataSet, cell_for, data_set_of
+from beamloop.ledger.counting.tag_counts import INCLUDED, INDEXED
+from beamloop.ledger.data_sets import DataSet, cell_for, count_of_tag, data_set_of
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.summary import beam_time_needed_s, indexed_and_expected
@@ -108,10 +109,11 @@ class CompletenessService:
             raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
         book = tally.books[query.epoch]
         books = (data_set := self._data_set(book)).books
-        tags = tuple(dict.fromkeys(label for each in books or [book] for label in each.epoch.tagging.labels))
-        if aim.tag and aim.tag not in tags:
+        labels = dict.fromkeys(label for each in books or [book] for label in each.epoch.tagging.labels)
+        tags = tuple(label for label in labels if count_of_tag(books, label, INCLUDED))
+        if aim.tag and aim.tag not in labels:
             raise InputError(
-                f"This data set has no tag {aim.tag!r}. Its tags are: {', '.join(tags) or 'none'}."
+                f"This data set has no tag {aim.tag!r}. Its tags are: {', '.join(tags or labels) or 'none'}."
             )
         key = data_set.key, data_set.left_out, aim
         if key not in self._questions and len(self._asked_lately(now)) >= MAX_QUESTIONS:
@@ -174,6 +176,8 @@ class CompletenessService:
         if question.reason:
             return "failed"
         if not any(book.totals["indexed"] for book in books) or (unchanged and not question.predicted):
+            return "no_crystals"
+        if question.aim.tag and not count_of_tag(books, question.aim.tag, INDEXED):
             return "no_crystals"
         if self._host.now() > self._centre_heard_at + CENTRE_SILENT_AFTER_S and not (
             unchanged and all(book.totals["refined"] == book.totals["hits"] for book in books)

@@ -14,7 +14,8 @@ from beamloop.errors import InputError, Refused
 from beamloop.ledger.completeness.crystals import progress
 from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.data_sets import DataSet, cell_for, data_set_of, indexed_without_pixels
+from beamloop.ledger.counting.tag_counts import INDEXED
+from beamloop.ledger.data_sets import DataSet, cell_for, count_of_tag, data_set_of, indexed_without_pixels
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.quality.listing import Listing, version_of
 from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
@@ -181,7 +182,7 @@ class QualityService:
         figures = answer.figures if answer else Figures()
         has_archive = self._host.membership.members.known.read(self._archives)
         reason = figures.reason if has_archive else NO_ARCHIVE
-        state = "failed" if reason else self._state(books, answer)
+        state = "failed" if reason else self._state(books, aim.tag, answer)
         asked.is_met = state in ("current", "no_crystals")
         if wanted.turn_s is None:
             self._give_turn(wanted, is_needed=not asked.is_met)
@@ -220,10 +221,10 @@ class QualityService:
             displaced.turn_s, displaced.broker = None, ""
         wanted.turn_s = now
 
-    def _state(self, books: list[EpochEntries], answer: MergedFigures | None) -> MergeState:
+    def _state(self, books: list[EpochEntries], tag: str, answer: MergedFigures | None) -> MergeState:
         if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
             return "indexing_again"
-        if not any(progress(book)[1] for book in books):
+        if not any(progress(book)[1] for book in books) or (tag and not count_of_tag(books, tag, INDEXED)):
             return "no_crystals"
         if answer and answer.is_whole and answer.epochs == _epochs_of(books):
             return "current"
