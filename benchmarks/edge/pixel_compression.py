@@ -43,15 +43,17 @@ def bitshuffled_bytes(counts):
         return stored.id.get_storage_size()
 
 
-def measure(name, geometry, calibration, block, counts):
-    converter = Converter(geometry, calibration, np.zeros(geometry.shape, bool))
+def measure(name, geometry, calibration, block, counts, mask=None):
+    mask = np.zeros(geometry.shape, bool) if mask is None else mask
+    converter, counts = Converter(geometry, calibration, mask), np.where(mask, MASKED, counts)
     compressor, rows = Compressor(geometry.panel_map, converter.rough), np.zeros(len(block), ROW)
     rows["background"] = background = counts[counts >= 0].mean()
     rows["solvent"] = 1.5 * background
     conversion, drifts = converter.conversion(block.dtype), np.zeros((len(block), 1), np.float32)
 
     def compress(raw):
-        return compressor.compress(raw, conversion, rows, drifts, np.arange(len(block)))
+        unmasked = converter.unmasked(block, raw, block.dtype)
+        return compressor.compress(raw, conversion, rows, drifts, np.arange(len(block)), unmasked)
 
     copies = [converter.raw(block.copy()) for _ in range(BLOCKS)]
     bulk, ends = compress(copies[0]), np.cumsum(rows["pixel_bytes"], dtype=int)
@@ -78,6 +80,25 @@ def simulated(side, level, rng):
     counts = np.array([rng.poisson(one) for one in lit])
     block = np.array([make.jungfrau_words(rng, one, calibration) for one in counts])
     measure(side, geometry, calibration, block, counts)
+    if level == 1:
+        under_masks(side, geometry, calibration, block, counts, rng)
+
+
+def under_masks(side, geometry, calibration, block, counts, rng):
+    """The counts of masked pixels are stored too. Sound ones cost least, and random words cost most."""
+    rows = np.indices(geometry.shape)[0]
+    masks = {"0.3% at random": rng.random(geometry.shape) < 0.003, "an eighth": rows < side // 8}
+    faults = {
+        "sound": block,
+        "stuck": rng.integers(1, 0x3FFF, geometry.shape).astype(block.dtype),
+        "noisy": (block + rng.normal(0, 200, block.shape)).clip(1, 0xFFFF).astype(block.dtype),
+        "random words": rng.integers(0, 0x10000, block.shape).astype(block.dtype),
+    }
+    for where, mask in masks.items():
+        for fault, words in faults.items():
+            name = f"{side}, {where} masked and {fault}"
+            measure(name, geometry, calibration, np.where(mask, words, block), counts, mask)
+    measure(f"{side}, half masked and sound", geometry, calibration, block, counts, rows < side // 2)
 
 
 if __name__ == "__main__":

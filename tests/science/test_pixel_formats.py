@@ -45,8 +45,10 @@ def stored(frames, calibration=None, mask=None, modules=(1, 1), drifts=None, **f
     for name, value in fields.items():
         rows[name] = value
     drifts = np.zeros((len(frames), 1), np.float32) if drifts is None else drifts
+    raw = converter.raw(frames)
+    unmasked = converter.unmasked(frames, raw, frames.dtype)
     bulk = Compressor(geometry.panel_map, converter.rough).compress(
-        converter.raw(frames), converter.conversion(frames.dtype), rows, drifts, np.arange(len(frames))
+        raw, converter.conversion(frames.dtype), rows, drifts, np.arange(len(frames)), unmasked
     )
     ends = np.cumsum(rows["pixel_bytes"], dtype=int).tolist()
     assert ends[-1] == len(bulk)
@@ -151,6 +153,7 @@ def test_gain_stages_saturation_and_the_mask():
     (blob,) = stored([words], calibration, mask, background=1.3, solvent=2)
     assert blob[0] == 2
     assert (decompress(blob, SHAPE) == np.where(mask | (words == 0xC000), MASKED, counts)).all()
+    assert (decompress(blob, SHAPE, with_hidden=True) == np.where(words == 0xC000, MASKED, counts)).all()
 
 
 def test_each_frame_has_its_own_energy_and_each_module_its_own_drift():
@@ -299,7 +302,7 @@ def forged(rng, blob):
         case 6:
             data = rng.bytes(rng.integers(2 * len(data)))
     listed = zstandard.compress(numbers.view(np.uint8).reshape(-1, 4).T.tobytes())
-    content = tiles.HEADER.pack(*fields[:-1], len(listed)) + listed + bytes(data)
+    content = struct.pack("<BHxIIIIII", *fields[:-1], len(listed)) + listed + bytes(data)
     return content + struct.pack("<Q", xxhash.xxh3_64_intdigest(content))
 
 
@@ -334,6 +337,8 @@ def test_the_worst_frames_never_make_the_encoder_leave_its_arrays(monkeypatch, s
     for frame in rng.integers(-(2**24), 2**24, shape, "i4"), rng.poisson(9000, shape).astype("u2"):
         for version in 1, 2:
             assert (decompress(only_in(version, [frame])[0], shape) == frame).all()
+            (blob,) = only_in(version, [frame], mask=rng.random(shape) < 0.75 * (frame.size > 1))
+            assert (decompress(blob, shape, with_hidden=True) == frame).all()
 
 
 def digest_of_all_kinds():

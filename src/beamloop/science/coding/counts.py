@@ -16,6 +16,7 @@ from beamloop.science.compile.simd import (
     bits,
     larger,
     load_words,
+    lowest_bit,
     magnitude,
     multiply_high,
     outside,
@@ -24,14 +25,17 @@ from beamloop.science.compile.simd import (
     store,
     where,
 )
+from beamloop.science.compile.word_lanes import count_true, store_chosen
 from beamloop.science.formats.planes import bring
 from beamloop.science.reduction.photons import (
     Array,
     Conversion,
     Raw,
+    Unmasked,
     prefetch_constants,
     raw_lanes,
     to_photons,
+    unmasked_photons,
 )
 from beamloop.science.reduction.quantised_calibration import FRACTION_BITS, Rough
 
@@ -55,6 +59,25 @@ class Band(NamedTuple):
     unsure_at: Array  # Room for the vectors of one chunk that need the exact constants.
 
 
+class Hidden(NamedTuple):
+    """What the masked pixels of one frame would count without the user's masks, in the order of the pixels."""
+
+    codes: Array  # int16, as in a `Band`. `MASKED_CODE` is left only where the detector gave no count.
+    large: Array  # int32: one count for each `LARGE_CODE`.
+    used: Array  # How many of each it holds, and how many of `Unmasked.group_starts` have been passed.
+    lanes: Array  # Room for the large counts of 16 pixels.
+
+
+def new_hidden(n_pixels: int) -> Hidden:
+    """It has room for a frame that is masked all over. Unused pages cost nothing."""
+    return Hidden(
+        np.empty(n_pixels + WORDS, np.int16),
+        np.empty(n_pixels, np.int32),
+        np.zeros(3, np.int64),
+        aligned_zeros((WIDTH,), np.float32),
+    )
+
+
 def new_band(n_pixels: int) -> Band:
     room = (n_pixels + WORDS,)
     return Band(
@@ -71,8 +94,10 @@ def count_photons(
     start: int,
     stop: int,
     band: Band,
+    unmasked: Unmasked,
+    hidden: Hidden,
 ) -> None:
-    """Fill `band` with the pixels from `start`, a multiple of 32, to `stop`.
+    """Fill `band` with the pixels from `start`, a multiple of 32, to `stop`. Append the masked ones to `hidden`.
 
     Counts come from the rough constants wherever the exact ones are sure to round to the same.
     """
@@ -121,6 +146,34 @@ def count_photons(
             low = _exact(frame, conversion, pixel, large, pixel - start)
             high = _exact(frame, conversion, pixel + WIDTH, large, pixel + WIDTH - start)
             store(codes, pixel - start, as_words(low, high))
+        if unmasked.differs:  # It is done for each chunk, since a frame in planes has only one at hand.
+            _add_hidden(unmasked, band, start, first, end, hidden)
+
+
+@step(forceinline=True)
+def _add_hidden(unmasked: Unmasked, band: Band, start: int, first: int, end: int, hidden: Hidden) -> None:
+    """Count the masked pixels from `first` to `end` once more, without the masks and limits, and append them."""
+    n_vectors, masked_at = 0, band.unsure_at
+    for pixel in range(first, end, WORDS):
+        masked_at[np.uint64(n_vectors)] = pixel
+        n_vectors += bits(load_words(band.codes, pixel - start) == MASKED_CODE) != 0
+    n_codes, n_large, group = hidden.used[0], hidden.used[1], hidden.used[2]
+    for vector in masked_at[:n_vectors]:
+        left = bits(load_words(band.codes, vector - start) == MASKED_CODE)
+        while left:
+            half = lowest_bit(left) & WIDTH
+            pixel, masked = vector + half, left >> half & (1 << WIDTH) - 1
+            left ^= masked << half
+            while unmasked.group_starts[group] < pixel:
+                group += 1
+            codes = _coded(unmasked_photons(unmasked, pixel, group), hidden.lanes, 0)
+            store_chosen(hidden.codes, n_codes, as_words(codes, codes), masked)
+            n_codes += count_true(masked)
+            large = masked & bits(codes == LARGE_CODE)
+            while large:
+                hidden.large[n_large] = hidden.lanes[lowest_bit(large)]
+                n_large, large = n_large + 1, large & large - 1
+    hidden.used[0], hidden.used[1], hidden.used[2] = n_codes, n_large, group
 
 
 @step(forceinline=True)
@@ -131,8 +184,14 @@ def count_at(band: Band, place: int) -> int:
 
 @step(forceinline=True)
 def _exact(frame: Raw, conversion: Conversion, pixel: int, large: Array, place: int) -> Lanes:
-    counts = rounded(to_photons(raw_lanes(frame, pixel), conversion, pixel))
-    counts = where(places() < conversion.scale.shape[1] - pixel, counts, 0)
+    photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
+    return _coded(where(places() < conversion.scale.shape[1] - pixel, photons, 0), large, place)
+
+
+@step(forceinline=True)
+def _coded(photons: Lanes, large: Array, place: int) -> Lanes:
+    """Their codes. If one is `LARGE_CODE`, the counts are put into `large` from `place` on."""
+    counts = rounded(photons)
     is_large = magnitude(counts) > MOST_CODED
     if bits(is_large):
         store(large, place, where(counts > 2.0**30, 2.0**30, larger(counts, -(2.0**30))))

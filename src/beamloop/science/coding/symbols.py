@@ -4,6 +4,7 @@ A blob is a header and one Zstandard frame. That holds a symbol of two, four or 
 multiple of 32 pixels, and ends with the escaped counts as int32. Each 32 pixels fill the lowest bits of their 8 or 16
 bytes, then the next bits, and so on. The largest symbol stands for the next escaped count, the one below for a masked
 pixel. With two bits, 0 to 2 are counts, and 3 stands for the next in a list of eight-bit symbols that follows them.
+The counts under a user's mask may come after the Zstandard frame: see `hidden`.
 """
 
 import struct
@@ -15,6 +16,7 @@ import zstandard
 
 from beamloop.errors import Corrupt
 from beamloop.science.coding.counts import MASKED, MASKED_CODE, Band, count_at
+from beamloop.science.coding.hidden import split_off
 from beamloop.science.compile.jit import kernel, step
 from beamloop.science.compile.simd import (
     WORDS,
@@ -32,6 +34,7 @@ from beamloop.science.reduction.photons import Array
 
 VERSION = 1
 HEADER = struct.Struct("<BBxxII")  # Version, bits a symbol, pixels, escaped counts.
+_HIDDEN_FLAG_AT = 3
 # Photon noise has no repeats to find. These settings all but skip the search, and leave the entropy coder.
 ZSTD = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7, target_length=0
@@ -88,12 +91,22 @@ class Unpacked(NamedTuple):
     counts: npt.NDArray[np.int32]  # Of the pixels at `places`.
 
 
+def with_hidden(blob: bytes, part: bytes) -> bytes:
+    """Adds the part with the hidden pixels, which may be empty, to a blob that has none."""
+    return b"".join((blob[:_HIDDEN_FLAG_AT], b"\1", blob[_HIDDEN_FLAG_AT + 1 :], part)) if part else blob
+
+
+def zstd_frames(blob: memoryview) -> tuple[memoryview, memoryview]:
+    """That of the symbols, and that of the hidden pixels, which may be empty."""
+    return split_off(blob[HEADER.size :], blob[_HIDDEN_FLAG_AT])
+
+
 def unpack(blob: memoryview) -> Unpacked:
     """The caller has checked the number of pixels. Raises `Corrupt`, `struct.error` or `ZstdError`."""
     _, depth, n_pixels, n_escapes = HEADER.unpack_from(blob)
     if depth not in (2, 4, 8):
         raise Corrupt(f"These pixels are in format {VERSION}.{depth}, which this release cannot read.")
-    split, body = symbol_bytes(n_pixels, depth), blob[HEADER.size :]
+    split, body = symbol_bytes(n_pixels, depth), zstd_frames(blob)[0]
     n_listed = zstandard.frame_content_size(body) - split - 4 * n_escapes
     if n_escapes > n_pixels or not 0 <= n_listed <= (n_pixels if depth == 2 else 0):
         raise Corrupt("A stored frame's length contradicts its header.")

@@ -2,9 +2,10 @@
 
 All numbers are little-endian. A blob is:
 
-1. `HEADER`: the version, 2; as uint16 the number of states, 32, 64, 128 or 256; a zero byte; then as uint32 the numbers
-   of pixels, columns, tables, masks and escapes, and the bytes of part 2.
-2. One Zstandard frame with a list of int32: the lowest byte of each, then the second byte of each, and so on.
+1. `HEADER`: the version, 2; as uint16 the number of states, 32, 64, 128 or 256; the flag of `hidden`; then as uint32
+   the numbers of pixels, columns, tables, masks and escapes, and the bytes of part 2.
+2. One Zstandard frame with a list of int32: the lowest byte of each, then the second byte of each, and so on. With the
+   flag, the counts under a user's mask follow it.
 3. The coder's words, as uint16, and then its final states, as int32.
 4. The XXH3-64 of all that, as uint64.
 
@@ -35,6 +36,7 @@ import zstandard
 
 from beamloop.errors import Corrupt
 from beamloop.science.coding.counts import LARGE_CODE, MASKED, MASKED_CODE, Band, count_at
+from beamloop.science.coding.hidden import split_off
 from beamloop.science.coding.rans import (
     BINS,
     ENTRIES,
@@ -81,7 +83,7 @@ from beamloop.science.compile.word_lanes import count_true, plus, store_joined
 from beamloop.science.reduction.photons import Array
 
 VERSION = 2
-HEADER = struct.Struct("<BHxIIIIII")
+HEADER = struct.Struct("<BHBIIIIII")
 CHECKSUM_BYTES = 8
 _HASHED_BYTES = (
     32 << 10
@@ -259,13 +261,28 @@ def finish(encoder: Encoder, data: Array, at: int, sizes: Array) -> tuple[int, i
     return middle, at
 
 
-def blob(shape: tuple[int, int], n_states: int, sizes: list[int], listed: bytes, words: memoryview) -> bytes:
+def blob(
+    shape: tuple[int, int],
+    n_states: int,
+    sizes: list[int],
+    listed: bytes,
+    words: memoryview,
+    hidden: bytes = b"",
+) -> bytes:
     """From what `finish` left, with the list compressed."""
-    head = HEADER.pack(VERSION, n_states, shape[0] * shape[1], shape[1], *sizes, len(listed)) + listed
+    n_pixels, n_listed = shape[0] * shape[1], len(listed) + len(hidden)
+    head = HEADER.pack(VERSION, n_states, bool(hidden), n_pixels, shape[1], *sizes, n_listed) + listed
     checksum = xxhash.xxh3_64(head)
-    for at in range(0, len(words), _HASHED_BYTES):
-        checksum.update(words[at : at + _HASHED_BYTES])
-    return b"".join((head, words, checksum.intdigest().to_bytes(CHECKSUM_BYTES, "little")))
+    for piece in memoryview(hidden), words:
+        for at in range(0, len(piece), _HASHED_BYTES):
+            checksum.update(piece[at : at + _HASHED_BYTES])
+    return b"".join((head, hidden, words, checksum.intdigest().to_bytes(CHECKSUM_BYTES, "little")))
+
+
+def zstd_frames(stored: memoryview) -> tuple[memoryview, memoryview]:
+    """That of the list, and that of the hidden pixels, which may be empty."""
+    _, _, has_hidden, *_, n_listed = HEADER.unpack_from(stored)
+    return split_off(stored[HEADER.size :][:n_listed], has_hidden)
 
 
 def decode(stored: memoryview, in_bytes: bool = False) -> tuple[Array, Array]:
@@ -275,10 +292,10 @@ def decode(stored: memoryview, in_bytes: bool = False) -> tuple[Array, Array]:
     Raises `Corrupt`, `struct.error` or `ZstdError`. The checksum finds damage, but no bound relies on it.
     """
     content, checksum = stored[:-CHECKSUM_BYTES], int.from_bytes(stored[-CHECKSUM_BYTES:], "little")
-    _, n_states, n_pixels, n_columns, n_tables, n_masks, n_escapes, n_listed = HEADER.unpack_from(content)
+    _, n_states, _, n_pixels, n_columns, n_tables, n_masks, n_escapes, n_listed = HEADER.unpack_from(content)
     if xxhash.xxh3_64_intdigest(content) != checksum:
         raise Corrupt("A stored frame is damaged: its checksum is wrong.")
-    listed, data = content[HEADER.size :][:n_listed], content[HEADER.size + n_listed :]
+    listed, data = zstd_frames(content)[0], content[HEADER.size + n_listed :]
     n_tiles = _tiles_in(n_pixels // n_columns, n_columns) if n_columns and not n_pixels % n_columns else 0
     ends = np.cumsum([n_tables * TABLE, n_tiles, n_masks * SIDE, n_escapes]).tolist()
     if not (

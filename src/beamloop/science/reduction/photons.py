@@ -63,6 +63,20 @@ class Conversion(NamedTuple):
     drift: Drift  # It is taken off last.
 
 
+class Unmasked(NamedTuple):
+    """The same frames, and their conversion without the user's masks and the geometry's limits on values.
+
+    The constants of each group of 16 pixels that has a masked one are kept apart, one group after the other. Fetching
+    them from all over the whole tables took four times as long (journal/hidden-pixels.md).
+    """
+
+    frames: Raw
+    conversion: Conversion  # For the pixels outside those groups.
+    in_groups: Conversion
+    group_starts: Array  # The first pixel of each group, and then one beyond the frame.
+    differs: bool  # False if the masks and limits hide nothing.
+
+
 def as_raw(frames: Array) -> Raw:
     """For (n, rows, columns). The common types are not copied."""
     if frames.dtype.kind == "f":
@@ -114,6 +128,11 @@ class Converter:
         require_enough(
             np.isnan(self.scale[0][wanted.ravel()]), "The calibration", "Its constants must be finite."
         )
+        starts = np.flatnonzero(np.logical_or.reduceat(bad.ravel(), np.arange(0, bad.size, WIDTH))) * WIDTH
+        in_groups = (starts[:, np.newaxis] + np.arange(WIDTH)).ravel()
+        self._group_starts = np.append(starts, bad.size + WIDTH)
+        self._group_pedestal = self.pedestal.take(in_groups, axis=1, mode="clip")
+        self._group_scale = self.scale.take(in_groups, axis=1, mode="clip")
         self.scale[:, bad.ravel()] = np.nan
         self.usable = np.isfinite(self.scale[0]).reshape(bad.shape)
         require_enough(
@@ -125,6 +144,7 @@ class Converter:
         if calibration is not None and not calibration.per_photon:
             self._photon_ev = geometry.photon_ev or calibration.photon_energy_ev
         self._conversions: dict[np.dtype[Any], Conversion] = {}
+        self._unmasked_conversions: dict[np.dtype[Any], tuple[Conversion, Conversion, bool]] = {}
         self._zero_is_flag = (
             calibration is not None and np.mean(self.pedestal[0, ::97] > REAL_PEDESTAL_ADU) > 0.5
         )
@@ -145,10 +165,36 @@ class Converter:
 
     def conversion(self, dtype: np.dtype[Any]) -> Conversion:
         if dtype not in self._conversions:
-            self._conversions[dtype] = self._new_conversion(dtype)
+            self._conversions[dtype] = self._within_limits(self._new_conversion(dtype))
         return self._conversions[dtype]
 
+    def unmasked(self, frames: Array | Sequence[Array] | Planes, raw: Raw, dtype: np.dtype[Any]) -> Unmasked:
+        """What the compressor needs to store the hidden pixels of these frames. `raw` is `self.raw(frames)`."""
+        if dtype not in self._unmasked_conversions:
+            usual, plain = self.conversion(dtype), self._new_conversion(dtype)
+            same_range = (usual.lowest, usual.highest) == (plain.lowest, plain.highest)
+            differs = bool(self._group_scale.size or len(usual.bad_values) or not same_range)
+            in_groups = plain._replace(pedestal=self._group_pedestal, scale=self._group_scale)
+            self._unmasked_conversions[dtype] = plain, in_groups, differs
+        plain, in_groups, differs = self._unmasked_conversions[dtype]
+        if len(self.scale) == 1 and self.limits.uneven:  # Then `raw` is a copy with flags in place of values.
+            raw, differs = as_raw(np.asarray(frames)), True
+        return Unmasked(raw, plain, in_groups, self._group_starts, differs)
+
+    def _within_limits(self, conversion: Conversion) -> Conversion:
+        if len(self.scale) == 3:  # A geometry's limits are for plain values, not for words with gain bits.
+            return conversion
+        lowest = max(float(conversion.lowest), self.limits.lowest)
+        highest = min(float(conversion.highest), self.limits.highest)
+        bad_values = sorted(value for value in self.limits.bad_values if lowest <= value <= highest)
+        return conversion._replace(
+            bad_values=np.array(bad_values, np.float32),
+            lowest=np.float32(lowest),
+            highest=np.float32(highest),
+        )
+
     def _new_conversion(self, dtype: np.dtype[Any]) -> Conversion:
+        """It rejects only the detector's own flags, and not yet the values beyond the geometry's limits."""
         if dtype.kind not in "uif" or (len(self.scale) == 3 and dtype.kind == "f"):
             raise InputError(
                 f"Frames of type {dtype} cannot be reduced. Send the detector's own integer words."
@@ -167,15 +213,10 @@ class Converter:
             )
         if self._zero_is_flag:
             lowest = 1.0
-        bad_values: set[float] = set()
-        if len(self.scale) == 1:  # A geometry's limits are for plain values, not for words with gain bits.
-            lowest, highest = max(lowest, self.limits.lowest), min(highest, self.limits.highest)
-            bad_values = {value for value in self.limits.bad_values if lowest <= value <= highest}
-        flags = np.array(sorted(bad_values), np.float32)
         return Conversion(
             self.pedestal,
             self.scale,
-            flags,
+            np.empty(0, np.float32),
             np.float32(lowest),
             np.float32(highest),
             np.float32(self._photon_ev),
@@ -246,7 +287,8 @@ def _module_drifts(drift: Drift, pixel: int) -> Lanes:
     for place in range(max(-pixel, 0), min(WIDTH, len(drift.module_map) - pixel)):
         module = drift.module_map[pixel + place]
         if module != before:
-            drifts, before = where(places() >= place, drift.by_module[module], drifts), module
+            own = drift.by_module[module] if module >= 0 else np.float32(0)  # It lies outside the panels.
+            drifts, before = where(places() >= place, own, drifts), module
     return drifts
 
 
@@ -267,6 +309,29 @@ def for_frame(conversion: Conversion, own_ev: float, least_photons: float, drift
         np.float32(least_photons),
         drift,
     )
+
+
+@step(forceinline=True)
+def unmasked_frame(unmasked: Unmasked, number: int, own_ev: float, drift: Drift) -> Unmasked:
+    """Like `frame_of` and `for_frame` together."""
+    without_modules = Drift(drift.offset, drift.by_module[:0], drift.module_map)
+    return Unmasked(
+        frame_of(unmasked.frames, number),
+        for_frame(unmasked.conversion, own_ev, -np.inf, drift),
+        for_frame(unmasked.in_groups, own_ev, -np.inf, without_modules),
+        unmasked.group_starts,
+        unmasked.differs,
+    )
+
+
+@step(forceinline=True)
+def unmasked_photons(unmasked: Unmasked, pixel: int, group: int) -> Lanes:
+    """For one frame's 16 pixels from `pixel` on. `group` is the first that does not start before them."""
+    raw, drift = raw_lanes(unmasked.frames, pixel), unmasked.conversion.drift
+    if unmasked.group_starts[group] != pixel:
+        return to_photons(raw, unmasked.conversion, pixel)
+    photons = to_photons(raw, unmasked.in_groups, group * WIDTH)
+    return photons - _module_drifts(drift, pixel) if len(drift.by_module) else photons
 
 
 @step(forceinline=True)
