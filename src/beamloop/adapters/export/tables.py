@@ -196,7 +196,7 @@ def write_report(
         + "</tr>",
         *(_report_row(result, top, tunes.get(result.epoch, "")) for result in steady),
         "</table><p><small>Yield is indexed frames for each frame with beam. The small figures are intervals, "
-        "and each verdict is against the epoch named under it.</small></p></html>",
+        f"and each verdict is against the epoch named under it. {wording.FIGURES_AND_VERDICTS}</small></p></html>",
     ]
     path.write_text("\n".join(page), encoding="utf-8")
 
