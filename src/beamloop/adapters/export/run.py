@@ -10,7 +10,7 @@ the parts of the others, or takes over those whose process has died.
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -34,7 +34,7 @@ from beamloop.adapters.export.ownership import (
 )
 from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.receipts import Receipt
-from beamloop.adapters.export.source import Source
+from beamloop.adapters.export.source import NearMissSource, Source
 from beamloop.adapters.export.tables import counts_more, read_csv, write_csv, write_report, write_tags_csv
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.set_apart import other_pasts
@@ -46,6 +46,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.results import Result
 
 PART_FRAMES = 1_000_000
+NEAR_MISSES = "near_misses"  # The subfolder for them.
 _WAIT_S = 0.1
 _WITNESS_PATIENCE_S = 10.0
 _SENSOR = "nxmx.json"
@@ -126,6 +127,47 @@ async def export(
         return exported._replace(other_pasts=await _export_other_pasts(snapshot, folder, asked))
 
 
+async def export_near_misses(
+    cluster_file: Path,
+    folder: Path,
+    numbers: Sequence[int],
+    run: int | None,
+    progress: Callable[[str], None],
+    experiment: str | None = None,
+    without: Sequence[str] = (),
+) -> int:
+    """After `export` into `folder`, write the same epochs' near misses apart from the hits. Returns how many."""
+    folder = folder / NEAR_MISSES
+    async with open_cluster(cluster_file, "export", experiment) as snapshot:
+        with closing(NearMissSource(snapshot)) as source, open_helpers() as helpers, _writing_into(folder):
+            epochs = _chosen(ended_epochs(source.map, source.results), numbers, run, others=True)
+            parts = [part for epoch in epochs for part in parts_of(epoch, PART_FRAMES)]
+            claim_folder(folder, snapshot.host.membership.experiment)
+            exporter = PartExporter(source, folder, True, helpers, progress)
+            done, failures = await _export_parts(defaultdict(lambda: exporter), parts, progress)
+    short = [*exporter.setups.lacking]
+    for number, its in done.items():
+        written, expected = sum(it.written for it in its), sum(it.found for it in its)
+        if (result := source.results.get(number)) and result.edge.near_misses:
+            expected = max(expected, result.edge.near_misses.kept - sum(it.disputed for it in its))
+        if written < expected and number not in failures:
+            short.append(f"epoch {number} has {written:,} of {expected:,} near misses")
+    _require_whole(source, folder, {}, failures, short, without)
+    return sum(receipt.written for its in done.values() for receipt in its)
+
+
+@contextmanager
+def _writing_into(folder: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if isinstance(error, BeamloopError):
+            raise
+        raise InputError(
+            f"Cannot write into {folder}: {error.strerror or error}. Check the disk, and that of TMPDIR."
+        ) from None
+
+
 def _held_in(folder: Path) -> _Held:
     return list(receipts.receipts_in(folder)), read_csv(folder / "epochs.csv")
 
@@ -163,7 +205,7 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
         stretches = [it for it in stretches if run in (None, it.run)]
         chosen = _chosen(epochs, numbers, run, bool(stretches and not numbers))
         unplaced = [unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers]
-        try:
+        with _writing_into(folder):
             flags = pixels and (nxmx or _sensor_of(folder, False, None) is not None)
             files = _files_by_epoch(folder)
             wanted = {it.number for it in chosen} | _outdated(epochs, earlier, files, flags)
@@ -195,12 +237,6 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
                 if pixels or (folder / DATA_SETS).exists()
                 else []
             )
-        except OSError as error:
-            if isinstance(error, BeamloopError):
-                raise
-            raise InputError(
-                f"Cannot write into {folder}: {error.strerror or error}. Check the disk, and that of TMPDIR."
-            ) from None
     used = [exporter, *as_before.values()]
     _require_whole(
         source, folder, done, failures, [name for it in used for name in it.setups.lacking], without

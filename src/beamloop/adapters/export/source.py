@@ -23,7 +23,16 @@ from beamloop.deploy.machine import is_here
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.frame_classifier import reader_for
 from beamloop.ledger.counting.rules import TRAITS, disputed_frames, traits_of
-from beamloop.model.records import FRAME_KINDS, PEAK, BatchId, Kind, RowFlag, Table, outcome_version
+from beamloop.model.records import (
+    FRAME_KINDS,
+    PEAK,
+    BatchId,
+    Kind,
+    RowFlag,
+    Table,
+    are_near_misses,
+    outcome_version,
+)
 from beamloop.science.pixels import pixels_in
 from beamloop.science.reduction.photons import Array
 from beamloop.storage.batch import Lot
@@ -185,7 +194,7 @@ class Source:
                     chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
                     if lot.records.kind in FRAME_KINDS:
                         traits.extend(traits_of(rows, part.epoch).compress(chosen).tobytes())
-                        chosen &= rows["flags"] & RowFlag.HIT.value != 0
+                        chosen &= self._are_wanted(rows)
                     elif lot.records.kind == Kind.OUTCOMES:
                         chosen &= outcome_version(rows) == part.epoch.indexing.version
                     winners.add_lot(lot, chosen)
@@ -253,6 +262,9 @@ class Source:
     def close(self) -> None:
         self._ranges.close()
 
+    def _are_wanted(self, rows: Table) -> Array:
+        return np.asarray(rows["flags"] & RowFlag.HIT.value != 0)
+
     def _note_silence(self) -> None:
         self.silent_edges |= self.silent & {node.name for node in self.cluster.nodes("edge")}
 
@@ -315,6 +327,13 @@ class Source:
             for task in fetches:
                 task.cancel()
             log.close()
+
+
+class NearMissSource(Source):
+    """Gives the near misses that were kept, in place of the hits."""
+
+    def _are_wanted(self, rows: Table) -> Array:
+        return np.asarray(are_near_misses(rows) & (rows["n_peaks"] > 0))
 
 
 def _by_batch(winners: Table) -> Table:
