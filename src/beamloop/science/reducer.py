@@ -131,7 +131,8 @@ class Reducer:
         frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)
         raw, conversion = as_raw(frames), self._finder.conversion(frames.dtype)
         found, drifts, _ = self._finder.find(raw, frames.dtype, rows)
-        self._compressor().compress(raw, conversion, rows, drifts, np.zeros(1, np.int64))
+        unmasked = self._converter.unmasked(frames, raw, frames.dtype)
+        self._compressor().compress(raw, conversion, rows, drifts, np.zeros(1, np.int64), unmasked)
         self._judge(0, found[:0], raw, conversion, rows[:0])
         self._hot_pixels.warm_up(found, raw, conversion)
         self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
@@ -231,7 +232,10 @@ class Reducer:
             lowest_ev = lowest_energies(rows["photon_ev"], rows["background"], lights["variance"])
             doubted = np.flatnonzero((stored_ev < 0) & (lowest_ev > 0) & (rows["n_peaks"] == 0))
             kept = np.union1d(kept, self._possible_hits(images, lowest_ev, doubted))
-        blobs = self._compressor().compress_each(raw, self._converter.conversion(dtype), rows, drifts, kept)
+        blobs = []
+        if len(kept):
+            stored, unmasked = self._converter.conversion(dtype), self._converter.unmasked(images, raw, dtype)
+            blobs = self._compressor().compress_each(raw, stored, rows, drifts, kept, unmasked)
         rows["photon_ev"] = stored_ev
         note_light(rows, lights)  # Last, since the steps above need the level of the pixels.
         _seal(rows, details)
