@@ -99,7 +99,7 @@ def test_a_move_without_effect_says_how_large_a_change_it_can_have_made():
     stay(review, 0, 0.1 * np.exp(wander[:240]))
     verdict = stay(review, 1, 0.1 * np.exp(wander[240:])).report().verdict
     assert verdict.yield_ == "undecided"
-    assert verdict.headline == "Undecided: likely about as many"
+    assert verdict.headline == "Too early to tell"
     assert verdict.detail.startswith("Yield changed by between")
     assert verdict.frames == 240_000
 
@@ -247,7 +247,11 @@ def test_a_verdict_says_how_long_it_must_wait_and_how_long_it_has_held():
     held = go_on(hand, level(0.2, 10)).verdict
     assert (held.yield_, held.held_s, held.detail) == ("better", 12, "The change has held for 12 s.")
     gone = go_on(hand, level(0.1, 5)).verdict
-    assert (gone.held_s, gone.detail) == (12, "The change held for 12 s, and then went back.")
+    on_holding, _, on_figures = gone.detail.partition(
+        " The means over the two whole epochs compare differently: "
+    )
+    assert (gone.held_s, on_holding) == (12, "The change held for 12 s, and then went back.")
+    assert on_figures.startswith("yield x1.66, hit rate x1.69.")
 
 
 @pytest.mark.parametrize("move_s", [0.3, 20])

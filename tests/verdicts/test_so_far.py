@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.model.results import Interval, SoFar, Verdict
+from beamloop.model.results import SoFar
 from beamloop.verdicts import risk
-from beamloop.verdicts.headline import TOO_EARLY, with_likely_change
+from beamloop.verdicts.headline import CANNOT_TELL, TOO_EARLY
 from benchmarks.verdicts import so_far
 from benchmarks.verdicts.cases import Case
 from benchmarks.verdicts.centre import BUILT_IN
@@ -140,21 +140,12 @@ def test_a_statement_comes_once_and_stays_when_the_active_ledger_dies(monkeypatc
         assert calls in (["undecided", "lower"], ["lower"])
 
 
-def test_an_undecided_headline_gives_the_likely_change_in_words_that_hold_still():
+def test_an_undecided_headline_holds_still_and_claims_no_direction():
     shift = shift_after(USUAL)
     looks = [report.verdict for _, report in shift.run(replace(USUAL, hit_prob=0.25))]
     headlines = [words for words, _ in groupby(it.headline for it in looks if it.yield_ == "undecided")]
-    assert (
-        headlines[0] == TOO_EARLY and headlines[-1].endswith("likely about 25% more") and len(headlines) <= 4
-    )
-
-
-def test_the_likely_change_keeps_its_words_across_a_border_and_gives_them_up_beyond_it():
-    words, said = "", []
-    for value in 1.5, 1.33, 1.4, 1.33, 1.25, 1.4, 4:
-        verdict = Verdict(0, headline=TOO_EARLY, change={"yield": Interval(value, value / 1.1, value * 1.1)})
-        said.append((words := with_likely_change(verdict, words)).removeprefix("Undecided: likely about "))
-    assert said == ["50% more"] * 4 + ["25% more"] * 2 + ["four times as many"]
+    assert headlines[0] == TOO_EARLY and len(headlines) <= 4
+    assert set(headlines) <= {TOO_EARLY, CANNOT_TELL, "More hits; yield still open"}
 
 
 def test_the_present_rate_follows_the_last_seconds_and_the_mean_the_whole_stay():

@@ -29,12 +29,13 @@ from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.stoppage import stoppage_of
 from beamloop.verdicts.counts.tally import with_screened
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
-from beamloop.verdicts.headline import with_likely_change
+from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shift.best import Search, finish
 from beamloop.verdicts.shift.comparability import Indexed
 from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves
 from beamloop.verdicts.shift.shift_evidence import ShiftEvidence, Span
 from beamloop.verdicts.so_far import Stay, compile_so_far
+from beamloop.verdicts.whole_epochs import Figures, with_whole_epochs
 
 # An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
 # it may wait for this many updates, or for one update for every so many slices and sent hits that must be read.
@@ -178,10 +179,15 @@ class VerdictState:
     def verdict(self, number: int, against: int) -> Verdict:
         self.evidence(max(number, against))
         verdict = self._history.verdict(number, against)
-        if not self.is_steady(number) or against != self.reference_of(number):
-            return replace(verdict, headline=with_likely_change(verdict, ""))
-        headline = with_likely_change(verdict, self.last_verdict(number).headline)
-        return replace(verdict, headline=headline, so_far=self._so_far.statements(number, verdict))
+        if self.is_steady(number) and against == self.reference_of(number):
+            verdict = replace(verdict, so_far=self._so_far.statements(number, verdict))
+        return with_whole_epochs(verdict, self._figures(number), self._figures(against))
+
+    def _figures(self, number: int) -> Figures:
+        """The epoch's figures as its result shows them. Only those of a steady epoch are ever compared."""
+        if not self.is_steady(number):
+            return dict.fromkeys(STANDARDS)
+        return dict(zip(STANDARDS, self._history.intervals(number, self.evidence(number)), strict=True))
 
     def tags_of(self, number: int) -> TagReview:
         """The review of the tags, once it knows of all that this epoch holds."""
