@@ -21,10 +21,11 @@ from tests.verdicts.test_dropouts import slices_of, spells, stay
 RUNS, GONE, RINGLESS, SHUT, NO_BEAM, LOST = "r", "g", "c", "s", "b", "l"
 
 
-def folded(*stays, places=(0, 1, 2), air=0.5, shut=0.0, flags=0):
+def folded(*stays, places=(0, 1, 2), air=0.5, shut=0.0, flags=0, monitor=np.nan):
     """The last book, and its verdict. Each stay has a letter for each second, and its records come twice.
 
-    Frames behind a closed shutter have the background `shut`, and these `flags`.
+    Frames behind a closed shutter have the background `shut`, and these `flags`. With beam, the monitor reads
+    `monitor`.
     """
     tally = EpochJoin(Grid.at(1000), READER)
     judge, ends = Judge(tally, VerdictConfig()), [0, *np.cumsum([1000 * len(it) for it in stays]).tolist()]
@@ -37,7 +38,7 @@ def folded(*stays, places=(0, 1, 2), air=0.5, shut=0.0, flags=0):
         records.rows["background"] = air * (state not in (SHUT, NO_BEAM))
         records.rows["background"] += shut * (state == SHUT)
         records.rows["flags"] |= int(flags) * (state == SHUT)
-        records.rows["monitor"] = 0 if state == NO_BEAM else np.nan
+        records.rows["monitor"] = 0 if state == NO_BEAM else monitor
         for stream in () if state == LOST else (1, 2):
             tally.take(BatchId(stream, second), records)
         judge.note(tally.fold())
@@ -76,9 +77,33 @@ def test_a_pedestal_that_is_too_high_is_not_taken_for_beam(drift, flags):
     assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
 
 
-@pytest.mark.xfail(strict=True, reason="A row does not tell so faint a beam from an error of the pedestal.")
-def test_a_move_that_stops_the_jet_is_worse_on_a_faint_background():
-    assert folded(RUNS * 12, GONE * 12, air=0.05)[1].hit_rate == "worse"
+@pytest.mark.parametrize("air", [0.05, 0.0])
+def test_with_a_monitor_a_move_that_stops_the_jet_is_worse_on_any_background(air):
+    verdict = folded(RUNS * 12, GONE * 12, air=air, monitor=1.0)[1]
+    assert (verdict.hit_rate, verdict.headline) == ("worse", "Worse: no jet")
+
+
+@pytest.mark.parametrize(
+    ("stays", "air", "headline"),
+    [
+        ([GONE * 2], 0.05, "No hits since the move: no jet, or no beam"),
+        ([GONE * 12], 0.0, "No hits since the move: no jet, or no beam"),
+        ([SHUT * 12], 0.5, "No hits since the move: no jet, or no beam"),
+        ([NO_BEAM * 12], 0.5, "No hits since the move: no beam"),
+        ([GONE * 2], 0.5, "No hits since the move: no jet"),
+        ([NO_BEAM * 30 + GONE * 2], 0.5, "No hits since the move: no jet"),
+        ([RUNS + GONE * 12], 0.0, "The hits stopped: no jet, or no beam"),
+        ([GONE * 2, GONE * 12], 0.0, "No hits: no jet, or no beam"),
+    ],
+)
+def test_a_stay_without_jet_is_told_what_was_seen_when_the_move_cannot_be_blamed(stays, air, headline):
+    verdict = folded(RUNS * 12, *stays, air=air)[1]
+    assert (verdict.hit_rate, verdict.yield_, verdict.headline) == ("undecided", "undecided", headline)
+
+
+@pytest.mark.parametrize("after", [RINGLESS * 12, LOST * 12, SHUT * 3 + RUNS, RUNS * 8 + SHUT * 4])
+def test_hits_are_not_said_to_be_gone_if_they_come_or_were_lost_or_could_be_judged(after):
+    assert not folded(RUNS * 12, after)[1].headline.startswith(("No hits", "The hits stopped"))
 
 
 @pytest.mark.parametrize("unwatched", [NO_BEAM, SHUT, LOST])
