@@ -1,9 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
-# Tests on real processes run side by side only where each can have eight cores.
-SIDE_BY_SIDE := $(shell echo $$(( $$(nproc) / 8 )))
+# Containers often set this. Each of the many processes that the tests and the demo start would then compile the source.
+unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: setup demo test lint
+.PHONY: setup demo kernels test test-rest test-slow test-system durations lint
 
 setup: .venv/.installed
 
@@ -15,10 +15,21 @@ setup: .venv/.installed
 demo: setup
 	$(BIN)/beamloop demo
 
-test: setup
+kernels: setup
 	$(BIN)/python -m tests.compile_kernels
-	$(BIN)/pytest -q -m 'not system' -n auto --maxprocesses 24 --dist worksteal
-	$(BIN)/pytest -q -m system -n $(SIDE_BY_SIDE) --dist loadfile
+
+# docs/contributing.md explains the tiers.
+test: kernels
+	$(BIN)/python -m tests.tiers quick
+
+test-rest: kernels
+	$(BIN)/python -m tests.tiers slow system
+
+test-slow test-system: test-%: kernels
+	$(BIN)/python -m tests.tiers $*
+
+durations: setup
+	$(BIN)/python -m tests.tiers.durations
 
 lint: setup
 	$(BIN)/ruff check .

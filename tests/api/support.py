@@ -31,7 +31,6 @@ from beamloop.net.health import Health, HealthRequest, answer_health
 from beamloop.net.real import RealHost
 from beamloop.net.trust.credentials import make_credentials
 from beamloop.verdicts.headline import headline
-from tests.conftest import WORKER
 
 
 def make_result(version=1, epoch=0, age_s=0.05, **changes):
@@ -80,17 +79,30 @@ def wait_until(condition, timeout_s=60):
 
 
 @contextmanager
+def reserved_cores(count):
+    """Yields that many of this thread's cores. Meanwhile the thread, and what it starts, keep to the others, if any."""
+    available = os.sched_getaffinity(0)
+    reserved = set(sorted(available)[-count:])
+    os.sched_setaffinity(0, available - reserved or available)
+    try:
+        yield reserved
+    finally:
+        os.sched_setaffinity(0, available)
+
+
+@contextmanager
 def demo_process(folder, port, *options, cores=2):
-    available = sorted(os.sched_getaffinity(0), reverse=True)
-    own = {available[(WORKER * cores + place) % len(available)] for place in range(cores)}
-    with subprocess.Popen(
-        [sys.executable, "-m", "beamloop", "demo", "--port", str(port), *options],
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        env=os.environ | {"TMPDIR": str(folder)},
-        preexec_fn=lambda: os.sched_setaffinity(0, own),
-    ) as demo:
+    with (
+        reserved_cores(cores) as own,
+        subprocess.Popen(
+            [sys.executable, "-m", "beamloop", "demo", "--port", str(port), *options],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            env=os.environ | {"TMPDIR": str(folder)},
+            preexec_fn=lambda: os.sched_setaffinity(0, own),
+        ) as demo,
+    ):
         try:
             yield demo
         finally:

@@ -24,6 +24,7 @@ command = [
 """
 
 
+@pytest.mark.quick  # So that `make test` has one run from the detector to the verdict.
 @pytest.mark.system
 def test_a_drill_on_real_processes_writes_a_record_that_agrees_with_itself(tmp_path, capsys):
     (tmp_path / "small.toml").write_text(SMALL)

@@ -1,0 +1,110 @@
+"""A pytest plug-in that marks each test with its tier. With `--report`, it also writes down what ran, and how long."""
+
+import os
+import time
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from tests.tiers.durations import read_durations
+from tests.tiers.reports import Collected, Result, append, file_of, function_of
+
+TIERS = ("quick", "slow", "system")
+QUICK_LIMIT_S = (
+    1.0  # For a test function with all its cases. It is chosen so that `make test` takes five minutes.
+)
+UNRECORDED_S, UNRECORDED_SYSTEM_S = 0.1, 60.0
+MOST_BUSY_OF_TWO_CORES = 1.5  # A file that keeps more cores busy than this gets four.
+
+
+def pytest_addoption(parser):
+    parser.addoption("--report", type=Path, help="Append each collected test, and each result, to this file.")
+
+
+def pytest_configure(config):
+    if report := config.getoption("report"):
+        config.pluginmanager.register(Reporter(report))
+
+
+_COLLECTED = pytest.StashKey[Collected]()
+
+
+@pytest.hookimpl(tryfirst=True)  # Before `-m` selects by the marks.
+def pytest_collection_modifyitems(items):
+    durations = read_durations()
+    n_cases = Counter(function_of(item.nodeid) for item in items)
+    # Whichever test comes first pays for the set-up of a module's fixture, so the slowest of its users counts for all.
+    slowest_sharer_s = Counter()
+    for item in filter(_shares_a_fixture, items):
+        file = file_of(item.nodeid)
+        slowest_sharer_s[file] = max(
+            slowest_sharer_s[file], durations.seconds.get(function_of(item.nodeid), 0)
+        )
+    for item in items:
+        file, function = file_of(item.nodeid), function_of(item.nodeid)
+        is_system = bool(item.get_closest_marker("system"))
+        seconds = durations.seconds.get(function, UNRECORDED_SYSTEM_S if is_system else UNRECORDED_S)
+        cost_s = max(seconds, slowest_sharer_s[file]) if _shares_a_fixture(item) else seconds
+        tier = _tier_of(item, cost_s)
+        item.add_marker(tier)
+        cores = _cores_for(durations.busy_cores.get(file)) if is_system else 1
+        expected_s = seconds / n_cases[function]
+        item.stash[_COLLECTED] = Collected(item.nodeid, tier, cores, expected_s, file in slowest_sharer_s)
+
+
+def _shares_a_fixture(item):
+    definitions = item._fixtureinfo.name2fixturedefs.values()
+    return any(overrides[-1].scope == "module" for overrides in definitions)
+
+
+def _tier_of(item, cost_s):
+    for tier in TIERS:
+        if item.get_closest_marker(tier):
+            return tier
+    # The tests on real data are never quick, so that `make test` is the same in every checkout.
+    return "quick" if cost_s <= QUICK_LIMIT_S and "shared" not in item.fixturenames else "slow"
+
+
+def _cores_for(busy_cores):
+    """A file of system tests that has never been measured gets the most."""
+    return 4 if busy_cores is None or busy_cores > MOST_BUSY_OF_TWO_CORES else 2
+
+
+class Reporter:
+    def __init__(self, report):
+        self._report = report
+        self._phases = []
+
+    def pytest_collectreport(self, report):
+        if not report.passed:
+            append(self._report, Result(report.nodeid, report.outcome, _skip_reason(report)))
+
+    def pytest_collection_finish(self, session):
+        for item in session.items:
+            append(self._report, item.stash[_COLLECTED])
+
+    def pytest_runtest_logreport(self, report):
+        self._phases.append(report)
+
+    @pytest.hookimpl(wrapper=True)
+    def pytest_runtest_protocol(self, item):
+        self._phases = []
+        began_s, began_cpu_s = time.monotonic(), _cpu_seconds()
+        handled = yield
+        # Of set-up, call and teardown, a failure counts first, and then a skip.
+        worst = max(self._phases, key=lambda phase: (phase.failed, phase.skipped))
+        outcome = "xfailed" if worst.skipped and hasattr(worst, "wasxfail") else worst.outcome
+        reason = _skip_reason(worst) if outcome == "skipped" else ""
+        seconds, cpu_seconds = time.monotonic() - began_s, _cpu_seconds() - began_cpu_s
+        append(self._report, Result(item.nodeid, outcome, reason, seconds, cpu_seconds))
+        return handled
+
+
+def _skip_reason(report):
+    return report.longrepr[2].removeprefix("Skipped: ") if report.skipped else ""
+
+
+def _cpu_seconds():
+    times = os.times()
+    return times.user + times.system + times.children_user + times.children_system
