@@ -43,7 +43,7 @@ def panel_pixels(geometry: Geometry) -> Mask:
 
 
 def require_enough(bad: Mask, source: str, remedy: str) -> None:
-    """No raw frame is kept, so whatever hides nearly everything would cost every crystal for good."""
+    """Whatever hides nearly everything is a mistake, under which no frame would be a hit."""
     if (share := bad.mean() if bad.size else 1.0) > _MOST_HIDDEN:
         raise InputError(f"{source} hides {share:.0%} of the pixels. {remedy}")
 
