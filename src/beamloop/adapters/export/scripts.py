@@ -11,6 +11,7 @@ import gemmi
 
 from beamloop.science.cell import Cell
 from beamloop.science.completeness.reflections import symmetry_of
+from beamloop.science.energies import SAME_GAIN
 from beamloop.science.merging.unique import DEN, labellings_of
 
 _START = """#!/bin/sh
@@ -36,8 +37,25 @@ dials.scale symmetrized.expt symmetrized.refl model=KB full_matrix=False partial
 python=$(command -v dials.python || echo "$(dirname "$(command -v dials.import)")/python")
 "$python" - <<'END'
 from pathlib import Path
+import numpy as np
 from dials.array_family import flex
 from dxtbx.model import ExperimentList
+
+
+# dials.merge merges each wavelength apart, so the shots of one photon energy are given their mean wavelength.
+# Two energies differ if a gap of over {gap:.0%} lies between their shots. A few stray shots are no energy of their own.
+def remove_jitter(crystals, name):
+    wavelengths = np.array([crystal.beam.get_wavelength() for crystal in crystals])
+    order, fewest, ends = np.argsort(wavelengths), max(len(crystals) // 50, 3), [0]
+    for end in np.flatnonzero(np.diff(np.log(wavelengths[order])) > {gap:g}) + 1:
+        if ends[-1] + fewest <= end <= len(crystals) - fewest:
+            ends.append(end)
+    for group in np.split(order, ends[1:]):
+        own = wavelengths[group]
+        print(f"{{name}}: merging {{len(own)}} crystals from {{own.min():.5f}} to {{own.max():.5f}} A.")
+        for place in group:
+            crystals[int(place)].beam.set_wavelength(own.mean())
+
 
 crystals = ExperimentList.from_file("scaled.expt", check_format=False)
 reflections = flex.reflection_table.from_file("scaled.refl")
@@ -47,6 +65,7 @@ for tag in Path("../masters").iterdir():
         table = reflections.select_on_experiment_identifiers(list(own.identifiers()))
         table.reset_ids()
         table.as_file(f"{{tag.name}}.refl")
+        remove_jitter(own, tag.name)
         own.as_file(f"{{tag.name}}.expt")
     else:
         print(f"No crystal of {{tag.name}} is left to merge.")
@@ -68,7 +87,7 @@ def dials_script(cell: Cell, polarisation: float = 1.0) -> str:
         example="dials.sh P43212",
     )
     return start + _DIALS.format(
-        cell=",".join(f"{it:g}" for it in cell.parameters), polarisation=polarisation
+        cell=",".join(f"{it:g}" for it in cell.parameters), polarisation=polarisation, gap=SAME_GAIN
     )
 
 
