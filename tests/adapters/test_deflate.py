@@ -40,6 +40,11 @@ def frames(shape):
         yield counts.astype("<i4")
 
 
+def chunks_of(counts):
+    frame = pixels.unpack(blob_of(counts), counts.shape)
+    return deflate.deflated(frame, np.zeros(len(frame.masked), np.int32), np.zeros(len(frame.masked), bool))
+
+
 def shuffled(array):
     return array.view(np.uint8).reshape(-1, array.itemsize).T.tobytes()
 
@@ -49,10 +54,20 @@ def shuffled(array):
 def test_every_chunk_inflates_to_the_shuffled_frame(monkeypatch, shape, large_from):
     monkeypatch.setattr(deflate, "_LARGE_PIXELS", large_from)
     given = list(frames(shape))
-    for counts, (chunk, mask) in zip(given, deflate.deflated_frames(map(blob_of, given), shape), strict=True):
-        masked = counts == pixels.MASKED
+    for counts in given:
+        (chunk, mask, no_count), masked = chunks_of(counts), counts == pixels.MASKED
         assert zlib.decompress(chunk) == shuffled(np.where(masked, 0, counts).astype("<i4"))
-        assert zlib.decompress(mask) == shuffled(masked.astype("<u2"))
+        assert zlib.decompress(mask) == zlib.decompress(no_count) == shuffled(masked.astype("<u2"))
+
+
+@pytest.mark.parametrize("shape", [(4, 5), (512, 1024)])
+def test_masked_pixels_get_the_values_that_they_are_given(shape):
+    for counts in frames(shape):
+        masked = (counts == pixels.MASKED) | (np.random.default_rng(0).random(shape) < 0.4)
+        frame = pixels.unpack(blob_of(np.where(masked, pixels.MASKED, counts)), shape)
+        chunks = deflate.deflated(frame, counts[masked], counts[masked] != pixels.MASKED)
+        expected = counts, masked.astype("<u2"), (counts == pixels.MASKED).astype("<u2")
+        assert list(map(zlib.decompress, chunks)) == list(map(shuffled, expected))
 
 
 def test_runs_of_every_length_and_value_are_inflated_as_they_were():
@@ -78,7 +93,7 @@ def test_hdf5_reads_the_chunks_of_large_frames(tmp_path):
         stack = file.create_dataset(
             "data", (6, *shape), "<i4", chunks=(1, *shape), shuffle=True, compression=1
         )
-        for event, (chunk, _) in enumerate(deflate.deflated_frames(map(blob_of, given), shape)):
+        for event, (chunk, *_) in enumerate(map(chunks_of, given)):
             stack.id.write_direct_chunk((event, 0, 0), chunk)
     with h5py.File(tmp_path / "a.h5") as file:
         assert (file["data"][()] == np.where(np.equal(given, pixels.MASKED), 0, given)).all()

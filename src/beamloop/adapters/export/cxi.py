@@ -1,7 +1,8 @@
 """CXI files as CrystFEL reads them. Row `i` of every dataset is event `//i`.
 
-Pixels are photon counts, with a set mask where there is none. There they are zero, or one of `pixel_flags` in an export
-for DIALS. Peak positions are array indices. The chunks use only HDF5's own filters, so that no reader needs a plug-in.
+Pixels are photon counts, also where the user's masks hide them. `MASK` is set there, and where a pixel has no count.
+`NO_COUNT` is set only for the second kind, which is zero, or one of `pixel_flags` in an export for DIALS.
+Peak positions are array indices. The chunks use only HDF5's own filters, so that no reader needs a plug-in.
 """
 
 import io
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from beamloop.adapters.export.deflate import Chunks
 from beamloop.adapters.export.frame_fields import frame_fields
 from beamloop.errors import require
 from beamloop.model.epochs import Epoch
@@ -22,6 +24,10 @@ DATA, MASK, PEAKS = "/entry_1/data_1/data", "/entry_1/data_1/mask", "/entry_1/re
 PHOTON_ENERGY = "/entry_1/instrument_1/source_1/photon_energy_eV"
 _OURS = "/entry_1/beamloop"
 ALWAYS_DEAD = f"{_OURS}/always_dead"  # Only with flags: 1 for a pixel that is dead throughout the file.
+EPOCH_MASK = (
+    f"{_OURS}/epoch_mask"  # Only with flags, and if the epoch has a mask: 1 for a pixel that it hides.
+)
+NO_COUNT = f"{_OURS}/no_count"
 _NO_ROWS = np.zeros(0, ROW)
 _PEAK_FIELDS = {"peakXPosRaw": "fs", "peakYPosRaw": "ss", "peakTotalIntensity": "intensity"}
 
@@ -47,7 +53,7 @@ class Events(NamedTuple):
     photon_ev: Array
     n_crystals: Array
     findings: Array
-    frames: list[tuple[bytes, bytes]]
+    frames: list[Chunks]
     # Only with flags: the flat indices of the pixels that have no count, and that are saturated, in all these frames.
     always: tuple[Array, Array] | None = None
 
@@ -102,7 +108,14 @@ class _Sink(io.FileIO):
 
 class CxiWriter:
     def __init__(
-        self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int, *, geometry_known: bool = True
+        self,
+        path: Path,
+        epoch: Epoch,
+        geometry: Geometry,
+        most_peaks: int,
+        *,
+        geometry_known: bool = True,
+        epoch_mask: Array | None = None,
     ) -> None:
         self._sink = _Sink(path, "w+")
         self._file = file = require("h5py", "files").File(self._sink, "w")
@@ -118,11 +131,14 @@ class CxiWriter:
         if geometry_known:
             offset_m = np.mean([panel.offset_m for panel in geometry.panels])
             file["/entry_1/instrument_1/detector_1/distance"] = (geometry.distance_mm or 0) / 1000 + offset_m
+        if epoch_mask is not None:
+            file.create_dataset(EPOCH_MASK, data=epoch_mask.astype(np.uint8), compression=1)
         self._always: tuple[Array, Array] | None = None
         self._stacks = {}
         for name, dtype, shape, rows_a_chunk in (
             (DATA, "<i4", geometry.shape, 1),
             (MASK, "<u2", geometry.shape, 1),
+            (NO_COUNT, "<u2", geometry.shape, 1),
             *((f"{PEAKS}/{name}", "<f4", (most_peaks,), 64) for name in _PEAK_FIELDS),
             (f"{PEAKS}/nPeaks", "<i4", (), 1024),
             (PHOTON_ENERGY, "<f8", (), 1024),
@@ -141,9 +157,9 @@ class CxiWriter:
         stacks, rows, first = self._stacks, events.rows, len(self._stacks[DATA])
         for stack in stacks.values():
             stack.resize(first + len(rows), axis=0)
-        for event, (counts, mask) in enumerate(events.frames, first):
-            stacks[DATA].id.write_direct_chunk((event, 0, 0), counts)
-            stacks[MASK].id.write_direct_chunk((event, 0, 0), mask)
+        for event, chunks in enumerate(events.frames, first):
+            for name, chunk in zip((DATA, MASK, NO_COUNT), chunks, strict=True):
+                stacks[name].id.write_direct_chunk((event, 0, 0), chunk)
         if events.always:
             self._always = in_both(self._always, events.always)
         filled = np.arange(self._most_peaks) < rows["n_peaks"][:, None]

@@ -4,15 +4,13 @@ Shuffled counts are four planes of bytes, and a mask is two. The lowest plane of
 others are nearly empty. For a large frame, each kind gets blocks of its own from `huffman`.
 """
 
-from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from beamloop.adapters.export.huffman import Pieces, noise_block, sparse_block
-from beamloop.adapters.export.pixel_flags import DEAD, SATURATED
 from beamloop.errors import require
 from beamloop.science.coding.symbols import Unpacked
-from beamloop.science.pixels import unpack
 from beamloop.science.reduction.photons import Array
 
 _LARGE_PIXELS = 1 << 19  # For fewer, working out the codes takes longer than it saves.
@@ -22,22 +20,23 @@ _ADLER_BASE = 65521
 _ZLIB_HEADER, _LAST_BLOCK = b"\x78\x01", b"\x03\x00"
 
 
-def deflated_frames(blobs: Iterable[memoryview], shape: tuple[int, int]) -> Iterator[tuple[bytes, bytes]]:
-    """The two chunks of each stored frame, with zero for a pixel that has no count."""
-    return (deflated(unpack(blob, shape)) for blob in blobs)
+class Chunks(NamedTuple):
+    """One frame of each of the CXI file's three stacks of images."""
+
+    counts: bytes
+    mask: bytes
+    no_count: bytes
 
 
-def deflated(frame: Unpacked, saturated: Array | None = None) -> tuple[bytes, bytes]:
-    """The two chunks of a frame. Given its `saturated` pixels, all without a count get the values of `pixel_flags`."""
-    lowest, unknown, places, counts = frame
+def deflated(frame: Unpacked, values: Array, are_counts: Array) -> Chunks:
+    """The chunks of a frame. Each of its masked pixels gets one of `values`, and `are_counts` says which are true."""
+    lowest, masked, places, counts = frame
     isal, size = require("isal.isal_zlib", "files"), len(lowest)
-    if saturated is not None:
-        flags = np.full(len(unknown), DEAD, np.int32)
-        flags[np.searchsorted(unknown, saturated)] = SATURATED
-        order = np.argsort(places := np.concatenate([places, unknown]), kind="stable")
-        places, counts = places[order], np.concatenate([counts, flags])[order]
+    if len(wide := np.flatnonzero(values >> 8)):
+        order = np.argsort(places := np.concatenate([places, masked[wide]]), kind="stable")
+        places, counts = places[order], np.concatenate([counts, values[wide]])[order]
     planes = counts.view(np.uint8).reshape(-1, 4).T
-    lowest[unknown], lowest[places] = 0, planes[0]
+    lowest[masked], lowest[places] = values, planes[0]
     sample = np.bincount(lowest[::_SAMPLE_STEP], minlength=256)
     if size < _LARGE_PIXELS or sample[0] > _MOST_ZEROS * sample.sum():
         deflater = isal.compressobj(1, wbits=-15)
@@ -45,12 +44,14 @@ def deflated(frame: Unpacked, saturated: Array | None = None) -> tuple[bytes, by
     else:
         noise = noise_block(lowest, sample)
     plane, which = np.nonzero(planes[1:])
-    return (
-        _stream(
-            noise, isal.adler32(lowest), 3 * size, plane * size + places[which], planes[plane + 1, which]
-        ),
-        _stream([], 1, 2 * size, unknown, np.ones(len(unknown), np.uint8)),
-    )
+    higher = plane * size + places[which], planes[plane + 1, which]
+    mask = _mask_chunk(size, masked)
+    no_count = _mask_chunk(size, masked[~are_counts]) if are_counts.any() else mask
+    return Chunks(_stream(noise, isal.adler32(lowest), 3 * size, *higher), mask, no_count)
+
+
+def _mask_chunk(size: int, places: Array) -> bytes:
+    return _stream([], 1, 2 * size, places, np.ones(len(places), np.uint8))
 
 
 def _stream(start: Pieces, adler: int, size: int, places: Array, values: Array) -> bytes:

@@ -13,7 +13,8 @@ from beamloop.adapters.export.cxi import CxiWriter, frames_in
 from beamloop.adapters.export.folder import put, whole_file
 from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.holding import frames_held, set_aside_if_edited
-from beamloop.adapters.export.render import HITS_THAT_SHOW_DEAD_PIXELS, Rendered, Subject, render, renderer_of
+from beamloop.adapters.export.pixel_flags import NEIGHBOURS, WithoutCount, saturated_pixels
+from beamloop.adapters.export.render import Rendered, Subject, pixels_without_count, render, renderer_of
 from beamloop.adapters.export.source import Hits
 from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
@@ -38,7 +39,14 @@ async def write_files(
             stream.write(renderer.format.head.encode())
         if subject.pixels:
             path = stack.enter_context(whole_file(cxi_path))
-            cxi = CxiWriter(path, subject.epoch, renderer.geometry, subject.most_peaks, geometry_known=known)
+            cxi = CxiWriter(
+                path,
+                subject.epoch,
+                renderer.geometry,
+                subject.most_peaks,
+                geometry_known=known,
+                epoch_mask=renderer.epoch_mask,
+            )
             writers.enter_context(closing(cxi))
 
         def write(rendered: Rendered) -> None:
@@ -49,15 +57,10 @@ async def write_files(
 
         pending: deque[asyncio.Future[Rendered]] = deque()
         stack.callback(lambda: [future.cancel() for future in pending])
-        async with aclosing(groups):
-            first: list[Hits] = []
-            wanted = HITS_THAT_SHOW_DEAD_PIXELS if subject.pixels and subject.flags else 0
-            while sum(len(it.rows) for it in first) < wanted and (hits := await anext(groups, None)):
-                first.append(hits)
-            has_hits = any(len(it.rows) for it in first)
-            dead = await asyncio.to_thread(renderer.never_counted_in, first) if has_hits else None
-            while hits := first.pop(0) if first else await anext(groups, None):
-                pending.append(asyncio.wrap_future(team.pool.submit(render, encoded, hits, count, dead)))
+        judged = _with_saturated_pixels(groups, subject, team)
+        async with aclosing(groups), aclosing(judged):
+            async for hits, saturated in judged:
+                pending.append(asyncio.wrap_future(team.pool.submit(render, encoded, hits, count, saturated)))
                 count += len(hits.rows)
                 frames.append(hits.rows["frame"].copy())
                 while len(pending) > 2 * team.size - 1 or (pending and pending[0].done()):
@@ -86,3 +89,42 @@ async def write_files(
             for path in geometry_path, stream_path:  # From an export before the transition had ended.
                 path.unlink(missing_ok=True)
     return count
+
+
+async def _with_saturated_pixels(
+    groups: AsyncGenerator[Hits, None], subject: Subject, team: Team
+) -> AsyncGenerator[tuple[Hits, list[Array]], None]:
+    """Each group, with the saturated pixels of each of its hits if the subject has flags.
+
+    A group is held back until the hits after it have been looked at, since they show which of its pixels are dead.
+    """
+    if not (subject.pixels and subject.flags):
+        async for hits in groups:
+            yield hits, []
+        return
+    encoded, has_more = msgspec.msgpack.encode(subject), True
+    looking: deque[tuple[Hits, asyncio.Future[list[WithoutCount]]]] = deque()
+    held: deque[Hits] = deque()
+    seen, n_earlier = (
+        list[WithoutCount](),
+        0,
+    )  # The last hits that were given out, and then those that are held.
+    try:
+        while has_more or looking:
+            if following := await anext(groups, None):
+                future = team.pool.submit(pixels_without_count, encoded, following)
+                looking.append((following, asyncio.wrap_future(future)))
+            has_more = following is not None
+            if looking and (len(looking) >= team.size or not has_more):
+                seen += await looking[0][1]
+                held.append(looking.popleft()[0])
+            while held:
+                end = n_earlier + len(held[0].rows)
+                if len(seen) < end + NEIGHBOURS and (has_more or looking):
+                    break
+                yield held.popleft(), [saturated_pixels(seen, place) for place in range(n_earlier, end)]
+                n_earlier = min(end, NEIGHBOURS)
+                del seen[: end - n_earlier]
+    finally:
+        for _, unfinished in looking:
+            unfinished.cancel()

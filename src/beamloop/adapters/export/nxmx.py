@@ -11,14 +11,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from beamloop.adapters.export.cxi import ALWAYS_DEAD, DATA, PHOTON_ENERGY
+from beamloop.adapters.export.cxi import ALWAYS_DEAD, DATA, EPOCH_MASK, PHOTON_ENERGY
 from beamloop.adapters.export.pixel_flags import DEAD, TRUSTED
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
 from beamloop.science.reduction.photons import Array
 
 _MATERIALS = "Si", "CdTe", "GaAs"
-_DEAD_BIT = 2  # Of a `pixel_mask`.
+_DEAD_BIT, _USER_BIT = 1 << 1, 1 << 8  # NXmx defines these bits of a `pixel_mask`.
 
 
 class Sensor(NamedTuple):
@@ -62,9 +62,10 @@ def master_at(
         wavelengths_a = EV_ANGSTROM / source[PHOTON_ENERGY][()][events]
         wavelengths_a = wavelengths_a if np.ptp(wavelengths_a) else wavelengths_a[0]
         _quantity(_group(instrument, "beam", "NXbeam"), "incident_wavelength", wavelengths_a, "angstrom")
-        _detector(instrument, geometry, sensor).create_dataset(
-            "pixel_mask", data=source[ALWAYS_DEAD][()].astype("<i4") * _DEAD_BIT, compression=1
-        )
+        mask = source[ALWAYS_DEAD][()].astype("<i4") * _DEAD_BIT
+        if EPOCH_MASK in source:
+            mask |= source[EPOCH_MASK][()].astype("<i4") * _USER_BIT
+        _detector(instrument, geometry, sensor).create_dataset("pixel_mask", data=mask, compression=1)
         frames = h5py.VirtualSource(os.path.relpath(cxi, path.parent), DATA, source[DATA].shape)
         layout = h5py.VirtualLayout((len(events), *geometry.shape), "<i4")
         layout.dcpl.set_obj_track_times(False)  # So the same master has the same bytes.

@@ -304,6 +304,8 @@ class PartExporter:
         subject = replace(subject, energy_varies=varies, most_peaks=int(rows["n_peaks"].max()))
 
         subject = replace(subject, counts_per_photon=await self._scales.of(subject, rows), flags=self._flags)
+        if self._flags:
+            subject = replace(subject, mask_file=await self.setups.compressed_mask(subject.epoch))
 
         def say(count: int) -> None:
             self._progress(f"{subject.stem}: {count:,} of {len(rows):,} hits")

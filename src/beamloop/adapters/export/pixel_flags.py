@@ -1,11 +1,10 @@
 """The values that mark dead and saturated pixels in an export for DIALS, which reads no mask for a single frame.
 
 Stored pixels say only that they have no count. So saturation is inferred: a small island of such pixels in a peak.
-A dead pixel may lie in a peak too, but it has no count in other frames either.
+A dead pixel may lie in a peak too, but it has no count in the hits before it, or in those after it, either.
 """
 
-from collections.abc import Iterable
-from functools import reduce
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,36 +15,48 @@ from beamloop.science.reduction.photons import Array
 
 DEAD, SATURATED = -(2**31), 2**31 - 1
 TRUSTED = -(2**30), 2**30  # The lowest and highest value that is a count.
+NEIGHBOURS = 8  # So many hits on either side show whether a pixel is dead.
 _NEAR, _WINDOW = 2, 8  # An island comes this near to its peak's centre, and ends before this far, in pixels.
 _LEAST_RIM_PHOTONS = 25  # A tenth of what saturates a counter of 8 bits.
 
 
-class NeverCounted(NamedTuple):
-    """The pixels that had no count in any of several frames."""
+class WithoutCount(NamedTuple):
+    """The pixels of one hit that have no count."""
 
-    bits: Array  # One for each pixel, the first in the lowest.
-    in_peaks: (
-        Array  # The flat indices of those that lay in a peak each time, as when a crystal stays in the beam.
-    )
-
-
-def never_counted(frames: Iterable[tuple[Array, Table]]) -> NeverCounted:
-    """From the counts and peaks of at least one frame."""
-    each = [
-        NeverCounted(np.packbits(counts == MASKED, bitorder="little"), _islands_in_peaks(counts, peaks)[0])
-        for counts, peaks in frames
-    ]
-    bits, in_peaks = zip(*each, strict=True)
-    return NeverCounted(reduce(np.bitwise_and, bits), reduce(np.intersect1d, in_peaks))
+    bits: Array  # One for each pixel of the frame, the first in the lowest.
+    in_peaks: Array  # The flat indices of those that form small islands in peaks, in rising order.
+    in_bright_peaks: Array
 
 
-def saturated_pixels(counts: Array, peaks: Table, others: NeverCounted | None = None) -> Array:
-    """Their flat indices, in rising order. Where `others` cannot tell, only a bright peak is taken to saturate."""
-    pixels, bright = _islands_in_peaks(counts, peaks)
-    if others is None:
-        return bright
-    alive = pixels[others.bits[pixels >> 3] >> (pixels & 7) & 1 == 0]
-    return np.union1d(alive, np.intersect1d(bright, others.in_peaks))
+def without_count(counts: Array, peaks: Table) -> WithoutCount:
+    """For the counts and peaks of one hit."""
+    return WithoutCount(np.packbits(counts == MASKED, bitorder="little"), *_islands_in_peaks(counts, peaks))
+
+
+def saturated_pixels(hits: Sequence[WithoutCount], place: int) -> Array:
+    """The flat indices of the saturated pixels of `hits[place]`, in rising order.
+
+    The hits before it show a pixel that had died by then, and those after it one that has just died. Where there are
+    no others, only a bright peak is taken to saturate.
+    """
+    hit = hits[place]
+    before, after = hits[max(place - NEIGHBOURS, 0) : place], hits[place + 1 : place + 1 + NEIGHBOURS]
+    saturated = hit.in_peaks if before or after else hit.in_bright_peaks
+    for others in filter(None, (before, after)):
+        if len(saturated):
+            saturated = saturated[~_are_dead(saturated, hit, others)]
+    return saturated
+
+
+def _are_dead(pixels: Array, hit: WithoutCount, others: Sequence[WithoutCount]) -> Array:
+    """A crystal that stays in the beam may saturate a pixel in all the others too, but only in a bright peak."""
+    byte, bit = pixels >> 3, pixels & 7
+    never_counted = np.bitwise_and.reduce([other.bits[byte] for other in others]) >> bit & 1 == 1
+    staying = hit.in_bright_peaks
+    for other in others:
+        if len(staying):
+            staying = np.intersect1d(staying, other.in_peaks, assume_unique=True)
+    return np.asarray(never_counted & ~np.isin(pixels, staying))
 
 
 def _islands_in_peaks(counts: Array, peaks: Table) -> tuple[Array, Array]:

@@ -1,16 +1,18 @@
 """Turns hits into the bytes of an epoch's files. It touches none of them, so many processes can do it at once."""
 
+import io
+from collections.abc import Sequence
 from functools import lru_cache
-from itertools import islice
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import zstandard
 
 from beamloop.adapters.export.cxi import Events, geometry_text, in_both
-from beamloop.adapters.export.deflate import deflated, deflated_frames
+from beamloop.adapters.export.deflate import Chunks, deflated
 from beamloop.adapters.export.frame_fields import stream_headers
-from beamloop.adapters.export.pixel_flags import NeverCounted, never_counted, saturated_pixels
+from beamloop.adapters.export.pixel_flags import DEAD, SATURATED, WithoutCount, without_count
 from beamloop.adapters.export.source import Hits
 from beamloop.adapters.parts import NO_EPOCH
 from beamloop.config.cluster import Cluster
@@ -24,12 +26,11 @@ from beamloop.science.energies import knob_energy, overruled_by, own_energies
 from beamloop.science.formats.crystfel_stream import Chunk, ChunkFormat, StreamCrystal
 from beamloop.science.geometry import Geometry
 from beamloop.science.integration import Integrator
-from beamloop.science.pixels import decompress, unpack
+from beamloop.science.pixels import MASKED, decompress, hidden_counts, unpack
 from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import Finding, Screener
 
 TRANSITIONS, UNPLACED, DISPUTED = "transitions", "unplaced", "disputed"
-HITS_THAT_SHOW_DEAD_PIXELS = 8
 
 
 class Subject(msgspec.Struct, frozen=True):
@@ -49,6 +50,7 @@ class Subject(msgspec.Struct, frozen=True):
     disputed: bool = False  # Its hits share their numbers with other frames.
     counts_per_photon: float = 1.0  # Another if the pixels were calibrated at another energy than counts now.
     flags: bool = False  # Pixels without a count get the values of `pixel_flags`.
+    mask_file: bytes = b""  # Only with flags: the epoch's stored mask.npy, compressed. Empty if it has none.
 
     @property
     def epoch_stem(self) -> str:
@@ -102,6 +104,10 @@ class Renderer:
         self._overruled = overruled_by(loaded, opened, self.geometry, epoch.indexing)
         self._screened_overruled = overruled_by(loaded, opened, opened, epoch.at_version(0).indexing)
         self.geometry = self.geometry.supplied(photon_ev=knob_energy(epoch))
+        self.epoch_mask: Array | None = None
+        if subject.mask_file:
+            mask = np.load(io.BytesIO(zstandard.decompress(subject.mask_file)))
+            self.epoch_mask = mask if mask.shape == self.geometry.shape else None
         if not self._complete:
             return
         self.geometry = self.geometry.supplied(distance_of(epoch))
@@ -121,18 +127,16 @@ class Renderer:
         own_ev = own_energies(rows["photon_ev"], self._overruled)
         return np.where(np.isnan(own_ev), np.float64(self.geometry.photon_ev or np.nan), own_ev)
 
-    def never_counted_in(self, groups: list[Hits]) -> NeverCounted:
-        """In the first `HITS_THAT_SHOW_DEAD_PIXELS`."""
-        frames = (
-            (decompress(hits.pixels.data[pixels], self.geometry.shape), hits.peaks[peaks])
-            for hits in groups
-            for pixels, peaks in zip(
-                _spans(hits.rows["pixel_bytes"]), _spans(hits.rows["n_peaks"]), strict=True
-            )
-        )
-        return never_counted(islice(frames, HITS_THAT_SHOW_DEAD_PIXELS))
+    def pixels_without_count(self, hits: Hits) -> list[WithoutCount]:
+        """Those of each hit."""
+        spans = zip(_spans(hits.rows["pixel_bytes"]), _spans(hits.rows["n_peaks"]), strict=True)
+        return [
+            without_count(decompress(hits.pixels.data[pixels], self.geometry.shape), hits.peaks[peaks])
+            for pixels, peaks in spans
+        ]
 
-    def render(self, hits: Hits, first_event: int, dead: NeverCounted | None = None) -> Rendered:
+    def render(self, hits: Hits, first_event: int, saturated: Sequence[Array] = ()) -> Rendered:
+        """For a subject with flags, `saturated` has each hit's saturated pixels."""
         rows, peaks, photon_ev = hits.rows, hits.peaks, self.energies(hits.rows)
         stream, findings = b"", np.zeros(len(rows), np.uint8)
         if self._complete:
@@ -149,19 +153,28 @@ class Renderer:
                 ).encode()
         if not self._subject.pixels:
             return Rendered(stream, None)
-        blobs = (hits.pixels.data[span] for span in _spans(rows["pixel_bytes"]))
-        frames, always, shape = [], None, self.geometry.shape
-        if self._subject.flags:
-            for blob, own_peaks in zip(blobs, _spans(rows["n_peaks"]), strict=True):
-                frame, saturated = (
-                    unpack(blob, shape),
-                    saturated_pixels(decompress(blob, shape), peaks[own_peaks], dead),
-                )
-                always = in_both(always, (frame.masked, saturated))
-                frames.append(deflated(frame, saturated))
-        else:
-            frames += deflated_frames(blobs, shape)
+        frames, always = self._frames(hits, saturated)
         return Rendered(stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames, always))
+
+    def _frames(
+        self, hits: Hits, saturated: Sequence[Array]
+    ) -> tuple[list[Chunks], tuple[Array, Array] | None]:
+        """`Events.frames` and `Events.always`.
+
+        DIALS reads one mask for a whole file. So with flags, a hidden pixel keeps its count only under the epoch's
+        mask. One that is hidden in some frames alone, as by a limit on its value, has to be flagged.
+        """
+        frames, always, shape = [], None, self.geometry.shape
+        for place, span in enumerate(_spans(hits.rows["pixel_bytes"])):
+            frame = unpack(blob := hits.pixels.data[span], shape)
+            counts = hidden_counts(blob, shape, len(frame.masked))
+            are_counts, others = counts != MASKED, np.zeros(len(counts), np.int32)
+            if self._subject.flags:
+                are_counts &= self.epoch_mask is not None and self.epoch_mask.ravel()[frame.masked]
+                others[:], others[np.searchsorted(frame.masked, saturated[place])] = DEAD, SATURATED
+                always = in_both(always, (frame.masked[~are_counts], saturated[place]))
+            frames.append(deflated(frame, np.where(are_counts, counts, others), are_counts))
+        return frames, always
 
     def _crystals(
         self, crystals: Table, peaks: Table, blob: memoryview, photon_ev: float
@@ -213,9 +226,14 @@ class Renderer:
         return chunks
 
 
-def render(subject: bytes, hits: Hits, first_event: int, dead: NeverCounted | None = None) -> Rendered:
+def render(subject: bytes, hits: Hits, first_event: int, saturated: Sequence[Array]) -> Rendered:
     """`subject` is in MessagePack, so that each process prepares for an epoch once."""
-    return renderer_of(subject).render(hits, first_event, dead)
+    return renderer_of(subject).render(hits, first_event, saturated)
+
+
+def pixels_without_count(subject: bytes, hits: Hits) -> list[WithoutCount]:
+    """Like `render`, for the first look at the hits of a subject with flags."""
+    return renderer_of(subject).pixels_without_count(hits)
 
 
 @lru_cache(2)

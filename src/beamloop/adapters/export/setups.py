@@ -3,12 +3,14 @@
 from pathlib import Path
 
 import msgspec
+import zstandard
 
 from beamloop.adapters.export.folder import put
 from beamloop.adapters.export.render import Subject
 from beamloop.adapters.export.source import Source
 from beamloop.control.epoch_map import geometry_name
 from beamloop.errors import BeamloopError
+from beamloop.model.epochs import Epoch
 
 FOLDER = "reduction"  # Many epochs share each of the files in it.
 
@@ -21,6 +23,7 @@ class SetupWriter:
         self._source = source
         self._folder = folder
         self._tried: set[str] = set()
+        self._masks: dict[str, bytes] = {}
 
     async def write(self, subject: Subject) -> None:
         epoch, setup = subject.epoch, subject.epoch.setup
@@ -46,6 +49,17 @@ class SetupWriter:
         put(stem.with_suffix(".json"), msgspec.json.format(msgspec.json.encode(description)) + b"\n")
         if cell := subject.cell():
             put(stem.with_suffix(".cell"), cell.text().encode())
+
+    async def compressed_mask(self, epoch: Epoch) -> bytes:
+        """The content of the epoch's mask.npy. It is empty if there is none, or if no node can give it."""
+        name = epoch.setup.files.get("mask.npy") if epoch.setup else None
+        if name and name not in self._masks:
+            try:
+                self._masks[name] = zstandard.compress(await self._source.file(name))
+            except BeamloopError:
+                self._masks[name] = b""
+                self.lacking.append(f"the mask of epoch {epoch.number} could not be read for its master")
+        return self._masks.get(name or "", b"")
 
     async def _file(self, purpose: str, name: str) -> str:
         """Returns its path from the export's folder."""
