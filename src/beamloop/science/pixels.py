@@ -84,7 +84,7 @@ class Compressor:
         rows: Table,
         drifts: Array,
         numbers: Array,
-        unmasked: Unmasked | None = None,
+        unmasked: Unmasked,
     ) -> bytes:
         """What `compress_each` gives, joined."""
         return b"".join(self.compress_each(frames, conversion, rows, drifts, numbers, unmasked))
@@ -96,14 +96,13 @@ class Compressor:
         rows: Table,
         drifts: Array,
         numbers: Array,
-        unmasked: Unmasked | None = None,
+        unmasked: Unmasked,
     ) -> list[bytes]:
         """The blobs of the frames at these places, whose rows get their `pixel_bytes`.
 
         Each row's `offset`, and its modules' `drifts` if it is flagged so, are taken from its pixels before they are
-        rounded.
+        rounded. `unmasked` gives the counts of the pixels that `conversion` hides.
         """
-        unmasked = unmasked or Unmasked(frames, conversion, conversion, np.zeros(1, np.int64), False)
         in_tiles = self._module_map.size >= _LEAST_PIXELS_FOR_TILES
         blobs, doubted = self._blobs((frames, conversion, unmasked, rows, drifts), numbers, in_tiles)
         if doubted:  # Their hidden pixels are the same in either format, and are not coded again.
