@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from fastapi import HTTPException, Path, Query, Request, Response
@@ -98,10 +98,10 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     @routes.get("/epochs/{n}/frames/{which}", FrameList)
     async def frames(
         n: Number,
-        which: Literal["missing", "shed", "failed", "lost", "without-pixels"],
+        which: messages.Which,
         from_frame: Count = 0,
     ) -> Response:
-        """The epoch's missing frames, shed hits, hits that broke an indexer, lost frames, or hits without pixels."""
+        """The epoch's missing or lost frames, shed hits, hits that broke an indexer or lack pixels, or near misses."""
         await known_epoch(services, n)
         query = messages.FrameListQuery(n, which, from_frame)
         return as_json((await services.ask_ledger(query, messages.FrameListAnswer)).frames)

@@ -26,7 +26,7 @@ from beamloop.model.entries import SLICE, Fact, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Spans
 from beamloop.model.records import Table
-from beamloop.model.results import PixelCopies
+from beamloop.model.results import NearMisses, PixelCopies
 
 _FIELDS = SLICE.names or ()
 _OF_OUTCOMES = (
@@ -99,6 +99,7 @@ class EpochEntries:
         self._outdated_chunks: set[int] = set()
         self._notes = np.zeros(0, kernels.NOTES)
         self._totals = np.zeros(len(_FIELDS), np.int64)
+        self._near_misses = np.zeros(3, np.int64)  # The sum of those in the notes.
         self._changed: set[int] = set()
         self._written: set[int] = set()
         pages.unsqueezed.add(epoch.number)
@@ -115,6 +116,7 @@ class EpochEntries:
         book._order = None if saved.windows is None else WindowOrder(saved.windows)
         book._totals = _sums(book._slices)
         book._totals[0] = book.captured
+        book._near_misses += book._notes["near_misses"].sum(axis=0)
         for index in np.flatnonzero(book.slices["included"] >= book._most_of_a_slice)[-1:].tolist():
             book.full_until = book.first_frame_of(index) + int(book.slices["included"][index])
         book._find_answered(np.arange(len(book.slices)))
@@ -264,6 +266,10 @@ class EpochEntries:
         totals, awaited = self.totals, self.awaited_pixels
         one, without = min(sum(self._single_hits.values()), awaited), totals["without_pixels"]
         return PixelCopies(totals["hits"] - without, one, awaited - one, without - awaited)
+
+    @property
+    def near_misses(self) -> NearMisses:
+        return NearMisses(*self._near_misses.tolist())
 
     def set_single_copies(self, frames: Table) -> bool:
         """Note all the frames whose pixels one node holds, in any order and with repeats. Returns whether that is news.
@@ -471,7 +477,9 @@ class EpochEntries:
             size, first_frame = self.grid.slice_frames, self.first_frame_of(place * width)
             kernels.summarise(page, size, np.array(which), slices)
             kernels.measure_samples(page, self.epoch.run, first_frame, size, np.array(which), slices)
+            self._near_misses -= self._notes["near_misses"][place]
             kernels.take_notes(page, self._notes[place : place + 1])
+            self._near_misses += self._notes["near_misses"][place]
             self.tags.recount(place, page)
             self._count_single_hits(self.windows[place], page)
             self._totals += _sums(slices)

@@ -25,7 +25,16 @@ from beamloop.ledger.counting.strays import Strays
 from beamloop.ledger.indexing.vectors import RecentVectors
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import FRAME_KINDS, Author, BatchId, Kind, Records, Table, outcome_version
+from beamloop.model.records import (
+    FRAME_KINDS,
+    Author,
+    BatchId,
+    Kind,
+    Records,
+    RowFlag,
+    Table,
+    outcome_version,
+)
 from beamloop.science.screening.screening import count_jet_unknown
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
@@ -353,7 +362,7 @@ class EpochJoin:
 
     def _draw(self, book: EpochEntries, drawn: Table, parcel: BatchGroup, firsts: kernels.Places) -> None:
         if parcel.kind in FRAME_KINDS:
-            firsts = firsts[parcel.rows["n_peaks"][firsts] > 0]
+            firsts = firsts[parcel.rows["flags"][firsts] & RowFlag.HIT.value != 0]
         if not len(firsts):
             return
         self.pages.wrote((book.epoch.number, PLOTS_PAGE))

@@ -7,8 +7,10 @@ from beamloop.ledger.counting.rules import (
     are_candidates,
     are_rechecked,
     counts_as_hit,
+    counts_as_near_miss,
     findings_in,
     has_lost_pixels,
+    is_kept_near_miss,
     lacks_pixels,
     record_rank,
     traits_of,
@@ -16,7 +18,7 @@ from beamloop.ledger.counting.rules import (
 from beamloop.ledger.judging.hash_order import NO_KEY, sample_key
 from beamloop.model.entries import REASON_LOST, Fact, Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Kind, Records, Status, Table
+from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Kind, Records, RowFlag, Status, Table
 from beamloop.science.compile.jit import kernel
 
 Places = npt.NDArray[np.int64]
@@ -26,7 +28,8 @@ _NO_BEAM, _NO_JET, _OTHER = Mark.NO_BEAM.value, Mark.NO_JET.value, Mark.OTHER_RE
 _INDEXED, _LOST = Status.INDEXED.value, Mark.LOST.value
 _BLANK_SEEN, _DISPUTED, _TO_RECHECK = Fact.BLANK_SEEN.value, Fact.DISPUTED.value, Fact.TO_RECHECK.value
 _ONCE_ANSWERED, _ONCE_INDEXED = Fact.ONCE_ANSWERED.value, Fact.ONCE_INDEXED.value
-_ROW_ALONE = Fact.ROW_ALONE.value
+_ROW_ALONE, _DEFAULT_HIT = Fact.ROW_ALONE.value, Fact.DEFAULT_HIT.value
+_DEFAULT_HIT_FLAGS = (RowFlag.NEAR_MISS | RowFlag.DEFAULT_HIT).value
 _FIRST_RARE_BIT = Mark.LOST.bit_length() - 1
 
 # Rare things, counted for each page and not for each slice.
@@ -35,15 +38,19 @@ NOTES = np.dtype(
         ("marked", "<i4", (16,)),  # Frames by the bits of their marks, from `Mark.LOST` up.
         ("reasons", "<i4", (8,)),  # Hits by `Reason`.
         ("absent_alone", "<i4"),  # Frames not included, whose two neighbours are.
+        ("near_misses", "<i4", (3,)),  # The fields of `results.NearMisses`.
     ]
 )
 
 
 @kernel()
-def _row_order(marks: np.int64, row_alone: bool, checksum: np.int64, tag: np.int64) -> np.int64:
+def _row_order(
+    marks: np.int64, has_peaks: bool, row_alone: bool, checksum: np.int64, tag: np.int64
+) -> np.int64:
     """`record_rank`, with the marks to settle ties."""
+    stored_hit = np.int64(marks & _STORED_HIT != 0)
     return np.int64(
-        record_rank(np.int64(marks & _STORED_HIT != 0), np.int64(row_alone), checksum, tag) << 16 | marks
+        record_rank(stored_hit, np.int64(has_peaks), np.int64(row_alone), checksum, tag) << 16 | marks
     )
 
 
@@ -84,6 +91,8 @@ def _fold_rows(
         stamp, code = traits[i].stamp, traits[i].peaks_code
         if not marks[i] & _HIT:
             entry.facts |= _BLANK_SEEN
+        if not marks[i] & _STORED_HIT and row.flags & _DEFAULT_HIT_FLAGS == _DEFAULT_HIT_FLAGS:
+            entry.facts |= _DEFAULT_HIT
         if entry.marks == 0:
             news[i], entry.stamp, entry.peaks_code = 1, stamp, code
         elif entry.marks & _LOST:
@@ -100,12 +109,14 @@ def _fold_rows(
                 entry.marks = _unless_disputed(entry, entry.marks)
             held = _row_order(
                 np.int64(entry.marks),
+                entry.n_peaks > 0,
                 entry.facts & _ROW_ALONE != 0,
                 np.int64(entry.checksum),
                 np.int64(entry.tag),
             )
             if held <= _row_order(
                 np.int64(_unless_disputed(entry, marks[i])),
+                row.n_peaks > 0,
                 rows_alone,
                 np.int64(row.checksum),
                 np.int64(tags[i]),
@@ -218,6 +229,7 @@ def take_notes(page: Table, notes: Table) -> None:
     note = notes[0]
     note.marked[:] = 0
     note.reasons[:] = 0
+    note.near_misses[:] = 0
     note.absent_alone = 0
     for i in range(len(page)):
         marks, reason = page[i].marks, page[i].reason
@@ -226,5 +238,8 @@ def take_notes(page: Table, notes: Table) -> None:
                 note.marked[bit] += marks >> bit & 1
         if counts_as_hit(page[i]) and reason < len(note.reasons):
             note.reasons[reason] += 1
+        if counts_as_near_miss(page[i]):
+            note.near_misses[0 if is_kept_near_miss(page[i]) else 1] += 1
+            note.near_misses[2] += page[i].facts & _DEFAULT_HIT != 0
         if marks == 0 and 0 < i < len(page) - 1 and page[i - 1].marks and page[i + 1].marks:
             note.absent_alone += 1

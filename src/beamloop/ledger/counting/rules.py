@@ -11,7 +11,7 @@ import numpy.typing as npt
 
 from beamloop.model.entries import FINDINGS_SHIFT, Fact, Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import Kind, RowFlag, Table, sent_tags
+from beamloop.model.records import Kind, RowFlag, Table, are_near_misses, sent_tags
 from beamloop.science.compile.jit import step
 from beamloop.science.energies import knob_energy
 from beamloop.science.screening.screening import Finding
@@ -21,17 +21,21 @@ TRAITS = np.dtype([("frame", "<i8"), ("stamp", "<u2"), ("peaks_code", "u1")])
 _HIT, _RECOVERED = Mark.HIT.value, (Fact.TO_RECHECK | Fact.ONCE_INDEXED).value
 _LOST, _ROW_ALONE, _TO_RECHECK = Mark.LOST.value, Fact.ROW_ALONE.value, Fact.TO_RECHECK.value
 _PIXELS_LOST = Fact.PIXELS_LOST.value
+_STORED_HIT, _NOT_A_CRYSTAL = Mark.STORED_HIT.value, Finding.NOT_A_CRYSTAL.value << FINDINGS_SHIFT
 _TRAIT_BITS = 24
 
 
 @step()
-def record_rank(stored_hit: Any, row_alone: Any, checksum: Any, tag: Any) -> Any:
+def record_rank(stored_hit: Any, has_peaks: Any, row_alone: Any, checksum: Any, tag: Any) -> Any:
     """Of two records of one frame, the lower rank counts.
 
-    A hit beats a blank, then a whole record beats a row that went ahead alone, then the lower checksum wins, and then
-    the lower tag. All arguments are 64-bit integers. The rank has at most 47 bits.
+    A hit beats a near miss that was kept, and that beats a blank. Then a whole record beats a row that went ahead
+    alone, then the lower checksum wins, and then the lower tag. All arguments are 64-bit integers. The rank has at most
+    47 bits.
     """
-    return (1 - stored_hit) << 41 | row_alone << 40 | checksum << 8 | tag
+    return (
+        (1 - stored_hit) << 42 | (1 - (stored_hit | has_peaks)) << 41 | row_alone << 40 | checksum << 8 | tag
+    )
 
 
 def row_rank(
@@ -40,6 +44,7 @@ def row_rank(
     """The `record_rank` of each row, with these tags or else the sender's. `kinds` is one `Kind`, or one a row."""
     columns = (
         rows["flags"] & RowFlag.HIT.value != 0,
+        rows["n_peaks"] > 0,
         np.asarray(kinds) == Kind.ROWS.value,
         rows["checksum"],
         sent_tags(rows) if tags is None else tags,
@@ -48,11 +53,11 @@ def row_rank(
 
 
 def are_stored_hits(ranks: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:
-    return np.asarray(ranks < record_rank(0, 0, 0, 0))
+    return np.asarray(ranks < record_rank(0, 1, 0, 0, 0))
 
 
 def are_rows_alone(ranks: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:
-    return np.asarray(ranks & record_rank(1, 1, 0, 0) != 0)
+    return np.asarray(ranks & record_rank(1, 1, 1, 0, 0) != 0)
 
 
 def winning_places(frames: Table, *ranks: Table) -> npt.NDArray[np.intp]:
@@ -72,7 +77,8 @@ def traits_of(rows: Table, epoch: Epoch) -> Table:
     traits["frame"] = rows["frame"]
     with np.errstate(invalid="ignore", over="ignore"):
         traits["stamp"] = (rows["time_s"] * 1e6).astype(np.int64) & 0xFFFF
-    tells = (rows["n_peaks"] > 0) & (rows["reduction"] == epoch.reduction) & (rows["n_hot"] == 0)
+    tells = (rows["n_peaks"] > 0) & ~are_near_misses(rows)
+    tells &= (rows["reduction"] == epoch.reduction) & (rows["n_hot"] == 0)
     traits["peaks_code"] = (rows["n_peaks"] % 255 + 1) * (tells & _have_the_epochs_energy(rows, epoch))
     return traits
 
@@ -120,6 +126,18 @@ def findings_in(marks: Table) -> Table:
 def counts_as_hit(entries: Any) -> Any:
     """Whether an ENTRY is a hit, by screening or by a lattice."""
     return (entries["marks"] & _HIT != 0) | (entries["facts"] & _RECOVERED == _RECOVERED)
+
+
+@step()
+def counts_as_near_miss(entries: Any) -> Any:
+    """Whether an ENTRY is a near miss, kept or not. Screening takes each for no crystal, and no other blank."""
+    return entries["marks"] & (_STORED_HIT | _NOT_A_CRYSTAL) == _NOT_A_CRYSTAL
+
+
+@step()
+def is_kept_near_miss(entries: Any) -> Any:
+    """Whether an ENTRY is a near miss whose peaks and pixels are saved."""
+    return counts_as_near_miss(entries) & (entries["n_peaks"] > 0) & (lacks_pixels(entries) == 0)
 
 
 @step()

@@ -6,14 +6,19 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.counting.rules import counts_as_hit, has_lost_pixels, lacks_pixels
+from beamloop.ledger.counting.rules import (
+    counts_as_hit,
+    counts_as_near_miss,
+    has_lost_pixels,
+    is_kept_near_miss,
+    lacks_pixels,
+)
+from beamloop.ledger.queries.messages import Which
 from beamloop.model.entries import FINDINGS_SHIFT, REASON_LOST, Fact, Mark
 from beamloop.model.records import Reason, Status, Table
 from beamloop.model.results import FrameStory
 from beamloop.refine.protocol import MISHAPS
 from beamloop.science.screening.screening import Finding
-
-Which = Literal["missing", "shed", "failed", "lost", "without-pixels"]
 
 _PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE | Mark.LOST | Mark.NO_JET
 
@@ -23,6 +28,9 @@ def story(book: EpochEntries, frame: int, entry: Any, *, pending: bool, nodes: t
     if not marks:
         return FrameStory(epoch.run, frame, "missing" if book.has_expired(frame) else "awaited", epoch.number)
     findings = Finding(int(entry["marks"]) >> FINDINGS_SHIFT)
+    near_miss = ("near_miss",) if counts_as_near_miss(entry) else ()
+    if near_miss:
+        findings &= ~Finding.NOT_A_CRYSTAL  # Nothing has judged its peaks.
     facts = Fact(int(entry["facts"])) & (Fact.DISPUTED | Fact.ROW_ALONE)
     hit, status = bool(counts_as_hit(entry)), Status(int(entry["status"]))
     outcomes: dict[Status, Literal["pending", "shed", "indexed", "failed"]] = {
@@ -40,7 +48,7 @@ def story(book: EpochEntries, frame: int, entry: Any, *, pending: bool, nodes: t
         nodes=nodes,
         hit=hit,
         n_peaks=int(entry["n_peaks"]),
-        marks=tuple(str(mark.name).lower() for mark in (*(marks & ~_PLAIN), *findings, *facts)),
+        marks=tuple(str(mark.name).lower() for mark in (*(marks & ~_PLAIN), *findings, *facts)) + near_miss,
         outcome=outcomes[status] if hit else None,
         reason=_name_of(int(entry["reason"])) if failed else None,
         n_crystals=int(entry["n_crystals"]) if indexed else None,
@@ -62,6 +70,8 @@ def pages_with(book: EpochEntries, which: Which, from_frame: int) -> list[int]:
         lost = book.slices["without_pixels"].copy()
         lost[book.pixels_expired_slices :] -= book.slices["rows_alone"][book.pixels_expired_slices :]
         pages = np.unique(np.flatnonzero(lost) // book.grid.window_slices)
+    elif which == "near-misses":
+        pages = np.flatnonzero(book.notes["near_misses"][:, 0])
     elif which == "failed":
         pages = np.flatnonzero(book.notes["reasons"][:, MISHAPS].sum(axis=1) + book.marked(Mark.LOST))
     else:
@@ -98,6 +108,8 @@ def frames_in(book: EpochEntries, number: int, page: Table, which: Which) -> npt
         chosen = page["marks"][: min(book.captured, expired) - first] == 0
     elif which == "shed":
         chosen = hit & (page["status"] == Status.NONE)
+    elif which == "near-misses":
+        chosen = is_kept_near_miss(page)
     elif which == "lost":
         chosen = (page["marks"] & Mark.LOST.value) != 0
     elif which == "without-pixels":

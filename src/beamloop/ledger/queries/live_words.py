@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from beamloop.config.detector import Thresholds
 from beamloop.model.live import DARK_PHOTONS, State
 from beamloop.model.records import RowFlag, Table
 
@@ -29,7 +30,8 @@ def diagnose(
     if len(near) >= max(LEAST_NEAR_MISSES, NEAR_MISSES_A_HIT * hits):
         return "threshold", (
             f"The threshold may be too high: {len(near):,} {of} have spots, about {np.median(near):.0f} each, but "
-            f"min_peaks is {min_peaks}, which {hits:,} reach. The pixels of the others are not kept."
+            f"min_peaks is {min_peaks}, which {hits:,} reach. The others keep their pixels only if they have "
+            f"{Thresholds().min_peaks} peaks or more, as near misses."
         )
     if hits:
         return (

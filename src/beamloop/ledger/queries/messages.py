@@ -11,6 +11,8 @@ from beamloop.net.wire import Message
 
 MAX_RANGES = 10_000  # In one page of a list of frames.
 
+Which = Literal["missing", "shed", "failed", "lost", "without-pixels", "near-misses"]
+
 
 class FrameQuery(Message, frozen=True):
     run: int
@@ -34,11 +36,11 @@ class CompareAnswer(Message, frozen=True):
 
 class FrameListQuery(Message, frozen=True):
     """`failed`: hits that hung or killed their indexer. `lost`: counted frames that no edge node holds.
-    `without-pixels`: hits whose pixels are lost.
+    `without-pixels`: hits whose pixels are lost. `near-misses`: those that were kept.
     """
 
     epoch: int
-    which: Literal["missing", "shed", "failed", "lost", "without-pixels"]
+    which: Which
     from_frame: int = 0
 
 
