@@ -28,7 +28,7 @@ from tests.adapters.test_dectris import RATE_HZ
 from tests.adapters.test_dectris_lateness import Narrow
 from tests.control.test_reduction import GEOMETRY
 from tests.edge.test_reducing_lanes import spotted
-from tests.science.frames import numbered
+from tests.science.frames import are_hits, numbered
 
 
 class Late(Narrow):
@@ -102,7 +102,7 @@ class Late(Narrow):
 @pytest.mark.parametrize("restart", ["", "gateway", "all", "unanswered"])
 def test_hits_that_are_late_when_the_threshold_rises_keep_their_pixels_and_blanks_do_not(tmp_path, restart):
     hits, blanks = Late(tmp_path).queue_over([{"min_peaks": 30.0}], restart)
-    assert hits["pixel_bytes"].all() and hits["n_peaks"].all() and len(set(hits["reduction"])) == 1
+    assert hits["pixel_bytes"].all() and are_hits(hits).all() and len(set(hits["reduction"])) == 1
     assert np.count_nonzero(blanks["pixel_bytes"]) < 20
 
 
@@ -126,13 +126,13 @@ def test_a_restarted_gateway_gives_the_new_threshold_to_a_backlog_from_after_the
     it.run(story)
     rows = it.rows()
     assert set(rows["frame"]) == set(range(100))
-    assert set(rows[rows["n_peaks"] > 0]["frame"]) == set(range(50))
+    assert set(rows[are_hits(rows)]["frame"]) == set(range(50))
 
 
 def test_late_hits_are_kept_if_the_gateway_must_send_them_raw(tmp_path, monkeypatch):
     monkeypatch.setattr(LaneReducer, "_built", Mock(side_effect=MemoryError))
     hits, blanks = Late(tmp_path).queue_over([{"min_peaks": 30.0}], "")
-    assert hits["pixel_bytes"].all() and hits["n_peaks"].all()
+    assert hits["pixel_bytes"].all() and are_hits(hits).all()
     assert np.count_nonzero(blanks["pixel_bytes"]) < 20
 
 
@@ -162,7 +162,7 @@ def test_a_restarted_gateway_gets_the_reducers_of_earlier_masks_and_so_keeps_no_
     it.run(story)
     rows = it.rows()
     hits, blanks = rows[rows["frame"] % 2 == 1], rows[(rows["frame"] % 2 == 0) & (rows["frame"] >= 200)]
-    assert len(hits) >= 250 and hits["pixel_bytes"].all() and hits[hits["frame"] >= 200]["n_peaks"].all()
+    assert len(hits) >= 250 and hits["pixel_bytes"].all() and are_hits(hits[hits["frame"] >= 200]).all()
     assert np.count_nonzero(blanks["pixel_bytes"]) < 20
 
 
@@ -222,7 +222,7 @@ def test_a_node_that_is_behind_puts_no_later_frame_in_doubt():
 def test_late_hits_are_kept_under_an_agent_that_names_no_replaced_settings(tmp_path, monkeypatch):
     monkeypatch.setattr(Reduction, "succeeding", lambda new, *_: new)
     hits, blanks = Late(tmp_path).queue_over([{"min_peaks": 30.0}], "")
-    assert hits["pixel_bytes"].all() and hits["n_peaks"].all()
+    assert hits["pixel_bytes"].all() and are_hits(hits).all()
     assert np.count_nonzero(blanks["pixel_bytes"]) < 20
 
 
@@ -230,4 +230,4 @@ def test_late_hits_are_kept_whatever_the_gateways_wall_clock_says(tmp_path, monk
     host = type((it := Late(tmp_path)).world.host("operator"))
     unix_time = host.unix_time
     monkeypatch.setattr(host, "unix_time", lambda self: unix_time(self) + 7200 * (self.name == "gateway"))
-    assert it.queue_over([{"min_peaks": 30.0}], "")[0]["n_peaks"].all()
+    assert are_hits(it.queue_over([{"min_peaks": 30.0}], "")[0]).all()

@@ -19,6 +19,7 @@ from beamloop.science.calibration import Calibration
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
 from tests.control.bench import RATE_HZ, Bench
+from tests.science.frames import hit_peaks
 
 GEOMETRY = """photon_energy = 9000
 clen = 0.1
@@ -62,7 +63,7 @@ class Hutch(Bench):
             np.save(self.folder / name / "mask.npy", mask)
 
     async def reduced_by(self, number, photons=200):
-        """Whether a frame with four spots in each quarter of its rows gets the epoch's version, and its peaks."""
+        """Whether a frame with four spots in each quarter of its rows gets the epoch's version, and its hit's peaks."""
         nodes, host = self.cluster.nodes("edge"), self.world.host("client")
         pixels, info = np.zeros((1, 128, 128), np.uint16), np.zeros(1, FRAME_INFO)
         for row in range(16, 128, 32):
@@ -77,8 +78,8 @@ class Hutch(Bench):
             for _, records in delivery.batches:
                 if records.rows["frame"][0] == self.frames:
                     sending.cancel()
-                    version, n_peaks = records.rows[["reduction", "n_peaks"]][0].tolist()
-                    return version == self.map.current.reduction, n_peaks
+                    row = records.rows[0]
+                    return row["reduction"] == self.map.current.reduction, hit_peaks(row)
         return None
 
     def seconds_between(self, old_number, new):

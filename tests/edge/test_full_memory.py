@@ -122,7 +122,22 @@ def test_a_full_lane_holds_no_function_that_owns_much_memory(monkeypatch):
     assert from_a_short_ring(monkeypatch, LANE_BYTES).most_functions < 50
 
 
-def test_a_second_reading_that_differs_only_outside_the_sample_is_not_saved(monkeypatch):
+def test_a_second_reading_that_differs_in_one_pixel_is_not_saved(monkeypatch):
+    read = FromAShortRing._read
+
+    def with_one_pixel_overwritten(self, frames, offered_at):
+        pixels = read(self, frames, offered_at)
+        pixels.reshape(-1)[:-1] = 0
+        return pixels
+
+    monkeypatch.setattr(FromAShortRing, "_read", with_one_pixel_overwritten)
+    run = from_a_short_ring(monkeypatch, LANE_BYTES)
+    assert run.read_too_late.any() and not run.stored()[run.read_too_late].any()
+    assert run.lost[run.read_too_late].all()
+
+
+def test_the_same_pixels_are_saved_though_their_second_record_differs(monkeypatch):
+    """It may keep other near misses than the first."""
     pack_records, tickets = reducing.pack_records, set()
 
     def other_pixels_the_second_time(ticket, digest, pieces):
@@ -135,7 +150,7 @@ def test_a_second_reading_that_differs_only_outside_the_sample_is_not_saved(monk
     changed = []
     monkeypatch.setattr(reducing, "pack_records", other_pixels_the_second_time)
     run = surge(monkeypatch, 7, 3, 6)
-    assert changed and run.lost[changed].all()
+    assert changed and not run.lost.any()
 
 
 def test_a_change_to_any_pixel_of_a_buffer_is_noticed():

@@ -21,7 +21,7 @@ from tests.control import bench
 from tests.control.test_reduction import Hutch
 from tests.edge.test_edits import kept_by
 from tests.edge.test_reducing_lanes import spotted
-from tests.science.frames import numbered
+from tests.science.frames import are_hits, numbered
 
 EDGES = ("edge0", "edge1", "edge2", "edge3")
 PHOTONS = 200  # In each of a spot's four pixels.
@@ -215,10 +215,12 @@ class Stream:
         rows = np.concatenate([records.rows for records in self.it.stored()])
         return rows, np.array([self.true_ev[frame] for frame in rows["frame"]])
 
-    async def check_nothing_lost(self):
+    async def check_nothing_lost(self, as_hits=True):
         rows, true_ev = await self.rows()
         assert set(rows["frame"]) == set(self.true_ev)
-        assert rows["n_peaks"].all()
+        assert (
+            are_hits(rows).all() if as_hits else (rows["n_peaks"] == 16).all() and rows["pixel_bytes"].all()
+        )
         assert (-rows["photon_ev"] <= true_ev.astype(np.float32)).all()
 
 
@@ -278,7 +280,7 @@ def test_a_turn_by_hand_loses_no_weak_hit_once_the_readback_has_shown_it(it):
         epoch = await it.settled(number)
         rows, true_ev = await stream.rows()
         share = (-rows["photon_ev"] / true_ev)[rows["frame"] >= first]
-        assert rows["n_peaks"].all()
+        assert are_hits(rows).all()
         assert share.min() > 0.79 and share.max() <= 1
         assert epoch.setting["photon_ev"] == 5000 and len(kept_by(it, "edge0").energies) < 5
 
@@ -331,7 +333,6 @@ def test_a_jump_of_the_energy_by_hand_loses_no_weak_hit(it, threads):
     it.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Without an agent, nobody tells of the turn.")
 def test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit(it):
     async def story():
         await it.connect()
@@ -341,7 +342,7 @@ def test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit(it):
         stream, it.instrument.move_s = Stream(it), 1e-6
         it.instrument.turn("photon_ev", 5000.0)
         await asyncio.sleep(0.5)
-        await stream.check_nothing_lost()
+        await stream.check_nothing_lost(as_hits=False)
 
     it.run(story)
 

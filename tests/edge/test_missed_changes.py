@@ -12,12 +12,6 @@ from tests.control.test_reduction import Hutch
 from tests.edge.test_edits import connect
 from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
 
-UNKNOWABLE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Whoever is cut off cannot tell that from an outage of all others, through which saving goes on.",
-)
-
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
@@ -113,7 +107,6 @@ def test_an_edit_ends_no_epoch_until_enough_nodes_answer(site):
     hutch.run(story)
 
 
-@UNKNOWABLE
 @pytest.mark.parametrize(("apart", "threads"), [([], 1), (["edge2", "edge3"], 0)], ids=["lane", "rack"])
 def test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank(site, apart, threads):
     hutch = (it := site("aabb")).hutch

@@ -20,7 +20,7 @@ from beamloop.science.calibration import Calibration
 from beamloop.science.reducer import Reducer
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 from tests.control.test_reduction import LATER, Hutch
-from tests.science.frames import add_spots, detector, numbered, scattered, water
+from tests.science.frames import add_spots, detector, hit_peaks, numbered, scattered, water
 from tests.storage.site import SHAPE, EveryThirdHits, info_for, records_for
 
 EDGES = ("edge0", "edge1", "edge2")
@@ -43,8 +43,8 @@ class Detector:
         monkeypatch.setattr(
             LiveReducer,
             "reduce",
-            lambda live, run, frames, info: (
-                self.raw.extend(info["frame"] - LATER) or reduce(live, run, frames, info)
+            lambda live, run, frames, info, **options: (
+                self.raw.extend(info["frame"] - LATER) or reduce(live, run, frames, info, **options)
             ),
         )
 
@@ -73,11 +73,11 @@ class Detector:
         return {row["frame"] - LATER: row for table in tables for row in table}
 
     async def reduced(self):
-        """Whether the next frame gets the epoch's version, and its peaks."""
+        """Whether the next frame gets the epoch's version, and the peaks that it has as a hit."""
         self.offer(spotted())
         await self.lane.flush()
         row = self.rows()[self.offered - 1]
-        return row["reduction"] == self.hutch.map.current.reduction, row["n_peaks"]
+        return row["reduction"] == self.hutch.map.current.reduction, hit_peaks(row)
 
 
 @pytest.fixture

@@ -18,7 +18,7 @@ from beamloop.model.records import RowFlag
 from beamloop.science import reducer
 from tests.control.test_reduction import LATER, Hutch, slow_down_loading
 from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
-from tests.science.frames import numbered
+from tests.science.frames import hit_peaks, numbered
 
 
 @pytest.fixture
@@ -53,7 +53,7 @@ async def late_rows(it, epochs):
     await it.lane.flush()
     rows = [it.rows()[frame - LATER] for frame in frames]
     return [
-        (row["reduction"] == epoch.reduction, bool(row["flags"] & RowFlag.HIT), row["n_peaks"])
+        (row["reduction"] == epoch.reduction, bool(row["flags"] & RowFlag.HIT), hit_peaks(row))
         for row, epoch in zip(rows, epochs, strict=True)
     ]
 
@@ -123,7 +123,7 @@ def test_a_backlog_from_the_outage_of_an_edit_keeps_the_threshold_of_the_epoch_t
         await hutch.settled(old.number)
         assert frame < hutch.map.epochs[old.number].end_frame
         row = it.rows()[frame - LATER]
-        assert (row["reduction"], row["n_peaks"]) == (old.reduction, 16)
+        assert (row["reduction"], hit_peaks(row)) == (old.reduction, 16)
 
     it.hutch.run(story)
 
@@ -154,18 +154,20 @@ def test_a_frame_whose_settings_cannot_be_had_is_saved_with_its_pixels(it, monke
         for name in EDGES:
             await it.hutch.restart(name)
         await it.start(threads=0)
-        assert await late_rows(it, [old := closed_steady(it.hutch)[0]]) == [(False, False, 0)]
+        old = closed_steady(it.hutch)[0]
+        assert await late_rows(it, [old]) == [(False, False, 0)]
         assert it.rows()[old.end_frame - 1 - LATER]["pixel_bytes"]
-        (info := numbered(1))["frame"] = new.first_frame
-        it.lane.offer(new.run, info, spotted())
-        await it.lane.flush()
-        assert not it.rows()[new.first_frame - LATER]["pixel_bytes"]
+        for frame, keeps_pixels in (old.end_frame - 2, True), (new.first_frame, False):
+            (info := numbered(1))["frame"] = frame
+            it.lane.offer(new.run, info, spotted(0))
+            await it.lane.flush()
+            assert bool(it.rows()[frame - LATER]["pixel_bytes"]) == keeps_pixels
 
     it.hutch.run(story)
 
 
-@pytest.mark.parametrize(("late_s", "kept"), [(0, "n_peaks"), (20, "pixel_bytes")])
-def test_a_hit_from_before_an_edit_that_no_agent_has_placed_stays_a_hit(it, late_s, kept):
+@pytest.mark.parametrize("late_s", [0, 20])
+def test_a_hit_from_before_an_edit_that_no_agent_has_placed_stays_a_hit(it, late_s):
     async def story():
         world = it.hutch.world
         await it.start(threads=0, window_s=60)
@@ -180,7 +182,7 @@ def test_a_hit_from_before_an_edit_that_no_agent_has_placed_stays_a_hit(it, late
         await asyncio.sleep(late_s)
         world.resume("lane")
         await it.lane.flush()
-        assert it.rows()[0][kept]
+        assert hit_peaks(it.rows()[0]) and it.rows()[0]["pixel_bytes"]
 
     it.hutch.run(story)
 
@@ -224,15 +226,16 @@ def test_the_settings_in_force_apply_until_an_agent_commits_an_edit_and_blanks_k
         if lane == "new":
             await it.start()
         rows = await offered()
-        assert rows["n_peaks"].tolist() == ([16, 0, 0, 0] if before == 14 else [16, 10, 0, 12])
-        assert (rows["pixel_bytes"] > 0).tolist() == (rows["n_peaks"] > 0).tolist()
+        assert hit_peaks(rows).tolist() == ([16, 0, 0, 0] if before == 14 else [16, 10, 0, 12])
+        assert (rows["pixel_bytes"] > 0).tolist() == [True, True, False, True]  # No agent is heard.
         assert set(rows["reduction"].tolist()) == {it.hutch.map.current.reduction}
         assert bool(it.raw) == (lane == "raw")
         it.hutch.world.start("agent0")
         await asyncio.sleep(5)
         it.raw.clear()
         rows = await offered()
-        assert rows["n_peaks"].tolist() == ([16, 0, 0, 0] if after == 14 else [16, 10, 0, 12])
+        assert hit_peaks(rows).tolist() == ([16, 0, 0, 0] if after == 14 else [16, 10, 0, 12])
+        assert (rows["pixel_bytes"] > 0).tolist() == [True, after == 6, False, True]
         assert set(rows["reduction"].tolist()) == {it.hutch.map.current.reduction}
         assert bool(it.raw) == (lane == "raw")
 
@@ -285,7 +288,7 @@ def test_frames_of_another_detector_are_taken_before_an_agent_has_placed_its_geo
         it.offer(spotted())
         it.offer(np.concatenate([spotted()] * 2, axis=1))
         await it.lane.flush()
-        assert [it.rows()[frame]["n_peaks"] for frame in (0, 1)] == [16, 32]
+        assert [hit_peaks(it.rows()[frame]) for frame in (0, 1)] == [16, 32]
 
     it.hutch.run(story)
 
@@ -382,7 +385,7 @@ def test_an_agent_that_returns_places_an_edit_beyond_the_frames_of_its_absence(i
         (info := numbered(1))["frame"] = frame
         it.lane.offer(run, info, spotted())
         await it.lane.flush()
-        assert it.rows()[frame - LATER]["n_peaks"] == 16
+        assert hit_peaks(it.rows()[frame - LATER]) == 16
 
     it.hutch.run(story)
 
@@ -422,7 +425,7 @@ def test_a_node_that_has_missed_a_change_stores_no_hit_as_a_blank(it, monkeypatc
             it.offer(spotted())
             await asyncio.sleep(0.2)
         await it.lane.flush()
-        assert [it.rows()[frame]["n_peaks"] for frame in range(1, 22)] == [16] * 21
+        assert [hit_peaks(it.rows()[frame]) for frame in range(1, 22)] == [16] * 21
 
     it.hutch.run(story)
 
@@ -476,7 +479,7 @@ def test_no_lane_goes_back_for_a_node_that_has_missed_a_change_and_starts_withou
             it.offer(spotted())
             await asyncio.sleep(0.1)
         await it.lane.flush()
-        assert [it.rows()[frame]["n_peaks"] for frame in range(50)] == [16] * 50
+        assert [hit_peaks(it.rows()[frame]) for frame in range(50)] == [16] * 50
 
     hutch.run(story)
 

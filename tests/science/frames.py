@@ -3,7 +3,7 @@
 import numpy as np
 from scipy.special import erf
 
-from beamloop.model.records import FRAME_INFO
+from beamloop.model.records import FRAME_INFO, RowFlag
 from beamloop.science.calibration import Jungfrau
 from beamloop.science.geometry import tiled_geometry
 
@@ -59,6 +59,15 @@ def jungfrau_words(rng, photons, calibration, noise_adu=30.0):
     noise = rng.normal(0, noise_adu, photons.shape) * (stage == 0)
     value = np.rint(pedestal + photons * gain * PHOTON_EV / 1000 + noise).clip(0, 0x3FFF)
     return value.astype(np.uint16) | np.array([0, 0x4000, 0xC000], np.uint16)[stage]
+
+
+def are_hits(rows):
+    return rows["flags"] & RowFlag.HIT.value != 0
+
+
+def hit_peaks(rows):
+    """How many peaks each row has as a hit. A near miss has none."""
+    return rows["n_peaks"] * are_hits(rows)
 
 
 def numbered(count, first=0):

@@ -1,11 +1,12 @@
-"""Frames that are counted at the knob's energy keep their pixels if they are hits at a lower one."""
+"""Frames that are counted at the knob's energy are near misses if they are hits at a lower one."""
 
 import numpy as np
 import pytest
 
+from beamloop.model.records import are_near_misses
 from beamloop.science.calibration import Calibration
 from beamloop.science.reducer import Reducer
-from tests.science.frames import PHOTON_EV, add_spots, detector, numbered, scattered, water
+from tests.science.frames import PHOTON_EV, add_spots, are_hits, detector, numbered, scattered, water
 
 GEOMETRY, FLAT = detector(), np.ones((1, 256, 256))
 
@@ -25,7 +26,9 @@ def test_weak_hits_at_a_third_of_the_knobs_energy_keep_their_pixels(background):
     patterns = [add_spots(mean, scattered(rng, mean.shape, 30), 7 + 34 * background**0.5) for _ in range(8)]
     frames = [in_kev(rng, it, 5000) for pattern in patterns for it in (mean, pattern)]
     rows = rows_at(15000, frames)
-    assert rows_at(5000, frames)["n_peaks"][1::2].all() and not rows["n_peaks"][1::2].all()
+    assert are_hits(rows_at(5000, frames))[1::2].all() and not are_hits(rows)[1::2].all()
+    assert (are_hits(rows) ^ are_near_misses(rows)).tolist() == [False, True] * 8
+    assert (rows["n_peaks"][1::2] >= 12).all() and (-rows["photon_ev"][are_near_misses(rows)] < 7500).all()
     assert (rows["pixel_bytes"] > 0).tolist() == [False, True] * 8
 
 

@@ -29,6 +29,9 @@ def export(
         str | None,
         typer.Option(metavar="Si:0.45", help="For NXmx: the sensor's material and thickness in mm."),
     ] = None,
+    near_misses: Annotated[
+        bool, typer.Option("--near-misses", help="Also write the frames that thresholds or masks rejected.")
+    ] = False,
 ) -> None:
     """Write each data set's files for CrystFEL or DIALS, a table of the epochs, and a shift report.
 
@@ -41,6 +44,7 @@ def export(
     from beamloop.adapters.export.nxmx import parse_sensor
     from beamloop.adapters.export.part_export import WITHOUT_PIXELS
     from beamloop.adapters.export.render import DISPUTED, TRANSITIONS, UNPLACED
+    from beamloop.adapters.export.run import NEAR_MISSES, export_near_misses
     from beamloop.adapters.export.run import export as export_all
     from beamloop.adapters.parts import NO_EPOCH
     from beamloop.deploy.process import keep_freed_memory, run_to_end
@@ -51,6 +55,8 @@ def export(
     nxmx, its_sensor = file_format == "nxmx", None if sensor is None else parse_sensor(sensor)
     if nxmx and not pixels:
         raise InputError("NXmx masters need the pixels. Leave out --no-pixels.")
+    if near_misses and not pixels:
+        raise InputError("Near misses are written with their pixels. Leave out --no-pixels.")
     if its_sensor and not nxmx:
         raise InputError("Only NXmx masters name the sensor. Add --format nxmx.")
     keep_freed_memory()
@@ -83,9 +89,18 @@ def export(
                 its_sensor,
             ),
         )
+        if near_misses:
+            n_near_misses = run_to_end(
+                "export",
+                lambda: export_near_misses(
+                    cluster_file, out, epoch or (), run, status.update, experiment, without or ()
+                ),
+            )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
     tables = "" if tables_kept else ", epochs.csv and report.html"
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}{tables} into {out}")
+    if near_misses:
+        print(f"Wrote {n_near_misses:,} near misses into {out / NEAR_MISSES}")
     if data_sets:
         place = data_sets[0] if len(data_sets) == 1 else data_sets[0].parent
         print(f"The lists and commands of each data set are in {place}")

@@ -91,11 +91,11 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
 
 def _reduce_in_time(live: LiveReducer, block: FrameBlock, payload: memoryview) -> Records:
     settings = block.jungfrau_settings
-    late: dict[str, Any] = (
-        {} if block.earliest_generation is None else {"earliest_generation": block.earliest_generation}
-    )
+    unusual: dict[str, Any] = {"hits_wait": True} if block.hits_wait else {}
+    if block.earliest_generation is not None:
+        unusual["earliest_generation"] = block.earliest_generation
     try:
-        return compute(lambda: live.reduce(block.run, *unpack(block, payload), *settings, **late)).result(
+        return compute(lambda: live.reduce(block.run, *unpack(block, payload), *settings, **unusual)).result(
             HUNG_AFTER_S
         )
     except TimeoutError:

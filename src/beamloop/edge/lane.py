@@ -24,7 +24,7 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, pixel_checksum, sealed
+from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
     MAX_BLOCK_BYTES,
@@ -35,12 +35,13 @@ from beamloop.edge.protocol import (
     LaneState,
     RecordBlock,
 )
-from beamloop.edge.reduce_block import HUNG_AFTER_S, quick_fingerprint, ring_height_of
+from beamloop.edge.reduce_block import HUNG_AFTER_S, keeping, quick_fingerprint, ring_height_of
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.channel import Channel
 from beamloop.edge.sending.dialling import Dialling
 from beamloop.edge.sending.lane_reducer import Build, LaneReducer
 from beamloop.edge.sending.losses import Losses
+from beamloop.edge.sending.near_miss_policy import NearMissPolicy
 from beamloop.edge.sending.outbox import Outbox
 from beamloop.edge.sending.ownership import Ownership
 from beamloop.edge.sending.ranking import ranked
@@ -124,6 +125,7 @@ class Lane:
         self._held.on_pixels_released = self._tell_reduced
         self._rows = RowsAhead(host, self._outbox, self._nodes, self._number, rows_after_s)
         self._losses = Losses(self._number, self._outbox, self._nodes)
+        self._near_misses = NearMissPolicy(self._held, max_bytes)
         self._threads = min(home.threads if threads is None else threads, host.cores)
         self._sharing = CallSharing(self._threads, window_s)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
@@ -316,6 +318,8 @@ class Lane:
         outcomes: Sequence[Reduced | Exception | None] = [None] * len(blocks)
         try:
             if reducer:
+                policy, now = self._near_misses, self._host.now()
+                reducer = keeping(reducer, in_doubt=policy.in_doubt(now), has_room=policy.has_room(now))
                 async with asyncio.timeout(HUNG_AFTER_S):
                     outcomes = await self._host.compute(reduce_blocks, reducer, blocks)
         except TimeoutError:
@@ -348,9 +352,6 @@ class Lane:
             self._outbox.reduced(block, None, self._host.now())
             return
         record, raw_bytes, block.fingerprint, buffer_reused = outcome
-        if block.evicted_checksum is not None and block.evicted_checksum != pixel_checksum(record):
-            self._give_up(block, _OVERWRITTEN)
-            return
         if buffer_reused:
             self._sharing.stop_until(math.inf)
         self._outbox.frame_bytes = raw_bytes // len(block.info)
@@ -493,6 +494,7 @@ class Lane:
                 may_keep=channel.keeps,
                 jungfrau_settings=block.jungfrau_settings,
                 earliest_generation=self._reducer.earliest_generation(block),
+                hits_wait=not self._near_misses.has_room(self._host.now()),
             )
             packed = packed._replace(message=message)
         except Exception as error:  # The sender's function may raise anything, or return anything.
@@ -528,6 +530,7 @@ class Lane:
         channel.crowded, channel.takes_rows, channel.heard_at = answers.crowded, answers.takes_rows, now
         channel.behind, channel.keeps = answers.behind, answers.keeps
         self._members.learn(answers.members)
+        self._near_misses.hear(channel.node, answers, now)
         if answers.rate_hz and (pace := (answers.rate_hz, answers.pattern_frames)) != self._pace:
             self._pace, period_s = pace, period_for(*pace)
             for order in self._held.raw, self._held.records:

@@ -73,6 +73,7 @@ OVERLOAD_LASTS_S = 2.0
 BEAT_S = HEARTBEAT_S / 5
 NARROW_ALARM_AFTER_S = 3.0
 DISKS_SHORT_LASTS_S = 2.0  # A moment without a late save must not let a lane's whole window of raw blocks in.
+NEAR_MISSES_UP_TO = 0.5  # Of the room for pixels. Beyond it, what is not yet archived may grow only by hits.
 SHORT_AFTER_BEATS = 5  # One late copy takes two.
 
 
@@ -118,7 +119,7 @@ class Edge:
         self._host, self._rate_hz = host, cluster.detector.rate_hz
         self._pattern_frames = len(cluster.tags.tagging.pattern) * (cluster.tags.by == "frame")
         self._followers, self._recall, self._in_force = live.followers, live.recall, live.in_force
-        self._ring = live.ring
+        self._live, self._ring = live, live.ring
         live.followers.tell = self._answer_all
         self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
         self._saving: dict[_Save, None] = {}  # Oldest first.
@@ -244,6 +245,9 @@ class Edge:
                 self._crossing_beats += 1
                 if self._crossing_beats >= SHORT_AFTER_BEATS:  # The archive's fetches share that network.
                     self._storage.log.precedence.note_shortage()
+            self._live.room_for_near_misses = (
+                self._storage.log.space.pinned_share < NEAR_MISSES_UP_TO and not self._storage.writer.narrow
+            )
             state = self.trouble, any(self._late_saves())
             if slower or self._crossing or state != told or self._host.now() >= told_at + HEARTBEAT_S:
                 told, told_at = state, self._host.now()
@@ -364,6 +368,8 @@ class Edge:
                 keeps=self._storage.writer.lacks_a_partner and self._unsaved_bytes < MAX_UNSAVED_BYTES,
                 news=self._followers.news,
                 generation_age_s=now - self._followers.generation_since,
+                agent_silent_s=self._live.agent_silent_s,
+                room_for_near_misses=self._live.room_for_near_misses,
                 rate_hz=self._rate_hz,
                 sync_s=self._sync_s,
                 saturated=self._storage.log.times.saturated_lately(now),

@@ -117,11 +117,6 @@ def rows_alone(record: Packed) -> Packed:
     return Packed(record.message, record.payload[:1])
 
 
-def pixel_checksum(record: Packed) -> int:
-    """Of the stored pixels in what `pack_records` gave."""
-    return checksum_of(record.payload[1:])
-
-
 def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes) -> Packed:
     """One block with `rows_only`, from what `rows_alone` gave for blocks of one run and reducer."""
     tables = [(as_bytes(it.payload[0]), it.message.count * ROW.itemsize) for it in parts]

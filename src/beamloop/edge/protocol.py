@@ -16,6 +16,8 @@ HEARTBEAT_S = 0.25
 BEHIND_TOLD_EVERY_S = 0.1
 ROWS_AHEAD_AFTER_S = 0.1  # A record that is not saved by then is late, and rows go ahead of their pixels.
 SYNCS_AN_ANSWER = 4  # A block waits for the sync under way and then for its own, on two disks.
+# After so long without word of an agent, the settings may have changed. An agent waits as long for a silent node.
+IN_DOUBT_AFTER_S = 1.0
 MAX_FRAMES_A_BLOCK = 4096
 MAX_RUN = (1 << 31) - 1
 REDUCER_FAILED = "The reducer failed"  # Begins the reason for a block that may have only one bad frame.
@@ -58,6 +60,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     # Whatever their numbers say, the frames may have been captured under any settings from this generation on.
     earliest_generation: Count | None = None
     may_keep: bool = False  # A node that reaches no other may sync its record alone, and answer `kept`.
+    hits_wait: bool = False  # The lane is behind, so near misses are counted but not kept.
 
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
@@ -163,6 +166,8 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     ] = ()  # Records that are durable here. `saved` or `refused` follows, perhaps much later.
     ring: RingHeight | None = None  # The latest that it knows of. Only on connecting.
     generation_age_s: float = 0.0  # For so long the node has known the generation of its `news`.
+    agent_silent_s: float = 0.0  # For so long the node has heard no agent. 0 too if the cluster has none.
+    room_for_near_misses: bool = True  # Its disk and network can take them without harm to hits.
 
 
 class CloseToLanes(Message, frozen=True):

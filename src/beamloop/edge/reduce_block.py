@@ -37,6 +37,14 @@ def following(reducer: Any, energies: KnobEnergies) -> Reduces:
     return followed
 
 
+def keeping(reducer: Any, *, in_doubt: bool, has_room: bool) -> Reduces:
+    """The reducer, told which near misses to keep. A stand-in finds none."""
+    if (in_doubt or not has_room) and hasattr(reducer, "keeping"):
+        reducer = reducer.keeping(in_doubt=in_doubt, has_room=has_room)
+    told: Reduces = reducer
+    return told
+
+
 def succeeding(reducer: Any, earlier: Any) -> Reduces:
     """The new reducer, made to share what an earlier one knows of the jet. A stand-in knows nothing."""
     if hasattr(reducer, "succeed"):

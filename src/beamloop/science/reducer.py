@@ -33,9 +33,9 @@ from beamloop.science.pixels import Compressor
 from beamloop.science.reduction.frame_sample import GOLDEN, is_sampled, sample_limit
 from beamloop.science.reduction.history import Artefacts
 from beamloop.science.reduction.hot_pixels import HotPixels
-from beamloop.science.reduction.lower_energy import lowest_energies
 from beamloop.science.reduction.masks import geometry_mask, read_mask
 from beamloop.science.reduction.modules import module_map
+from beamloop.science.reduction.near_misses import DEFAULTS, NearMisses, Searched
 from beamloop.science.reduction.peaks.finder import PeakFinder, within_limit
 from beamloop.science.reduction.peaks.light import note_light
 from beamloop.science.reduction.peaks.measure import Shape
@@ -90,6 +90,25 @@ class Reducer:
         self._knob_energies: KnobEnergies = ()
         self._veto = Veto(**asdict(self.thresholds))
         self._others: Sequence[Reducer | None] = ()
+        never_searched = replace(geometry, bad_regions=()).bad_pixels()
+
+        def unmasked_finder() -> PeakFinder:
+            unmasked = Converter(geometry, calibration, never_searched | wide_pixels(geometry), saturation)
+            return PeakFinder(geometry, unmasked, self._modules, DEFAULTS.false_peaks)
+
+        self._near_misses: NearMisses | None = NearMisses(
+            geometry, self.thresholds, self._finder, bad & ~never_searched, unmasked_finder, rate_hz
+        )
+        self._in_doubt, self._has_room = False, True
+
+    def keeping(self, *, in_doubt: bool, has_room: bool) -> "Reducer":
+        """A reducer that keeps more or fewer near misses. It shares all else with this one.
+
+        `in_doubt`: its settings may have changed unheard. Without `has_room`, near misses are only counted.
+        """
+        reducer = copy(self)
+        reducer._in_doubt, reducer._has_room = in_doubt, has_room
+        return reducer
 
     def doubting(self, others: "Sequence[Reducer | None]") -> "Reducer":
         """A reducer that leaves a blank to the first of these that takes it for a hit.
@@ -114,7 +133,7 @@ class Reducer:
         """A reducer with other thresholds, for `doubting` alone. Its rows have the version of this digest."""
         reducer = copy(self)
         reducer._finder, reducer._veto = self._finder.allowing(veto.false_peaks), veto
-        reducer.digest = digest
+        reducer.digest, reducer._near_misses = digest, None  # It is given only its hits.
         return reducer
 
     def succeed(self, earlier: object) -> None:
@@ -160,7 +179,7 @@ class Reducer:
         )
 
     def reduce(self, run: int, frames: npt.ArrayLike, info: Table, keep_pixels: bool = False) -> Records:
-        """One row for each frame and its FRAME_INFO. Hits keep peaks and pixels, and a few blanks their pixels.
+        """One row for each frame and its FRAME_INFO. Hits and near misses keep peaks and pixels, a few blanks pixels.
 
         A list of separate frames is not copied, and `Planes` are not expanded.
         """
@@ -225,13 +244,14 @@ class Reducer:
         dtype = _dtype_of(images)
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         found, drifts, lights = self._finder.find(raw, dtype, rows)
-        details, kept = self._judge(run, found, raw, conversion, rows)
+        details, kept, found, hot = self._judge(run, found, raw, conversion, rows)
         if keep_pixels:
             kept = np.arange(len(rows))
-        elif self._knob_energies:  # In an outage, a turn by hand is not heard of in time.
-            lowest_ev = lowest_energies(rows["photon_ev"], rows["background"], lights["variance"])
-            doubted = np.flatnonzero((stored_ev < 0) & (lowest_ev > 0) & (rows["n_peaks"] == 0))
-            kept = np.union1d(kept, self._possible_hits(images, lowest_ev, doubted))
+        if self._near_misses and (self._near_misses.is_strict or self._in_doubt or self._knob_energies):
+            batch = Searched(raw, dtype, rows, stored_ev, found, hot, drifts, lights)
+            details, kept = self._near_misses.add(
+                run, batch, details, kept, in_doubt=self._in_doubt, has_room=self._has_room
+            )
         blobs = []
         if len(kept):
             stored, unmasked = self._converter.conversion(dtype), self._converter.unmasked(images, raw, dtype)
@@ -269,12 +289,18 @@ class Reducer:
 
     def _judge(
         self, run: int, found: Table, raw: Raw, conversion: Conversion, rows: Table
-    ) -> tuple[Table, Array]:
-        """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
+    ) -> tuple[Table, Array, Table, Array]:
+        """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept.
+
+        With them come those of `found` that were judged, and which of these are hot.
+        """
         thresholds = self._veto
         if thresholds.lone_pixels:
             found["shape"][found["shape"] == Shape.LONE.value] = Shape.PIXEL.value
-        hot = self._hot_pixels.recognise(found, raw, conversion, thresholds.min_peaks)
+        # Under too high a threshold, the spots of crystals must not pass for stuck pixels.
+        hot = self._hot_pixels.recognise(
+            found, raw, conversion, min(thresholds.min_peaks, DEFAULTS.min_peaks)
+        )
         listed = within_limit(found, found["shape"] == Shape.LONE.value, hot)
         found, hot = found[listed], hot[listed]
         details, kept = np.empty(len(found), PEAK), np.empty(len(rows), np.int64)
@@ -284,7 +310,7 @@ class Reducer:
         self.solvent_ring.flag_absent(rows, thresholds.min_peaks)
         if n_details:
             self._artefacts.flag_recurring(rows, details[:n_details], thresholds.min_peaks)
-        return details[:n_details], kept[:n_kept]
+        return details[:n_details], kept[:n_kept], found, hot
 
     def _compressor(self) -> Compressor:
         if not hasattr(self._thread, "compressor"):

@@ -21,7 +21,6 @@ class Block:
     tags: bytes = b""  # None, or one for each frame.
     queued_at: float = 0.0  # Since when it could have been sent.
     record_bytes: int = 0  # 0 until it has been reduced.
-    evicted_checksum: int | None = None  # Of its freed record's pixels. One that is made again must match.
     kept_once: bool = False  # A node has said that it has synced the record.
     rejections: int = 0
     deaths: int = 0  # How many nodes ended their connection just after it was sent to them raw.

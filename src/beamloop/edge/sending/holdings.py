@@ -3,10 +3,9 @@
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from heapq import heappop, heappush
-from typing import cast
 
 from beamloop.config.detector import RECORDS_KEPT_S
-from beamloop.edge.packing import Packed, Pixels, pixel_checksum
+from beamloop.edge.packing import Packed, Pixels
 from beamloop.edge.sending.block import OVERHEAD_BYTES, Block
 from beamloop.edge.sending.send_order import SendOrder
 
@@ -176,7 +175,6 @@ class Holdings:
         """Free a record whose pixels the sender still has. Returns False if there is none."""
         if not (self.readers and (block := self.records.deepest_among(self.readers))):
             return False
-        block.evicted_checksum = pixel_checksum(cast(Packed, block.content))
         block.content = self.readers[block.ticket]
         self._dequeue(block.ticket)
         self.record_bytes -= block.size_bytes - OVERHEAD_BYTES

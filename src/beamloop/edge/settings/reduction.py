@@ -17,8 +17,16 @@ import numpy.typing as npt
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
-from beamloop.edge.protocol import Doubt, SetupNews
-from beamloop.edge.reduce_block import Reduces, following, inheriting, require_fit, ring_height_of, succeeding
+from beamloop.edge.protocol import IN_DOUBT_AFTER_S, Doubt, SetupNews
+from beamloop.edge.reduce_block import (
+    Reduces,
+    following,
+    inheriting,
+    keeping,
+    require_fit,
+    ring_height_of,
+    succeeding,
+)
 from beamloop.edge.settings.detector_files import DetectorFiles, Loaded
 from beamloop.edge.settings.doubts import doubting, doubts_from, doubts_of
 from beamloop.edge.settings.earlier_reducers import EarlierReducers, NotRecalled
@@ -55,7 +63,9 @@ class LiveReducer:
         self.recall = EarlierReducers(host, cluster)
         self.in_force = InForce(host, cluster, self._switch)
         self.generation = 0  # A later call of `reduce` knows at least the settings of this generation.
+        self.room_for_near_misses = True  # The node says so.
         self._host, self._files = host, files
+        self._agent_heard_at = -math.inf if cluster.nodes("agent") else math.inf
         self._turn_told_within_s = cluster.instrument.readback_lag_s + TURN_TOLD_WITHIN_S
         self._succession = Succession()
         self._reducers: dict[int, Reduces] = {}  # By the digest that was committed for each.
@@ -76,6 +86,7 @@ class LiveReducer:
         info: Table,
         *jungfrau_settings: int,
         earliest_generation: int | None = None,
+        hits_wait: bool = False,
     ) -> Records:
         """The records of these frames. Raises `NotRecalled` while the reducer of any of them is being built.
 
@@ -88,7 +99,9 @@ class LiveReducer:
         for reducer, same in groupby(self._reducers_at(positions)):
             part = slice(first, first := first + len(list(same)))
             pieces.append(
-                self._reduce_with(reducer, run, frames[part], info[part], jungfrau_settings, doubts)
+                self._reduce_with(
+                    reducer, run, frames[part], info[part], jungfrau_settings, doubts, hits_wait
+                )
             )
         if len(pieces) == 1:
             return pieces[0]
@@ -97,6 +110,11 @@ class LiveReducer:
             np.concatenate([it.details for it in pieces]),
         )
         return Records(pieces[0].kind, run, rows, details, b"".join(it.bulk for it in pieces))
+
+    @property
+    def agent_silent_s(self) -> float:
+        """For how long no agent has been heard. It is 0 in a cluster without agents, whose settings stay."""
+        return max(self._host.now() - self._agent_heard_at, 0.0)
 
     def give_version(self, records: Records, digest: int) -> None:
         """Give rows of the reducer with this digest, here or in a lane, the version that epochs know it by."""
@@ -143,7 +161,7 @@ class LiveReducer:
             await self._build_forever()
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
-        wanted = request.reduction
+        wanted, self._agent_heard_at = request.reduction, self._host.now()
         with suppress(TimeoutError):
             async with asyncio.timeout(ANSWER_WITHIN_S):
                 if not request.use:
@@ -185,6 +203,7 @@ class LiveReducer:
         info: Table,
         jungfrau_settings: tuple[int, ...],
         doubts: list[Doubt],
+        hits_wait: bool,
     ) -> Records:
         """Without the right reducer, that of the node's files judges the frames, and all keep their pixels."""
         if self._own is None:
@@ -196,6 +215,10 @@ class LiveReducer:
             reducer = following(own, energies)
             reduce = getattr(reducer, "reduce_keeping_pixels", reducer.reduce)
         else:
+            in_doubt = self.agent_silent_s > IN_DOUBT_AFTER_S
+            reducer = keeping(
+                reducer, in_doubt=in_doubt, has_room=self.room_for_near_misses and not hits_wait
+            )
             reduce = doubting(following(reducer, energies), doubts, self._reducers, jungfrau_settings).reduce
         require_fit(reducer, jungfrau_settings)
         self.give_version(records := reduce(run, frames, info), _digest_of(reducer))

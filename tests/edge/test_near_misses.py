@@ -1,0 +1,117 @@
+"""Lanes and nodes keep near misses, but never at the cost of a hit. Real reducers, in virtual time."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from beamloop.edge.protocol import BlockAnswers
+from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.holdings import Holdings
+from beamloop.edge.sending.near_miss_policy import NearMissPolicy
+from beamloop.model.records import are_near_misses
+from beamloop.storage.space import Space
+from tests.edge.test_reducing_lanes import EDGES, it, spotted  # noqa: F401
+from tests.science.frames import are_hits, numbered
+
+EITHER_LANE = pytest.mark.parametrize("threads", [0, 1], ids=["raw lane", "reducing lane"])
+
+
+def weak(shift=0):
+    """Four spots. In one place again and again, they would pass for stuck pixels."""
+    return np.roll(spotted() * (np.arange(128)[:, None] < 32).astype(np.uint16), shift, 1)
+
+
+async def fate(detector, pixels):
+    detector.offer(pixels)
+    await detector.lane.flush()
+    row = detector.rows()[detector.offered - 1]
+    if are_near_misses(row):
+        return "kept" if row["n_peaks"] and row["pixel_bytes"] else "not kept"
+    return "hit" if are_hits(row) else "blank"
+
+
+@EITHER_LANE
+@pytest.mark.parametrize("steered", [True, False], ids=["steered", "in the cluster file"])
+@pytest.mark.parametrize("wrong", [{"min_peaks": 150}, {"mask": "mask.npy"}], ids=str)
+def test_a_crystal_is_kept_under_a_wrong_threshold_or_mask(it, threads, steered, wrong):  # noqa: F811
+    it.hutch.write_mask(100)
+    it.hutch.edits = {} if steered else wrong
+
+    async def story():
+        await it.start(threads=threads)
+        if steered:
+            await it.hutch.change(set=wrong)
+        assert [await fate(it, pixels) for pixels in (spotted(), weak())] == ["kept", "blank"]
+        assert it.rows()[0]["n_peaks"] == 16
+
+    it.hutch.run(story)
+
+
+@EITHER_LANE
+def test_weak_patterns_are_kept_only_while_no_agent_is_heard(it, threads):  # noqa: F811
+    world, agents = it.hutch.world, [node.name for node in it.hutch.cluster.nodes("agent")]
+
+    async def story():
+        await it.start(threads=threads)
+        for step in range(1, 31):
+            assert await fate(it, weak(3 * step)) == "blank"
+            await asyncio.sleep(0.1)
+        world.partition(agents, EDGES)
+        await asyncio.sleep(1.05)
+        assert [await fate(it, pixels) for pixels in (weak(), spotted(0), spotted())] == [
+            "kept",
+            "blank",
+            "hit",
+        ]
+        world.heal()
+        await asyncio.sleep(3)
+        assert await fate(it, weak()) == "blank"
+
+    it.hutch.run(story)
+
+
+@EITHER_LANE
+def test_near_misses_leave_the_second_half_of_the_disk_to_hits(it, threads, monkeypatch):  # noqa: F811
+    it.hutch.edits = {"min_peaks": 20}
+    rich = spotted() + np.roll(spotted(), (9, 14), (1, 2))
+
+    async def story():
+        await it.start(threads=threads)
+        for pinned_share, due in (0.49, "kept"), (0.51, "not kept"), (0.3, "kept"):
+            monkeypatch.setattr(Space, "pinned_share", pinned_share)
+            await asyncio.sleep(0.5)
+            assert [await fate(it, pixels) for pixels in (spotted(), rich)] == [due, "hit"]
+
+    it.hutch.run(story)
+
+
+def test_a_lane_that_is_cut_off_leaves_most_of_its_memory_to_hits(it):  # noqa: F811
+    """All these frames would not fit. Every tenth is a hit."""
+    it.hutch.edits = {"min_peaks": 20}
+    rng, rich = np.random.default_rng(0), spotted() + np.roll(spotted(), (9, 14), (1, 2))
+
+    async def story():
+        await it.start(threads=1, max_bytes=1 << 20)
+        it.hutch.world.partition(["lane"], EDGES)
+        for number in range(300):
+            it.offer((spotted() if number % 10 else rich) + rng.poisson(3, rich.shape).astype(np.uint16))
+            await asyncio.sleep(0.02)
+        it.hutch.world.heal()
+        await it.lane.flush()
+
+    it.hutch.run(story)
+    rows = np.array([row for _, row in sorted(it.rows().items())])
+    assert not it.lost and are_hits(rows).tolist() == [number % 10 == 0 for number in range(300)]
+    near_misses = rows[are_near_misses(rows)]
+    assert len(near_misses) == 270 and 20 < np.count_nonzero(near_misses["pixel_bytes"]) < 100
+
+
+@pytest.mark.parametrize(("queue", "wait_s"), [("raw", 0.4), ("records", 1.0)])
+def test_near_misses_give_way_while_frames_queue(queue, wait_s):
+    policy = NearMissPolicy(held := Holdings(5.0, 1 << 30), 1 << 30)
+    getattr(held, queue).add(Block(0, 1, numbered(1), None, 0, offered_at=10.0, queued_at=10.0))
+    policy.hear(0, BlockAnswers(0), 10.3)
+    assert [policy.has_room(10 + wait_s + more_s) for more_s in (-0.01, 0.01)] == [True, False]
+    getattr(held, queue).discard(0)
+    assert policy.has_room(10.01 + wait_s)
