@@ -15,6 +15,9 @@ CELLS = {"P4": (60, 60, 45, 90, 90, 90), "P6": (65, 65, 45, 90, 90, 120), "P3": 
 CELLS |= {"P422": CELLS["P4"], "P212121": (45, 55, 65, 90, 90, 90), "I23": (70, 70, 70, 90, 90, 90)}
 CELLS |= {"C222": (50, 86.6, 60, 90, 90, 90)}  # Its lattice is hexagonal by chance.
 CELLS |= {"P222": (60, 60.1, 45, 90, 90, 90)}
+CELLS |= {"P622": CELLS["P6"], "P432": CELLS["I23"]}
+# Each of these lattices has more symmetry than its intensities.
+CELLS |= {"P21": CELLS["P212121"], "P112": CELLS["P4"], "P1": CELLS["P6"], "P4212": CELLS["I23"]}
 
 
 class Sample:

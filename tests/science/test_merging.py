@@ -250,6 +250,30 @@ def test_an_orthorhombic_cell_that_was_taken_for_tetragonal_gets_the_right_group
     assert "--space-group: P 2 2 2," in figures.symmetry_advice and not figures.is_enough
 
 
+@pytest.mark.parametrize(
+    ("true", "taken_for", "wanted"),
+    [
+        ("P21", "P222", "P 1 2 1,"),
+        ("P112", "P4", "P 1 1 2,"),
+        ("P1", "P3", "P 1,"),
+        ("P4212", "P23", "P 4 2 2,"),
+    ],
+)
+def test_a_cell_that_was_taken_for_a_higher_lattice_gets_the_right_group_named(true, taken_for, wanted):
+    sample = sample_of(true)
+    reference = reference_from(
+        sample.stills(200)[0], Cell.from_space_group(sample.cell.parameters, taken_for)
+    )
+    assert f"--space-group: {wanted}" in reference.symmetry_advice
+
+
+@pytest.mark.parametrize("group", ["P622", "P432"])
+def test_few_crystals_of_a_high_symmetry_do_not_feign_a_lower_one(group):
+    sample = sample_of(group)
+    for seed in range(4):
+        assert not reference_from(sample.stills(120, seed)[0], sample.cell).symmetry_advice
+
+
 def test_a_missing_or_impossible_space_group_says_what_to_give():
     sample = sample_of("P4")
     stills, cell = sample.stills(200)[0], replace(sample.cell, space_group="")

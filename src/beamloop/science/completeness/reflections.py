@@ -1,7 +1,7 @@
 """The symmetry that reflections are merged by, and the table of unique reflections."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import gemmi
 import numpy as np
@@ -25,6 +25,16 @@ _GROUPS = {
     "rhombohedral": ("R 3:R", "R 3 2:R"),
     "hexagonal": ("P 3", "P 6 2 2"),
     "cubic": ("P 2 3", "P 4 3 2"),
+}
+# Whichever lower lattice may pass for one of these types, its symmetry includes one of these groups.
+_LOWER_GROUPS = {
+    "triclinic": (),
+    "monoclinic": ("P 1",),
+    "orthorhombic": ("P 1",),
+    "tetragonal": ("P 1 1 2",),
+    "rhombohedral": ("P 1",),
+    "hexagonal": ("P 1 1 2", "P 1"),
+    "cubic": ("R 3:R", "P 2 2 2"),
 }
 
 
@@ -64,6 +74,21 @@ def symmetry_of(cell: Cell, space_group: str = "") -> Symmetry:
             f"with centering {cell.centering}. Give it on the cell's own axes."
         )
     return Symmetry(group.hm, rotations, max(rotations, of_lattice, key=len), group)
+
+
+def lower_symmetries(cell: Cell, given: Symmetry) -> list[Symmetry]:
+    """The subgroups of `given` in which intensities can test it, the lattice's own lowest symmetry last.
+
+    The others belong to lower lattices, since the positions of spots cannot tell a nearly symmetric cell from a
+    symmetric one.
+    """
+    lowest, turn = symmetry_of(replace(cell, space_group="")), "abc".find(cell.unique_axis) + 1
+    lower = [
+        Symmetry(group.laue_str(), np.roll(_rotations(group), (turn, turn), (1, 2)), lowest.of_lattice, None)
+        for group in map(gemmi.SpaceGroup, _LOWER_GROUPS[cell.lattice_type])
+    ]
+    claimed = {rotation.tobytes() for rotation in given.rotations}
+    return [own for own in (*lower, lowest) if {rotation.tobytes() for rotation in own.rotations} < claimed]
 
 
 def _rotations(group: gemmi.SpaceGroup) -> Integers:

@@ -59,6 +59,22 @@ def settle(
     return _compared(expected, numbers)
 
 
+def held_out_score(
+    numbers: Table, observations: Table, owners: Integers, halves: Integers, expected: Floats
+) -> float:
+    """The log likelihood of each crystal, in any labelling, by the intensities of the other half. Summed over all.
+
+    `numbers` gives each OBSERVATION's unique reflection in each labelling.
+    """
+    crystals, starts = np.unique(owners, return_index=True)
+    spans = map(slice, starts, np.append(starts[1:], len(owners)))
+    scores = [
+        _scores(numbers[span], observations[span], expected[1 - halves[crystal]])
+        for crystal, span in zip(crystals, spans, strict=True)
+    ]
+    return float((np.logaddexp.reduce(scores, axis=1) - math.log(numbers.shape[1])).sum())
+
+
 def anchored(
     expected: Floats, uniques: Uniques, rotations: Integers, anchors: list[tuple[Integers, Table]]
 ) -> Floats:

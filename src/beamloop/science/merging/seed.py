@@ -10,10 +10,10 @@ from beamloop.model.quality import ANCHOR_FRAMES, Ambiguity
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell, cell_parameters, parse_cell
 from beamloop.science.compile.jit import kernel
-from beamloop.science.completeness.reflections import Symmetry, symmetry_of
+from beamloop.science.completeness.reflections import Symmetry, lower_symmetries, symmetry_of
 from beamloop.science.geometry import EV_ANGSTROM
 from beamloop.science.integration.intensities import Intensities
-from beamloop.science.merging.ambiguity import Settled, anchored, joined, settle
+from beamloop.science.merging.ambiguity import Settled, anchored, held_out_score, joined, settle
 from beamloop.science.merging.groups import groups_of, reciprocal_bases
 from beamloop.science.merging.identity import hashes
 from beamloop.science.merging.reference import Reference
@@ -123,10 +123,12 @@ def reference_from(
         "none" if len(settled.correlations) == 1 else "resolved" if is_resolved else "unresolved"
     )
     advice = _advice_if_higher(cell, symmetry, uniques, settled)
-    for lowest in _lower_symmetries(cell, symmetry):
+    for lowest in lower_symmetries(cell, symmetry):
         fewer = Uniques(cell, lowest, max(limit_a, finest_limit_a(cell, lowest)))
         apart = settle(fewer, hkl, observations, owners, halves)
-        advice = _advice_if_lower(cell, symmetry, lowest, fewer, apart) or advice
+        doubt = _advice_if_lower(cell, symmetry, lowest, fewer, apart)
+        if doubt and _predicts_better((fewer, apart), (uniques, settled), hkl, observations, owners, halves):
+            advice = doubt
     holds = not advice and ambiguity != "unresolved"
     if not advice and not holds:
         advice = (
@@ -186,12 +188,22 @@ def _advice_if_higher(cell: Cell, symmetry: Symmetry, uniques: Uniques, settled:
     )
 
 
-def _lower_symmetries(cell: Cell, given: Symmetry) -> list[Symmetry]:
-    """Those in which `given` is tested. Positions take an orthorhombic cell with two like edges for tetragonal."""
-    lower = [symmetry_of(cell)]
-    if cell.lattice_type == "tetragonal":
-        lower.insert(0, symmetry_of(Cell.from_space_group(cell.parameters, f"{cell.centering}222")))
-    return [it for it in lower if len(it.rotations) < len(given.rotations)]
+def _predicts_better(
+    lower: tuple[Uniques, Settled],
+    given: tuple[Uniques, Settled],
+    hkl: Integers,
+    observations: Table,
+    owners: Integers,
+    halves: Integers,
+) -> bool:
+    """Few crystals with many possible labellings can feign a lack of symmetry, but then predict each other worse."""
+    numbers = [uniques.numbers(hkl) for uniques, _ in (lower, given)]
+    in_both = (np.hstack(numbers) >= 0).all(axis=1)
+    scores = [
+        held_out_score(own[in_both], observations[in_both], owners[in_both], halves, settled.expected)
+        for own, (_, settled) in zip(numbers, (lower, given), strict=True)
+    ]
+    return scores[0] > scores[1]
 
 
 def _advice_if_lower(
