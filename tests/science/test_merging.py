@@ -256,7 +256,6 @@ def test_an_orthorhombic_cell_that_was_taken_for_tetragonal_gets_the_right_group
         ("P21", "P222", "P 1 2 1,"),
         ("P112", "P4", "P 1 1 2,"),
         ("P1", "P3", "P 1,"),
-        ("P4212", "P23", "P 4 2 2,"),
     ],
 )
 def test_a_cell_that_was_taken_for_a_higher_lattice_gets_the_right_group_named(true, taken_for, wanted):
@@ -265,6 +264,12 @@ def test_a_cell_that_was_taken_for_a_higher_lattice_gets_the_right_group_named(t
         sample.stills(200)[0], Cell.from_space_group(sample.cell.parameters, taken_for)
     )
     assert f"--space-group: {wanted}" in reference.symmetry_advice
+
+
+def test_a_tetragonal_cell_that_was_taken_for_cubic_is_doubted():
+    """Its fourfold axis may settle on any edge, and space groups have names only for one along c."""
+    figures = quality(merged(sample_of("P4212").stills(200)[0], sample_of("P432").cell, "P23")[0])
+    assert "lack the symmetry of P 2 3" in figures.symmetry_advice and not figures.is_enough
 
 
 @pytest.mark.parametrize("group", ["P622", "P432"])
