@@ -49,6 +49,11 @@ def may_be_dark(rows: Table) -> Table:
     return np.asarray(is_faint & ~(rows["monitor"] > 0))
 
 
+def may_lack_beam(rows: Table) -> Table:
+    """In which frames neither a monitor nor the background shows beam."""
+    return np.asarray(may_be_dark(rows) & ~(rows["monitor"] > 0))
+
+
 class FrameClassifier:
     """Takes geometry, cell and thresholds from each epoch.
 
