@@ -1,6 +1,6 @@
 # N1903: a rolled-back rack opens an old store
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that read the fix of N1900. Another ran its script on real processes.
 
@@ -9,11 +9,18 @@ No frame was under a wrong setting. With four nodes, of which one was paused, no
 
 **Cause.** `can_do_without` counts nodes, not racks.
 
-**Fix.** None was tried, for lack of time. Those who answer cannot tell this from a restart beside a dead node. So waiting for a second rack would cure it,
-but would also keep a restarted store sealed until that rack is back or retired.
+**Fix.** A node whose disk was rolled back has restarted. So if the nodes that answer lie in one failure domain, the store now opens only if one of
+them has served an agent since its process began, or if their watermark says that the silent nodes were dead before. For that, a watermark now also
+names a silent domain of one node. Always waiting for a second rack would have been simpler, but a restart of the store beside one dead node would then need a person.
 
-**Test.** The expected failure `control/rolled_back_machine::one_rack_cannot_vouch_for_the_store_while_the_only_other_is_silent`.
+`retire --powered-off` already worked on a sealed store, but no test showed it for this case, and nothing told the operator. The alarm now gives the command.
 
-**Cost.** None.
+**Test.** `control/rolled_back_machine::one_rack_cannot_vouch_for_the_store_while_the_only_other_is_silent` was an expected failure. `tests/control/test_lone_rack.py` has
+the cases in which the store must open, the one in which it must wait, and the retirement. Six cases of the two files failed without the fix.
+
+**Cost.** If the whole hutch loses power, and a rack of one node that was alive until then stays dead, the store waits until that node is started or retired.
+A larger rack had that cost already. Each time that such a node falls silent or comes back, the agent saves one or two more entries in the witness.
+
+**What is left.** A rollback to a moment when the other rack was dead, while that rack is silent again, leaves the same disks and answers as a plain restart.
 
 **Rank.** 1

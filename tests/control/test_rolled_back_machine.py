@@ -59,6 +59,6 @@ def test_one_node_of_the_second_rack_shows_that_the_store_is_old(old, paused):
     roll_back("aabb", old, [paused])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a restart beside a dead node.")
-def test_one_rack_cannot_vouch_for_the_store_while_the_only_other_is_silent():
-    roll_back("aab", [0, 1], [2])
+@pytest.mark.parametrize(("racks", "old", "paused"), [("aab", [0, 1], [2]), ("baaa", [1, 2, 3], [0])])
+def test_one_rack_cannot_vouch_for_the_store_while_the_only_other_is_silent(racks, old, paused):
+    roll_back(racks, old, paused)

@@ -331,6 +331,11 @@ class WatermarkQuorum:
                 )
             holders.update(kept.name for kept in answers)
 
+    @property
+    def domains(self) -> list[Domain]:
+        """The failure domains of the nodes whose logs are read."""
+        return failure_domains([*self._nodes.values()])
+
     def can_do_without(self, silent: Collection[str]) -> bool:
         """Whether the others are enough in number for a commit."""
         return can_keep([name for name in self._line if name not in silent], self._line, ())
@@ -339,11 +344,13 @@ class WatermarkQuorum:
         return await self._call(name, AskKept())
 
     async def choose_dispensable(self, before: Sequence[Domain]) -> tuple[Domain, ...]:
-        """The domains that watermarks should call so now. A single node always is dispensable, and is left out.
+        """The domains that watermarks should call so now.
 
         With three that answer, any one may fail and leave two. Otherwise only silent ones can be done without.
+        A domain of one node never holds both copies. It is named only while it is silent, so that a single domain
+        which is left can open the store after a restart.
         """
-        domains = failure_domains([*self._nodes.values()])
+        domains = self.domains
         if all(len(it) == 1 for it in domains):
             return ()
 
@@ -361,7 +368,7 @@ class WatermarkQuorum:
         silent = [it for it in domains if heard.isdisjoint(it)]
         if len(domains) - len(silent) > COPIES:
             return tuple(it for it in domains if len(it) > 1)
-        return tuple(it for it in silent if it in before or (len(it) > 1 and len(heard) >= COPIES))
+        return tuple(it for it in silent if it in before or len(heard) >= COPIES)
 
     async def fence(self, name: str, term: int, seal: bytes) -> Kept:
         return await self._call(name, FenceAgents(term, seal))
