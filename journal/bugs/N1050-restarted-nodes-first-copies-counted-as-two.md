@@ -1,6 +1,6 @@
 # N1050: a restarted node's first copies counted as two
 
-**State.** Open.
+**State.** Fixed, within the limit below.
 
 **Found by.** A model that tested the core and had not written the code.
 
@@ -27,11 +27,18 @@ hits too many before the fix, and to none after it.
 **What failed.** Saving each batch's rows by itself got to only 33 of those hits in time. Vouching for the batches whose rows
 could not be saved brought the bug back whenever repair already filled the network.
 
-**Cost.** Such a takeover reads the tables of the batches that have one copy, if any row is counted without its pixels. Saving rows
-delays it by at most 4 s. If they cannot be saved, those frames count only after repair, even if a forgotten result had them.
+**Third fix.** Such a batch still counted as two if another node was silent, if the store was empty, or if its rows were beyond the first 4 MB. The reason
+given was that a silent node may hold the other copy, and a forgotten result may have said `two`. But only coverage is promised never to fall. So the rule is now
+the same in every case: a batch that only one node reports, and that is not known to have counted, has one copy. Its rows are saved in portions of 4 MB.
+If they cannot be saved while a node is silent or the store is empty, the batch counts as it is, since coverage matters more.
 
-**What is left.** Such a batch counts as two, until repair has made that true, if another node is silent, if the store is empty, or
-if its rows are beyond the 4 MB that are read, in at most 2 s. A silent node may hold the other copy of a batch that a forgotten result has shown, and calling that one would
-take back a true answer. That test's third case is expected to fail.
+The expected failure of the second test passes. `test_first_copies_do_not_count_as_two_however_many_they_are_or_little_is_remembered` has the other two cases, and
+`test_coverage_does_not_fall_if_the_rows_of_a_batch_that_may_have_counted_cannot_be_saved` guards the exception. These ran in virtual time only.
+
+**Cost.** Such a takeover reads the tables of the batches that have one copy. Saving their rows delays it by about 10 s at most, where that was 4 s. It takes that
+long only if the store and every ledger have lost their disks together with an edge node, or if a lone node has kept very many hits. `pixels.two` can fall after it, until repair has ended.
+
+**What is left.** Batches that those 10 s do not reach count as two until repair has made that true. So do those of the exception above. Reporting them as `one` without
+saving their rows was considered. Every later leader would have to inherit the set, and its frames would be held in memory, which grows with the shift.
 
 **Rank.** 2

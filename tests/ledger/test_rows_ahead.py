@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from beamloop.adapters.winners import Winners
+from beamloop.ledger.counting import single_copies
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.recount import Counts, Recount
 from beamloop.ledger.publishing.published_high_water import result_above
@@ -277,12 +278,7 @@ def test_first_copies_do_not_count_as_two_when_their_node_cannot_name_them_to_a_
     hutch.run(story)
 
 
-MAY_HAVE_TWO = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A new leader takes a silent node to hold the other copy."
-)
-
-
-@pytest.mark.parametrize("away", ["none", "holder", pytest.param("another", marks=MAY_HAVE_TWO)])
+@pytest.mark.parametrize("away", ["none", "holder", "another"])
 def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_restarts(monkeypatch, away):
     hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
     monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
@@ -308,6 +304,59 @@ def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_
         await asyncio.sleep(4)
         assert (pixels := hutch.seen.results[0].edge.pixels).two == two
         assert pixels.one == len(AHEAD_HITS) or away == "holder"
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("fault", ["the store and the ledger lose their disks", "the rows fill many portions"])
+def test_first_copies_do_not_count_as_two_however_many_they_are_or_little_is_remembered(monkeypatch, fault):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))  # As on a full network.
+    if "portions" in fault:
+        monkeypatch.setattr(single_copies, "PORTION_BYTES", 1)
+
+    async def story():
+        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+        await hutch.until(lambda: hutch.captured > AHEAD[-1])
+        hutch.change()
+        await asyncio.sleep(1)
+        before = hutch.seen.results[0].edge
+        for frames in np.split(AHEAD, 8):
+            await writers[0].keep([frame_records(frames)], apart=False)
+        hutch.world.kill(holder := writers[0]._host.name)
+        hutch.world.start(holder)
+        hutch.world.kill("store0")
+        if "disks" in fault:
+            hutch.world.wipe("store0")
+            hutch.world.wipe("ledger0")
+            hutch.world.start("ledger0")
+        await hutch.restart_sealed_store()
+        await asyncio.sleep(6)
+        after = hutch.seen.results[0].edge
+        assert after.coverage.included == before.coverage.included + len(AHEAD)
+        assert after.pixels == PixelCopies(two=before.pixels.two, one=len(AHEAD_HITS))
+
+    hutch.run(story)
+
+
+def test_coverage_does_not_fall_if_the_rows_of_a_batch_that_may_have_counted_cannot_be_saved(monkeypatch):
+    hutch = Hutch(ledgers=1)
+    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(single_copies.SingleCopies, "_save_rows", lambda *_: asyncio.sleep(0))
+
+    async def story():
+        await asyncio.sleep(1)
+        hutch.change()
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        before = hutch.seen.results[0]
+        for name in "edge0", "store0", "ledger0":
+            hutch.world.wipe(name)
+        hutch.world.start("edge0")
+        hutch.world.start("ledger0")
+        await hutch.restart_sealed_store()
+        await hutch.until(lambda: hutch.seen.results[0].version > before.version)
+        assert hutch.seen.results[0].edge.coverage == before.edge.coverage
 
     hutch.run(story)
 

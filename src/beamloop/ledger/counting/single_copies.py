@@ -9,7 +9,7 @@ One that has never answered this ledger may hold any pixels that are awaited.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Collection
 from contextlib import aclosing, suppress
 from typing import NoReturn
 
@@ -28,10 +28,9 @@ from beamloop.storage.copies import enough_answered
 
 LOOK_EVERY_S = 0.1
 ASK_EVERY_S = 1.0
-ROWS_WITHIN_S, MOST_ROWS_BYTES = (
-    2.0,
-    4 << 20,
-)  # A takeover waits so long to read them, and again to save them.
+REPLACE_FOR_S = 10.0  # A takeover spends about so long at most on saving the rows of single copies.
+PORTION_BYTES = 4 << 20
+PORTION_WITHIN_S = 2.0  # To read one portion, and again to save it.
 
 
 class SingleCopies:
@@ -60,33 +59,52 @@ class SingleCopies:
                     found.add(batch)
         return found
 
-    async def replaced_by_rows(self, single: BatchSet) -> BatchSet:
-        """These batches, with rows that are now saved twice in the place of as many as there is time to read.
+    async def replaced_by_rows(self, single: BatchSet, *, may_have_counted: bool) -> BatchSet:
+        """Save the rows of these batches on two nodes, and return the batches that must count from now on.
 
-        Frames whose rows cannot be saved are left to repair.
+        Those are the new batches of rows, the batches without hits, and any that there was no time to read. If rows
+        cannot be saved, their frames are left to repair, unless a forgotten result `may_have_counted` them.
         """
-        by_run, room_bytes = defaultdict[int, dict[BatchId, Records]](dict), MOST_ROWS_BYTES
-        with suppress(TimeoutError):
-            async with asyncio.timeout(ROWS_WITHIN_S), aclosing(self._tables_anywhere(single)) as found:
-                async for batch, records in found:
-                    if (records.rows["flags"] & RowFlag.HIT.value).any():
-                        by_run[records.run][batch] = records
-                        room_bytes -= records.rows.nbytes + records.details.nbytes
-                    if room_bytes <= 0:
-                        break
-        single -= BatchSet.union(map(BatchSet.of, by_run.values()))
-        with suppress(BeamloopError, TimeoutError):
-            async with asyncio.timeout(ROWS_WITHIN_S):
-                for run, tables in by_run.items():
-                    rows = np.concatenate([it.rows for it in tables.values()], dtype=ROW)
-                    peaks = np.concatenate([it.details for it in tables.values()])
-                    saved = await self._edge_log.save(Records(Kind.ROWS, run, rows, peaks), ROWS_WITHIN_S / 2)
-                    single |= BatchSet.of([saved])
-        for tables in by_run.values():
-            for batch, records in tables.items():
-                await self._note(batch, records)
+        to_count, unread = single.copy(), single.copy()
+        until = self._host.now() + REPLACE_FOR_S
+        while unread and self._host.now() < until:
+            if not (portion := await self._read_portion(unread)):
+                break
+            unread -= BatchSet.of(portion)
+            by_run = defaultdict[int, dict[BatchId, Records]](dict)
+            for batch, records in portion.items():
+                if (records.rows["flags"] & RowFlag.HIT.value).any():
+                    by_run[records.run][batch] = records
+            for run, tables in by_run.items():
+                if saved := await self._save_rows(run, tables.values()):
+                    to_count.add(saved)
+                if saved or not may_have_counted:
+                    to_count -= BatchSet.of(tables)
+                    for batch, records in tables.items():
+                        await self._note(batch, records)
         self._tell_books()
-        return single
+        return to_count
+
+    async def _read_portion(self, wanted: BatchSet) -> dict[BatchId, Records]:
+        """The tables of as many of these batches as one new batch of rows should hold."""
+        portion, size_bytes = {}, 0
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PORTION_WITHIN_S), aclosing(self._tables_anywhere(wanted)) as found:
+                async for batch, records in found:
+                    portion[batch] = records
+                    size_bytes += records.rows.nbytes + records.details.nbytes
+                    if size_bytes >= PORTION_BYTES:
+                        break
+        return portion
+
+    async def _save_rows(self, run: int, tables: Collection[Records]) -> BatchId | None:
+        """None if two nodes do not take them in time."""
+        rows = np.concatenate([table.rows for table in tables], dtype=ROW)
+        peaks = np.concatenate([table.details for table in tables])
+        with suppress(BeamloopError, TimeoutError):
+            async with asyncio.timeout(PORTION_WITHIN_S):
+                return await self._edge_log.save(Records(Kind.ROWS, run, rows, peaks), PORTION_WITHIN_S / 2)
+        return None
 
     async def run(self) -> NoReturn:
         tally = self._accounts.tally

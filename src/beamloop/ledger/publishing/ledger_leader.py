@@ -222,13 +222,12 @@ class LedgerLeader:
             await asyncio.sleep(RETRY_S)
         # Where that would add no frame, it would only claim a second copy of the pixels.
         single -= await self.single_copies.counted_without(single)
-        if not store_is_empty:
-            newer = of_kind(single, Kind.FRAMES) - self._floor.progress.counted
-            at_hand = newer & BatchSet.union(it.batches for it in answers if it)
-            if at_hand and all(answers):  # Then these surely have one copy.
-                at_hand = await self.single_copies.replaced_by_rows(at_hand)
-            single = (single - newer) | at_hand
-        following.vouch(single)
+        # A batch that is not known to have counted is taken to have one copy, so only its rows count.
+        doubtful = of_kind(single, Kind.FRAMES) - self._floor.progress.counted
+        at_hand = doubtful & BatchSet.union(held.batches for held in answers if held)
+        may_have_counted = store_is_empty or not all(answers)
+        replaced = await self.single_copies.replaced_by_rows(at_hand, may_have_counted=may_have_counted)
+        following.vouch((single - doubtful) | replaced)
 
     async def _keep_publishing(self, lease: Lease, saver: ResultSaver) -> NoReturn:
         accounts = self._accounts
