@@ -308,7 +308,9 @@ def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_
     hutch.run(story)
 
 
-@pytest.mark.parametrize("fault", ["the store and the ledger lose their disks", "the rows fill many portions"])
+@pytest.mark.parametrize(
+    "fault", ["the store and the ledger lose their disks", "the rows fill many portions"]
+)
 def test_first_copies_do_not_count_as_two_however_many_they_are_or_little_is_remembered(monkeypatch, fault):
     hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
     monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))

@@ -41,6 +41,7 @@ def init(
 
     from beamloop.config.cluster import machine_of
     from beamloop.config.file import read_cluster
+    from beamloop.deploy.edge_disks import one_disk_advice
     from beamloop.deploy.starter import Machines, starter_file
     from beamloop.errors import InputError
     from beamloop.net.trust.credentials import make_credentials
@@ -74,6 +75,11 @@ def init(
         raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None
     print(f"Wrote {cluster_file} and {folder / 'credentials'}. Keep the credentials private.")
     print(f"The dashboard and the API will be at {read_cluster(cluster_file).nodes('api')[0].address}.")
+    if len(machines.edge) < 2:
+        print(
+            "Both edge nodes are on one machine, so both copies of every frame will lie on one disk, and would be "
+            f"lost with it. {one_disk_advice(read_cluster(cluster_file))}"
+        )
     if not names[1]:
         print(
             "No cell is named, so it will be sought in the first hits. If you know it, set `cell` in that file."

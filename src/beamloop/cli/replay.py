@@ -44,6 +44,7 @@ def replay(
     ] = None,
 ) -> None:
     """Send recorded frames through a whole cluster on this machine, and show what became of them."""
+    from msgspec.structs import replace
     from rich.console import Console
 
     from beamloop.adapters.replay import run, setup
@@ -51,6 +52,7 @@ def replay(
     from beamloop.config.detector import Thresholds
     from beamloop.config.file import read_cluster
     from beamloop.deploy.process import run_to_end
+    from beamloop.net.one_disk import ONE_DISK
 
     thresholds = Thresholds(min_peaks, min(0.05, min_peaks / 4), lone_pixels)
     request = setup.Request(
@@ -71,7 +73,11 @@ def replay(
         logging.getLogger("beamloop.deploy").setLevel(
             logging.WARNING
         )  # A node that fails is named at the end.
-        return await run.replay(cluster_file, opened, status.update)
+        result = await run.replay(cluster_file, opened, status.update)
+        # The frames are still in the user's files, so it does not matter where their copies lie.
+        return replace(
+            result, warnings=tuple(text for text in result.warnings if not text.startswith(ONE_DISK))
+        )
 
     with cluster_folder(out, "replay") as folder:
         with Console(stderr=True).status("Reading the files' headers") as status:

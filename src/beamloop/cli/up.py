@@ -27,6 +27,7 @@ def up(
     import time
 
     from beamloop.config.cluster import machine_of
+    from beamloop.deploy.edge_disks import check_edge_disks
     from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file, lack_of_nodes
     from beamloop.deploy.machine import is_here, nodes_on
     from beamloop.deploy.members import present_members, to_run
@@ -44,6 +45,7 @@ def up(
         members.learn(asyncio.run(present_members(cluster)))
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
+    check_edge_disks(members.known.applied_to(cluster), nodes)
     if all(node.role != "api" for node in nodes):
         keep_tokens_current(cluster)
 

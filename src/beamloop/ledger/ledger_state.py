@@ -14,6 +14,7 @@ from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
 from beamloop.ledger.ingest.backlog import Backlog
+from beamloop.ledger.ingest.copy_places import CopyPlaces
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.judging.judge import Judge
@@ -43,6 +44,7 @@ class LedgerState:
         self.instrument = cluster.instrument
         self.advice = AdviceShown()
         self.lanes = LaneWatch()
+        self.copy_places = CopyPlaces()
         self.reports = TwoCopyQuorum(BatchSet())
         self.following = LogFollower(
             host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full

@@ -13,6 +13,7 @@ MOUNTS = Path("/proc/self/mountinfo")
 PROCESSORS = Path("/proc/cpuinfo")
 # What these drivers show as several disks may be one.
 HIDING_DRIVERS = {"aacraid", "arcmsr", "hpsa", "megaraid_sas", "mpi3mr", "smartpqi", "virtio-pci"}
+_BEHIND = "behind "  # Begins the name of the one disk that such disks are taken for.
 
 
 def device_of(folder: Path) -> str:
@@ -39,6 +40,11 @@ def file_system_of(folder: Path) -> str:
 def disks_of(device: str) -> set[str]:
     """The disks in a device's name. A file system whose disks are not known stands for itself."""
     return set(device.split("@", 1)[-1].split("+")) - {""}
+
+
+def without_guesses(device: str) -> str:
+    """A device that shares a disk with another only if that is certain, whatever a hypervisor or controller hides."""
+    return "+".join(sorted(disk for disk in disks_of(device) if not disk.startswith(_BEHIND)))
 
 
 def disk_groups(devices: Mapping[str, str]) -> dict[str, str]:
@@ -71,9 +77,9 @@ def _names_of(block: Path) -> set[str]:
     """All that a hypervisor or a RAID controller shows counts as one disk, as do the namespaces of an NVMe drive."""
     own = re.sub(r"^(nvme\d+)n\d+$", r"\1", block.name)  # Release 0.5.0 gives only this one.
     if "hypervisor" in PROCESSORS.read_text().split():
-        return {own, "behind the hypervisor"}
+        return {own, f"{_BEHIND}the hypervisor"}
     if hiding := HIDING_DRIVERS & {(it / "driver").resolve().name for it in block.parents}:
-        return {own, f"behind {min(hiding)}"}
+        return {own, f"{_BEHIND}{min(hiding)}"}
     return {own}
 
 

@@ -40,7 +40,9 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
         # Before the holdings, so that a frame that is found again after them brings on another survey.
         books = accounts.tally.books if reports.lost else []
         lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in books)
-        holdings = (await edge_log.holdings()).values()
+        answers = await edge_log.holdings()
+        accounts.copy_places.hear([*accounts.following.nodes.values()], answers)
+        holdings = answers.values()
         if not all(holdings):
             suspects = BatchSet()
             continue

@@ -168,11 +168,13 @@ class Publisher:
         floor, books = self._floor, self._tally.books
         was_current, current = floor.newest_epoch, self._advance()
         self._due.setdefault(current, set())
+        if 0 <= was_current < current:  # Its result must cease to speak of the present.
+            self._due.setdefault(was_current, set())
         budget = MAX_PAGES_A_COMMIT
         due = [it for it in self._due if it <= current]
         due.sort(key=lambda it: (it in (current, was_current), it), reverse=True)  # Only one may be open.
         for number in due[:MAX_EPOCHS_A_COMMIT]:
-            self._raise_result(books[number], always=number == current)
+            self._raise_result(books[number], is_current=number == current)
             pages = self._due[number]
             for page in sorted(pages, reverse=True)[:budget]:
                 floor.raise_windows(number, page, self._windows(books[number], page))
@@ -264,7 +266,7 @@ class Publisher:
             if new_bytes > NEW_BYTES_A_COMMIT and number >= floor.newest_epoch:
                 return number
             if (key := result_key(number)) not in floor.values:
-                self._raise_result(books[number], always=True)
+                self._raise_result(books[number], is_current=False)
             new_bytes += len(floor.values[key])
         return last
 
@@ -286,7 +288,7 @@ class Publisher:
     def _page_of(self, index: int) -> int:
         return index // (self._tally.grid.window_slices * WINDOWS_A_KEY)
 
-    def _raise_result(self, book: EpochEntries, *, always: bool) -> None:
+    def _raise_result(self, book: EpochEntries, *, is_current: bool) -> None:
         old = self._floor.result(book.epoch.number)
         new = self._result(book, old)
         if not self._finals.may_show(new, old):
@@ -295,7 +297,8 @@ class Publisher:
             new = replace(new, state="closed")
         if old and old.indexing.version != new.indexing.version:
             self._due[new.epoch].update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
-        if always or old is None or _content(new) != _content(old):
+        new = self._accounts.copy_places.shown_in(new, is_current=is_current)
+        if is_current or old is None or _content(new) != _content(old):
             self._floor.raise_result(replace(new, version=self._floor.version + 1))
 
     def _result(self, book: EpochEntries, old: Result | None, *, changes_over: bool = True) -> Result:

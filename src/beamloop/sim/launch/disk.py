@@ -54,6 +54,10 @@ class FaultyDisk(FolderDisk):
     def free_bytes(self) -> int:
         return 0 if self._conditions().disk_full else super().free_bytes()
 
+    def device(self) -> str:
+        """Each node's simulated disk fails by itself, whichever real one its folder lies on."""
+        return ""
+
     def _check_write(self) -> None:
         conditions = self._conditions()
         if conditions.disk_full or conditions.disk_error:

@@ -1,0 +1,78 @@
+"""`init` and `up` with edge nodes whose folders lie on one disk."""
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.cli.init import init
+from beamloop.cli.up import up
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.deploy import edge_disks
+from beamloop.errors import InputError
+from beamloop.net.disk import FolderDisk
+from beamloop.net.stamps import STAMP_SUFFIX
+from beamloop.science.geometry import tiled_geometry
+
+HERE, ELSEWHERE = "127.0.0.1", "192.0.2.1"  # Nothing is sent to either.
+
+
+@pytest.fixture
+def start(tmp_path, monkeypatch):
+    """Runs `init` with these machines, and returns what runs `up` as far as the start of the nodes."""
+    monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: None)
+
+    def start(**machines):
+        init(tmp_path, **machines)
+        (tmp_path / "detector.geom").write_text(tiled_geometry((64, 64), 0.2, 100.0, 12000.0).text())
+        return lambda: up(tmp_path / "cluster.toml", machine=HERE)
+
+    return start
+
+
+@pytest.mark.parametrize(("edge", "is_said"), [(None, True), ([HERE], True), ([HERE, ELSEWHERE], False)])
+def test_init_says_when_both_copies_will_lie_on_one_disk(tmp_path, capsys, edge, is_said):
+    init(tmp_path, edge=edge)
+    assert ("both copies of every frame will lie on one disk" in capsys.readouterr().out) == is_said
+
+
+@pytest.mark.parametrize("role", ["control", "centre"])
+def test_a_cluster_of_several_machines_begins_no_experiment_on_one_disk(start, tmp_path, role):
+    with pytest.raises(InputError, match=f"one disk.*Make {tmp_path}/data/edge1 a symbolic link"):
+        start(edge=[HERE], **{role: [ELSEWHERE]})()
+
+
+@pytest.mark.parametrize(
+    "machines", [{}, {"edge": [HERE], "centre": ["127.0.0.2"]}, {"edge": [HERE, ELSEWHERE]}]
+)
+def test_a_cluster_of_one_machine_starts_and_so_do_edge_nodes_on_two(start, machines):
+    assert start(**machines)() is None
+
+
+def test_an_experiment_that_has_begun_on_one_disk_starts_again_but_the_next_does_not(start, tmp_path):
+    run_up = start(edge=[HERE], centre=[ELSEWHERE])
+    FolderDisk(tmp_path / "data/edge0").replace(f"data-1{STAMP_SUFFIX}")
+    run_up()
+    write_cluster(replace(read_cluster(path := tmp_path / "cluster.toml"), experiment="next"), path)
+    with pytest.raises(InputError, match="experiments/next/edge1"):
+        run_up()
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "starts"),
+    [
+        ("1@sda", "2@sdb", True),
+        ("1@sda", "2@sda", False),
+        ("1@behind the hypervisor+vda", "2@behind the hypervisor+vdb", True),
+        ("1@behind the hypervisor+vda", "2@behind the hypervisor+vda", False),
+    ],
+)
+def test_a_link_to_another_disk_lets_it_begin(start, tmp_path, monkeypatch, first, second, starts):
+    run_up = start(edge=[HERE], centre=[ELSEWHERE])
+    (other := tmp_path / "other").mkdir()
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/edge1").symlink_to(other)
+    monkeypatch.setattr(edge_disks, "device_of", lambda folder: second if folder == other else first)
+    if starts:
+        run_up()
+    else:
+        with pytest.raises(InputError, match="one disk"):
+            run_up()
