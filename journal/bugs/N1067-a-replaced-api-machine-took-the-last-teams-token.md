@@ -1,6 +1,6 @@
 # N1067: A replaced API machine took the last teams token
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested the fix of N1048.
 
@@ -9,16 +9,17 @@ which then steered.
 
 **Cause.** Only API nodes noted and replaced tokens.
 
-**Fix.** `up` does so on every machine that has them.
+**First fix.** `up` did so on every machine that had them. But a copy of the credentials that no `up` had ever used could not know of a change of `data`, and took its
+tokens for the present experiment's. Binding the first tokens to the `data` that `init` writes was tried then, and dropped because a test wanted them kept when the operator sets `data` after `init`.
 
-**Test.** `net/tokens::a_new_api_machine_gets_no_earlier_tokens_from_a_machine_without_an_api` fails without the fix. The finder's case was
-run again on real processes.
+**Fix.** No token is adopted any more. Tokens always follow from the hutch's secret and the cluster file, and `up` and the API write them over whatever the files hold.
+That deleted `tokens.uses`, `tokens.noted` and `tokens.experiment`, and the rules about them.
 
-**Cost.** None.
+`init` still writes tokens, those of the default `data`, because scripts read them before the first `up`. An operator could replace a leaked token by editing its file, which
+would now bring the leaked one back. An edited token cannot be told from an earlier team's, so `token_generation` in the cluster file takes that job over.
 
-**Left.** A copy of the credentials that no `up` has ever used cannot know of a change of `data`. `experiment new` has no such gap.
-`net/tokens::credentials_that_were_never_used_do_not_bring_back_the_first_teams_tokens` is an expected failure. Binding the first tokens to
-the `data` that `init` writes was tried, and failed an existing test: the manual has the operator set `data` after `init`, so the first
-team's tokens were replaced too. Left to try: a new API node asks its peers which tokens are in use.
+**Test.** `net/tokens::credentials_that_were_never_used_do_not_bring_back_the_first_teams_tokens` was an expected failure.
+
+**Cost.** The tokens of a cluster's first experiment change once, at the upgrade. They also change at the first `up` if `data` was set after `init`. `up` says so.
 
 **Rank.** 2

@@ -96,8 +96,10 @@ def test_the_last_teams_tokens_end_with_its_experiment_on_every_machine(
     wanted = tokens_in(tmp_path)
     assert _tokens(copied, loopback=False) == Tokens(wanted["view.token"], wanted["steer.token"])
     assert "Hand them out again" in caplog.text
-    (other_machine / "credentials/steer.token").write_text("changed after a leak")
-    assert _tokens(copied, loopback=False) == Tokens(wanted["view.token"], "changed after a leak")
+    after_a_leak = _tokens(replace(copied, token_generation=1), loopback=False)
+    written = tokens_in(other_machine)
+    assert after_a_leak == Tokens(written["view.token"], written["steer.token"])
+    assert len({*written.values(), *seen}) == 8
 
 
 @pytest.mark.parametrize("name", ["default", "../up", "two words", ""])

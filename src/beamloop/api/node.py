@@ -15,7 +15,7 @@ from beamloop.net.access import credentials_of
 from beamloop.net.calls import Router
 from beamloop.net.health import answer_health
 from beamloop.net.host import Host
-from beamloop.net.tokens import renew_tokens
+from beamloop.net.tokens import RENEWED, renew_tokens
 from beamloop.net.transport.sockets import is_loopback, listening_socket
 from beamloop.net.trust.credentials import Credentials
 from beamloop.net.trust.local_user import kernel_tells_users
@@ -60,12 +60,5 @@ def _tokens(cluster: Cluster, loopback: bool) -> Tokens | None:
     if loopback and not (credentials.folder / "steer.token").exists():
         return None
     if renew_tokens(cluster):  # On a machine to which the next experiment's cluster file was only copied.
-        log.warning(
-            "The tokens in %s were not this experiment's, and are new. Hand them out again.",
-            credentials.folder,
-        )
-    if credentials.view_token == credentials.steer_token:
-        raise InputError(
-            f"The two tokens in {credentials.folder} are the same. Viewers could steer: change one."
-        )
+        log.warning(RENEWED)
     return Tokens(credentials.view_token, credentials.steer_token)

@@ -35,7 +35,7 @@ def up(
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
     from beamloop.errors import InputError
     from beamloop.net.access import members_here
-    from beamloop.net.tokens import keep_tokens_current
+    from beamloop.net.tokens import RENEWED, renew_tokens
 
     supervisor = Supervisor(cluster_file)
     cluster, members = supervisor.cluster, supervisor.members
@@ -46,8 +46,13 @@ def up(
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
     check_edge_disks(members.known.applied_to(cluster), nodes)
-    if all(node.role != "api" for node in nodes):
-        keep_tokens_current(cluster)
+    try:
+        if renew_tokens(cluster):
+            print(RENEWED, flush=True)
+    except (
+        InputError
+    ) as error:  # Only an API node needs them, and it will not start. Frames can still be saved.
+        print(f"! {error}", flush=True)
 
     def learn_of_retirements() -> str:
         """Nodes may have been retired while this machine was off. Returns which are still lacking."""

@@ -19,6 +19,7 @@ from beamloop.model.addresses import split_address
 
 Role = Literal["edge", "store", "agent", "ledger", "api", "broker", "worker", "archive", "metric"]
 REMOTE_ROLES: frozenset[Role] = frozenset({"broker", "worker", "archive"})
+DEFAULT_DATA = "data"
 DEFAULT_EXPERIMENT = "default"
 EXPERIMENTS_FOLDER = "experiments"
 _FOLDER_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
@@ -70,12 +71,13 @@ class Cluster(Section, frozen=True):
     # A folder of secrets, with which peers are authenticated and the link is encrypted. It must be made first, by
     # `beamloop init`, so there is no default. Any address but loopback needs it. See journal/api-safety.md.
     credentials: str | None = None
-    data: str = "data"  # Each node keeps its files in a folder of its name below this one.
+    data: str = DEFAULT_DATA  # Each node keeps its files in a folder of its name below this one.
     experiment: str = DEFAULT_EXPERIMENT  # Any other has those folders below DATA/experiments/NAME.
     earlier_experiments: tuple[
         str, ...
     ] = ()  # Names that `experiment new` has left behind, and will not use again.
     folder: str = "."  # What relative paths start from: where the cluster file lies.
+    token_generation: Annotated[int, Meta(ge=0)] = 0  # Raising it replaces the API's tokens, as after a leak.
 
     def __post_init__(self) -> None:
         if not _FOLDER_NAME.fullmatch(self.experiment):

@@ -11,13 +11,13 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
+from beamloop.config.cluster import DEFAULT_DATA
 from beamloop.errors import InputError
 from beamloop.net.trust.ranks import Trust
 
 HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
 _STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker"}
 ARCHIVE_SECRET = "archive.secret"
-NOTED_FILE = "tokens.noted"  # It says that no release before 0.6 made the tokens, so every use is noted.
 _VALID_DAYS = 3650
 
 
@@ -121,15 +121,27 @@ def _secrets_from(rank: Trust, secret: bytes) -> dict[Trust, bytes]:
     return {rank: secret} | (_secrets_from(Trust(rank - 1), lesser) if rank else {})
 
 
+def token_files(hutch_secret: bytes, experiment_path: str, generation: int = 0) -> dict[str, bytes]:
+    """The content of an experiment's token files, by their names."""
+    files = {}
+    for name in "view.token", "steer.token":
+        purpose = f"beamloop: {name} of {experiment_path}"
+        if generation:
+            purpose = f"generation {generation} of {purpose}"
+        files[name] = hmac.new(hutch_secret, purpose.encode(), "sha256").hexdigest().encode() + b"\n"
+    return files
+
+
 def make_credentials(folder: Path, hosts: Iterable[str] = ()) -> Credentials:
-    """Write new secrets, and a certificate for `hosts` and loopback. The authority's key is not kept."""
+    """Write new secrets, and a certificate for `hosts` and loopback. The authority's key is not kept.
+
+    The tokens are those of a cluster file that leaves `data` and `experiment` at their defaults.
+    """
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    files = {
-        name: secrets.token_urlsafe(32).encode() + b"\n"
-        for name in ("view.token", "steer.token", ARCHIVE_SECRET)
-    }
-    files[NOTED_FILE] = b"\n"
-    for rank, secret in _secrets_from(Trust.HUTCH, secrets.token_urlsafe(32).encode()).items():
+    hutch_secret = secrets.token_urlsafe(32).encode()
+    files = token_files(hutch_secret, DEFAULT_DATA)
+    files[ARCHIVE_SECRET] = secrets.token_urlsafe(32).encode() + b"\n"
+    for rank, secret in _secrets_from(Trust.HUTCH, hutch_secret).items():
         files[f"{_STEMS[rank]}.secret"] = secret + b"\n"
     for name, content in (files | _certificates({*hosts, "localhost", "127.0.0.1"})).items():
         with os.fdopen(os.open(folder / name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
