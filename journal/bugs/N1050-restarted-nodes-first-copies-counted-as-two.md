@@ -30,7 +30,8 @@ could not be saved brought the bug back whenever repair already filled the netwo
 **Third fix.** Such a batch still counted as two if another node was silent, if the store was empty, or if its rows were beyond the first 4 MB. The reason
 given was that a silent node may hold the other copy, and a forgotten result may have said `two`. But only coverage is promised never to fall. So the rule is now
 the same in every case: a batch that only one node reports, and that is not known to have counted, has one copy. Its rows are saved in portions of 4 MB.
-If they cannot be saved while a node is silent or the store is empty, the batch counts as it is, since coverage matters more.
+If they cannot be saved while a node is silent or the store is empty, the batch counts as it is, since coverage matters more. Such a save gets
+half a second. With the 2 s of the other case, a takeover among edge nodes that could not reach each other missed the 4 s of `ledger/failover`'s test of a lost store.
 
 The expected failure of the second test passes. `test_first_copies_do_not_count_as_two_however_many_they_are_or_little_is_remembered` has the other two cases, and
 `test_coverage_does_not_fall_if_the_rows_of_a_batch_that_may_have_counted_cannot_be_saved` guards the exception. These ran in virtual time only.

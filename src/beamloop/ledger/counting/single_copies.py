@@ -8,6 +8,7 @@ One that has never answered this ledger may hold any pixels that are awaited.
 """
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Collection
 from contextlib import aclosing, suppress
@@ -31,6 +32,7 @@ ASK_EVERY_S = 1.0
 REPLACE_FOR_S = 10.0  # A takeover spends about so long at most on saving the rows of single copies.
 PORTION_BYTES = 4 << 20
 PORTION_WITHIN_S = 2.0  # To read one portion, and again to save it.
+BRIEF_SAVE_S = 0.5  # To save it, if its frames count either way. Results are stale meanwhile.
 
 
 class SingleCopies:
@@ -67,6 +69,7 @@ class SingleCopies:
         """
         to_count, unread = single.copy(), single.copy()
         until = self._host.now() + REPLACE_FOR_S
+        save_within_s = BRIEF_SAVE_S if may_have_counted else PORTION_WITHIN_S
         while unread and self._host.now() < until:
             if not (portion := await self._read_portion(unread)):
                 break
@@ -76,8 +79,10 @@ class SingleCopies:
                 if (records.rows["flags"] & RowFlag.HIT.value).any():
                     by_run[records.run][batch] = records
             for run, tables in by_run.items():
-                if saved := await self._save_rows(run, tables.values()):
+                if saved := await self._save_rows(run, tables.values(), save_within_s):
                     to_count.add(saved)
+                else:
+                    until = -math.inf  # The next portion would fare no better.
                 if saved or not may_have_counted:
                     to_count -= BatchSet.of(tables)
                     for batch, records in tables.items():
@@ -97,13 +102,13 @@ class SingleCopies:
                         break
         return portion
 
-    async def _save_rows(self, run: int, tables: Collection[Records]) -> BatchId | None:
+    async def _save_rows(self, run: int, tables: Collection[Records], within_s: float) -> BatchId | None:
         """None if two nodes do not take them in time."""
         rows = np.concatenate([table.rows for table in tables], dtype=ROW)
         peaks = np.concatenate([table.details for table in tables])
         with suppress(BeamloopError, TimeoutError):
-            async with asyncio.timeout(PORTION_WITHIN_S):
-                return await self._edge_log.save(Records(Kind.ROWS, run, rows, peaks), PORTION_WITHIN_S / 2)
+            async with asyncio.timeout(within_s):
+                return await self._edge_log.save(Records(Kind.ROWS, run, rows, peaks), within_s / 2)
         return None
 
     async def run(self) -> NoReturn:
