@@ -1,6 +1,6 @@
 # N711: Other users of the machine, on loopback
 
-**State.** Open.
+**State.** Fixed for `beamloop up`, but for etcd's own connections.
 
 **Found by.** A model that gathered the known bugs by reading.
 
@@ -19,6 +19,12 @@ and was not run with two real users. `net/ranks::without_credentials_nobody_unkn
 **Cost.** A scraper or viewer that runs as another local user needs `view.token`. Without credentials, each connection asks the kernel once
 more.
 
-**Left.** It concerns only clusters without credentials. Root's processes and etcd's own do not check whose port they reach. On a kernel
-that names no user, everybody is admitted. Refusing there was tried, and makes the expected failure pass. It was not kept: it refuses the
-cluster's own nodes too, so neither the demo nor such a cluster of 0.5.0 would run on that kernel.
+**Second fix.** On a kernel that names no user, `up` now makes credentials in `DATA/.credentials`, which only their owner can read, and every process of the cluster uses them. On other kernels,
+root's processes now check whose port they have reached as well. They accept root, and the user who owns the experiment's folder.
+`net/own_user::up_makes_a_secret_where_the_kernel_cannot_tell_users_apart` and `root_sends_only_to_the_user_whose_cluster_it_is` stand in for the kernel's answers. No such kernel was at hand.
+
+**What failed, or was not chosen.** Refusing everybody on such a kernel refuses the cluster's own nodes too. Making credentials on every kernel would lock out a gateway that was
+started before `up`, part the nodes of one machine that run from different folders, and turn on TLS for clusters that work today.
+
+**Left.** It concerns only clusters whose file names no credentials. On a kernel that names no user, `demo`, `replay`, drills and nodes that are started without `up` admit everybody. That is
+the expected failure. On other kernels, etcd does not check whose port it reaches.

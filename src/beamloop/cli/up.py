@@ -27,16 +27,24 @@ def up(
     import time
 
     from beamloop.config.cluster import machine_of
+    from beamloop.config.file import read_cluster
     from beamloop.deploy.edge_disks import check_edge_disks
     from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file, lack_of_nodes
     from beamloop.deploy.machine import is_here, nodes_on
     from beamloop.deploy.members import present_members, to_run
+    from beamloop.deploy.own_credentials import make_credentials_if_needed
     from beamloop.deploy.process import run_process
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
     from beamloop.errors import InputError
     from beamloop.net.access import members_here
     from beamloop.net.tokens import RENEWED, renew_tokens
 
+    if made := make_credentials_if_needed(read_cluster(cluster_file)):
+        print(
+            f"This kernel cannot tell users apart, so the cluster now has credentials, in {made}. Viewers need one "
+            "of the tokens there. Restart any gateway or sender that is running already.",
+            flush=True,
+        )
     supervisor = Supervisor(cluster_file)
     cluster, members = supervisor.cluster, supervisor.members
     try:

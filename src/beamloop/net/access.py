@@ -1,6 +1,7 @@
 """How a member of a cluster, or a tool that works on it, reaches the nodes."""
 
 import hmac
+import os
 from functools import lru_cache
 from pathlib import Path
 
@@ -27,10 +28,17 @@ class Across:
 
 
 def credentials_of(cluster: Cluster, members: Members | None = None) -> Credentials | None:
-    """The cluster's secrets on this machine. None if its file names none."""
-    if not cluster.credentials:
+    """The cluster's secrets on this machine. None if its file names none, and `up` has made none."""
+    if cluster.credentials:
+        folder = cluster.path(cluster.credentials)
+    elif not os.path.isdir(folder := unnamed_credentials_folder(cluster)):  # noqa: PTH112
         return None
-    return Credentials(cluster.path(cluster.credentials), centre=Across(cluster, members or Members(), False))
+    return Credentials(folder, centre=Across(cluster, members or Members(), False))
+
+
+def unnamed_credentials_folder(cluster: Cluster) -> Path:
+    """Where `up` puts the credentials that it makes for a cluster whose file names none."""
+    return cluster.path(cluster.data) / ".credentials"
 
 
 def folder_of(cluster: Cluster, name: str) -> Path:

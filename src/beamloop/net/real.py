@@ -110,8 +110,9 @@ class RealHost:
                     tune_for_frames(sock)
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
+                    experiment_folder = self.folder and self.folder.parent
                     badge = await handshake.introduce(
-                        sock, self.credentials, address, transport, self.membership.badge
+                        sock, self.credentials, address, transport, self.membership.badge, experiment_folder
                     )
                     self.membership.meet(address, badge, self.now())
                     if bulk:

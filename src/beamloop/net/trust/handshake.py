@@ -11,6 +11,7 @@ import hmac
 import os
 import secrets
 import socket
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +19,7 @@ import msgspec
 from beamloop.errors import Unreachable
 from beamloop.net.experiment import Badge
 from beamloop.net.trust.credentials import Credentials
-from beamloop.net.trust.local_user import is_held, is_own_user
+from beamloop.net.trust.local_user import is_held, is_own_user, owns_folder
 from beamloop.net.trust.ranks import Trust
 
 
@@ -48,9 +49,14 @@ class Stranger(Unreachable):
 
 
 async def introduce(
-    sock: socket.socket, credentials: Credentials | None, address: str, transport: Transport, badge: Badge
+    sock: socket.socket,
+    credentials: Credentials | None,
+    address: str,
+    transport: Transport,
+    badge: Badge,
+    experiment_folder: Path | None = None,
 ) -> Badge:
-    """Returns the listener's badge."""
+    """Returns the listener's badge. Root may work on the cluster of the user who owns the `experiment_folder`."""
     loop = asyncio.get_running_loop()
     rank = credentials.rank_towards(address) if credentials else Trust.HUTCH
     secret = credentials.secrets[rank] if credentials else b""
@@ -59,8 +65,8 @@ async def introduce(
     await loop.sock_sendall(sock, hello)
     said = hello + await _read(sock, _NONCE_BYTES)
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
-    if credentials is None and os.geteuid():  # Root may work on any user's cluster.
-        _require_own_user(sock)
+    if credentials is None:
+        _require_own_user(sock, experiment_folder if os.geteuid() == 0 else None)
     await loop.sock_sendall(sock, _proof(secret, b"dialler", said) + _shown(badge, secret, b"dialler", said))
     return await _read_badge(sock, secret, b"listener", said)
 
@@ -86,8 +92,9 @@ async def admit(
     return *asked, theirs
 
 
-def _require_own_user(sock: socket.socket) -> None:
-    if not is_own_user(*(ends := (sock.getpeername(), sock.getsockname()))):
+def _require_own_user(sock: socket.socket, or_owner_of: Path | None = None) -> None:
+    ends = sock.getpeername(), sock.getsockname()
+    if not (is_own_user(*ends) or (or_owner_of and owns_folder(*ends, or_owner_of))):
         if not is_held(*ends):
             raise Unreachable("it closed the connection")
         raise Stranger("it belongs to another user, and the cluster has no credentials")

@@ -5,6 +5,7 @@ import socket
 import struct
 from collections.abc import Sequence
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 # See sock_diag(7).
@@ -19,6 +20,14 @@ Endpoint = Sequence[Any]  # Host and port.
 def is_own_user(peer: Endpoint, here: Endpoint) -> bool:
     """Whether this process's user, or root, holds the connection from `peer`. True on a kernel that tells nobody."""
     return _user_of(peer, here) in _trusted_users() or not kernel_tells_users()
+
+
+def owns_folder(peer: Endpoint, here: Endpoint, folder: Path) -> bool:
+    """Whether the user who holds the connection from `peer` owns this folder."""
+    try:
+        return _user_of(peer, here) == folder.stat().st_uid
+    except OSError:
+        return False
 
 
 def is_held(peer: Endpoint, here: Endpoint) -> bool:
