@@ -1,6 +1,6 @@
 # N607: The frames of another past were in no epoch
 
-**State.** Open.
+**State.** Fixed, within the limit at the end.
 
 **Found by.** A model that gathered the known bugs by reading.
 
@@ -21,3 +21,8 @@ the link up. On real processes, 278 of 284 unplaced hits came out under their tw
 **Cost.** After any restart of the whole hutch, an export reads the witness. Such hits are written twice.
 
 **Not tried.** Adding them to today's map as late epochs. That fails where two pasts share a run.
+
+**Last fix.** A backup that is put back as files is now [noticed](../noticing-a-restored-backup.md), and the store waits for the archive. No second past arises.
+What is said to be left above now holds only for a rolled-back snapshot of a block device, a backup from before 0.7, or a cluster without an archive. The expected failure stands for that.
+
+**Test of that.** `control/copied_folders::a_backup_waits_for_the_archive_and_gets_the_later_epochs`, which fails without the fix.

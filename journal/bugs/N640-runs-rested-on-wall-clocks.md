@@ -1,6 +1,6 @@
 # N640: fresh runs rest on wall clocks
 
-**State.** Open.
+**State.** Fixed, within the limit at the end.
 
 **Found by.** A model that tested counting.
 
@@ -21,3 +21,8 @@ An upgrade after the backup leaves out more runs than the time allows for, so la
 
 **Cost.** Each arming waits for three round trips to the edge nodes and one sync. About 50 starts with a clock that has gone back use up an
 experiment's leaps.
+
+**Last fix.** A backup that is put back as files is now [noticed](../noticing-a-restored-backup.md), and the store waits for the archive. The runs go on from those that it knows.
+What is said to be left above now holds only for a rolled-back snapshot of a block device, a backup from before 0.7, or a cluster without an archive. The expected failure stands for that.
+
+**Test of that.** `control/copied_folders::a_backup_that_is_put_back_with_its_clock_uses_no_run_again`, which fails without the fix.

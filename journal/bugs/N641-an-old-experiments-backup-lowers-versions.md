@@ -1,6 +1,6 @@
 # N641: a backup of an old experiment lowers the versions of results
 
-**State.** Open.
+**State.** Fixed, within the limit at the end.
 
 **Found by.** A model, as what was left of N246.
 
@@ -18,3 +18,8 @@ a backup of 0.2.2. An id of each cold start in every result would cure it, but v
 `test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again` is an expected failure. Both are in virtual time.
 
 **Cost.** None.
+
+**Last fix.** A backup that is put back as files is now [noticed](../noticing-a-restored-backup.md), and the store waits for the archive. The terms go on from those that it knows.
+What is said to be left above now holds only for a rolled-back snapshot of a block device, a backup from before 0.7, or a cluster without an archive. The expected failure stands for that.
+
+**Test of that.** `control/copied_folders::a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again`, which fails without the fix.

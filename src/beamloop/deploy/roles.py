@@ -39,7 +39,7 @@ async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
 
     storage = Storage(host, node, cluster.nodes(node.role))
     if node.role == "edge":
-        WatermarkReplica(host, storage.router)
+        WatermarkReplica(host, storage.router, marks_folder=False)
     answer_health(storage.router, lambda: Health(members=host.membership.members.known))
     await storage.run(tend=False)
 

@@ -59,6 +59,9 @@ class FolderDisk:
         status = (self.folder / folder).stat()
         return f"{status.st_ino} {status.st_ctime_ns}"
 
+    def changed_ns(self, name: str) -> int:
+        return (self.folder / name).stat().st_ctime_ns
+
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         with (self.folder / name).open("rb", buffering=0) as file:
             size = max(os.fstat(file.fileno()).st_size - offset, 0) if size is None else size

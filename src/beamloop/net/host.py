@@ -61,6 +61,9 @@ class Disk(Protocol):
         It changes when a file there is made, replaced or removed, and differs in a copy of the folder.
         """
 
+    def changed_ns(self, name: str) -> int:
+        """The time that the system gave the file's last change. A copy of the file has another."""
+
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         """Short only at the end of the file."""
 

@@ -56,6 +56,7 @@ class ControlLog:
         self.keepers = WatermarkQuorum(host, edges)
         self.served_an_agent: dict[str, bool] = {}  # By edge node: since its process began, when last asked.
         self.founded: dict[str, bool] = {}  # By edge node: whether the experiment began in its folder.
+        self.is_copy: dict[str, bool | None] = {}  # By edge node: see `FolderOrigin`.
         self.restarted_since: float | None = None  # As that node has said.
         self._testimony = ControlLogContents()
         self._read = BatchSet()
@@ -167,7 +168,7 @@ class ControlLog:
 
     def _hear(self, node: Node, kept: Kept) -> None:
         testimony, self.served_an_agent[node.name] = self._testimony, kept.served_an_agent
-        self.founded[node.name] = kept.founded
+        self.founded[node.name], self.is_copy[node.name] = kept.founded, kept.is_copy
         if kept.founded:
             self.restarted_since = kept.restarted_since
         testimony.hear(kept.marked)

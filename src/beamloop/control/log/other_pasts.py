@@ -1,9 +1,9 @@
 """What to do about a past that the hutch may have forgotten.
 
-If all of the hutch's folders are put back from a backup, nothing there shows it. So when no edge node has been running,
-the archive is asked, and what it has of the witness is waited for. But the archive may be away, or behind, and the
-runs of a forgotten past must not be used again. Nobody knows how many there were. So at every such start, whatever the
-archive says, those that the time would allow are left out.
+If all of the hutch's disks are rolled back, nothing there shows it. Only files that were copied do: see `origin`. So
+when no edge node has been running, the archive is asked, and what it has of the witness is waited for. But the archive
+may be away, or behind, and the runs of a forgotten past must not be used again. Nobody knows how many there were. So at
+every such start, whatever the archive says, those that the time would allow are left out.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from beamloop.control.readable import RUN_LIMIT
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
+from beamloop.storage.copies import enough_answered, failure_domains
 
 SILENT_FOR_S = 3.0
 STALLED_FOR_S = 15.0
@@ -31,14 +32,21 @@ def archives_of(host: Host, cluster: Cluster) -> list[Node]:
     return host.membership.members.known.applied_to(cluster).nodes("archive")
 
 
-async def caught_up_with_archive(host: Host, cluster: Cluster, witness: ControlLog) -> bool:
-    """Whether this agent has read all that the archive holds of the witness. It waits while the edge gets that."""
+async def caught_up_with_archive(
+    host: Host, cluster: Cluster, witness: ControlLog, *, every_node: bool = True
+) -> bool:
+    """Whether this agent has read all that the archive holds of the witness. It waits while the edge gets that.
+
+    Without `every_node`, one failure domain of the archive may be silent, since the others hold its second copies.
+    """
     edges, archives = cluster.nodes("edge"), archives_of(host, cluster)
     with closing(LogClient(host, archives)) as centre, closing(LogClient(host, edges)) as hutch:
         fewest, until = float("inf"), host.now() + SILENT_FOR_S
         while host.now() < until:
-            answers = (await centre.holdings()).values()
-            archived = BatchSet.union(it.batches for it in answers if it)
+            answers = await centre.holdings()
+            silent = [name for name, held in answers.items() if not held]
+            are_enough = len(silent) < len(answers) and enough_answered(silent, failure_domains(archives))
+            archived = BatchSet.union(held.batches for held in answers.values() if held)
             if witness.unread(archived):
                 await witness.gather()
             if witness.unread(archived):
@@ -47,7 +55,7 @@ async def caught_up_with_archive(host: Host, cluster: Cluster, witness: ControlL
                 )
                 if len(lacking) < fewest:
                     fewest, until = len(lacking), host.now() + STALLED_FOR_S
-            elif all(answers):
+            elif not silent or (are_enough and not every_node):
                 return True
             await asyncio.sleep(ASK_EVERY_S)
     return False

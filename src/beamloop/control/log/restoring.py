@@ -14,6 +14,7 @@ kept running, or its watermark says that the silent nodes were dead before.
 
 If neither the store nor the witness has anything, the experiment is new or the hutch has lost all. Unless it is known
 to be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
+It is waited for too if the edge nodes' folders are copies, since they may be a backup.
 
 An archive that was behind may give back later entries without earlier ones. Once every node has given all that it
 has, the store goes on from the last entry before the gap, if there is one, and the rest is another past.
@@ -39,6 +40,7 @@ from beamloop.control.log.contents import (
     Entry,
 )
 from beamloop.control.log.control_log import WAIT_FOR_ALL_S, ControlLog
+from beamloop.control.log.origin import NOTE_FILE
 from beamloop.control.log.other_pasts import archives_of, caught_up_with_archive, highest_possible_run
 from beamloop.control.log.watermarks import newest
 from beamloop.control.readable import readable_epoch, short_values
@@ -55,6 +57,12 @@ CLAIM_KEY = "agent/claim"  # The seal for which the leases' floor was last raise
 AWAITS_ARCHIVE = (
     "The hutch has none of this experiment's epochs, so it waits for the archive to give them back. Bring the link "
     "and the archive nodes up. To take data without them, run `beamloop experiment new NAME`."
+)
+COPIES_AWAIT_ARCHIVE = (
+    "The edge nodes' folders are copies, as after a backup was put back, so it waits for the archive to give back any "
+    "later epochs. Bring the link and the archive nodes up. To take data without them, run `beamloop experiment new "
+    f"NAME`. If the folders were only moved, stop the edge nodes, delete the file `{NOTE_FILE}` in each, and "
+    "start them."
 )
 
 
@@ -77,6 +85,8 @@ class Restorer:
             is_new = any(witness.founded.values()) and not (testimony.watermark or testimony.kept.watermark)
             if not (heard or is_new or testimony.has_entries or SEQUENCE_KEY in held):
                 raise Unreachable(AWAITS_ARCHIVE)
+            if not heard and self._are_copies(silent) and not await self._caught_up_with_most():
+                raise Unreachable(COPIES_AWAIT_ARCHIVE)
             self._awaited_archive = True
         testimony.require_own_past(int(held.get(SEQUENCE_KEY, 0)), int(held.get(OPENED_KEY, 0)))
         if (floor := await self._claim(held, testimony)) is None:
@@ -127,9 +137,8 @@ class Restorer:
 
     def _may_all_be_rolled_back(self, silent: list[str], testimony: ControlLogContents) -> bool:
         """Whether one fault could have taken the store and every edge node that answers back to the same moment."""
-        domains = self._witness.keepers.domains
-        answering = {name for domain in domains for name in domain}.difference(silent)
-        share_a_domain = any(answering <= set(domain) for domain in domains)
+        answering = self._answering(silent)
+        share_a_domain = any(answering <= set(domain) for domain in self._witness.keepers.domains)
         one_kept_running = any(self._witness.served_an_agent.get(name) for name in answering)
         were_dead_before = any(set(silent) <= set(domain) for domain in testimony.kept.dispensable)
         return share_a_domain and not one_kept_running and not were_dead_before
@@ -148,6 +157,17 @@ class Restorer:
     async def _caught_up(self) -> bool:
         self._read_archive = await caught_up_with_archive(self._host, self._cluster, self._witness)
         return self._read_archive
+
+    def _are_copies(self, silent: list[str]) -> bool:
+        """Whether some edge node that answers has a copy of its folder, and none is known to have the original."""
+        findings = [self._witness.is_copy.get(name) for name in self._answering(silent)]
+        return True in findings and False not in findings
+
+    def _answering(self, silent: list[str]) -> set[str]:
+        return {name for domain in self._witness.keepers.domains for name in domain}.difference(silent)
+
+    async def _caught_up_with_most(self) -> bool:
+        return await caught_up_with_archive(self._host, self._cluster, self._witness, every_node=False)
 
     async def _claim(self, held: dict[str, bytes], testimony: ControlLogContents) -> int | None:
         """The term above which this opening counts on. The store has it before any edge node is fenced with it."""

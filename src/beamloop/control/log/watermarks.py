@@ -24,6 +24,7 @@ import msgspec
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList
+from beamloop.control.log.origin import FolderOrigin
 from beamloop.control.log.run_register import RunReplica
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.epochs import Watermark
@@ -100,6 +101,7 @@ class Kept(Message, frozen=True):
     )
     follows: Follows | None = None
     dispensable: tuple[Domain, ...] = ()
+    is_copy: bool | None = None  # See `FolderOrigin`.
 
     @property
     def marked(self) -> Marked:
@@ -147,8 +149,10 @@ def latest(marks: Iterable[Marked]) -> Marked:
 class WatermarkReplica:
     """The edge node's end."""
 
-    def __init__(self, host: Host, router: Router) -> None:
+    def __init__(self, host: Host, router: Router, *, marks_folder: bool = True) -> None:
+        """Without `marks_folder`, it writes nothing unless an agent asks it to."""
         self._host = host
+        self._origin = FolderOrigin(host)
         self._kept = Marked()
         self._fence = _Fence()
         self._loaded = self._served_an_agent = self._founded = False
@@ -158,6 +162,8 @@ class WatermarkReplica:
         router.call(KeepWatermark, self._answer)
         router.call(AskKept, self._answer)
         router.call(FenceAgents, self._answer)
+        if marks_folder:
+            router.background.append(lambda _: self._origin.keep_marked())
         RunReplica(host, router, lambda: self._kept.watermark.run if self._kept.watermark else 0)
 
     async def _answer(self, request: KeepWatermark | AskKept | FenceAgents, _: memoryview) -> Kept:
@@ -173,10 +179,12 @@ class WatermarkReplica:
     async def _take(self, request: KeepWatermark | AskKept | FenceAgents) -> Kept:
         async with self._turn:
             if not self._loaded:
+                await self._origin.load()
                 await self._host.offload(self._load)
             if isinstance(request, FenceAgents):
                 if request.term > self._fence.term or self._fence == _Fence():
                     await self._claim(_Fence(request.term, request.seal))
+                    self._origin.adopt()
             elif isinstance(request, AskKept):
                 pass
             elif request.term is None:
@@ -185,6 +193,7 @@ class WatermarkReplica:
                 await self._raise_fence(_Fence(request.term))
                 await self._raise_to(request)
                 self._served_an_agent = True
+                self._origin.adopt()
             return Kept(
                 self._host.name,
                 self._kept.watermark,
@@ -196,6 +205,7 @@ class WatermarkReplica:
                 self._restarted_since,
                 self._kept.follows,
                 self._kept.dispensable,
+                self._origin.is_copy,
             )
 
     async def _raise_fence(self, fence: _Fence) -> None:

@@ -87,7 +87,9 @@ def lose_power(folder: Path, journal: Path, torn_tail: bool, random: Random) -> 
             continue
         written, synced = path.stat().st_size, max(noted, 0)
         kept = random.randrange(synced, written) if torn_tail and written > synced else min(synced, written)
-        if kept or noted != _NEVER_SYNCED:
+        if written == noted:  # It keeps the time of its last change too.
+            notes.append(f"{kept} {name}\n")
+        elif kept or noted != _NEVER_SYNCED:
             os.truncate(path, kept)
             # Pages reach the disk in any order, all the more if they bypass the page cache.
             pages = range(synced + -synced % PAGE_BYTES, kept - PAGE_BYTES, PAGE_BYTES)

@@ -21,6 +21,7 @@ class VirtualDisk:
         self.sync_s = 0.001  # The mean time that a sync takes.
         self.busy_s = 0.0  # Time owed by the blocking call that is now running.
         self._restores, self._changes = 0, Counter[str]()
+        self._copies = 0
         self._synced: dict[str, int] = {}
         self._undo: list[tuple[str, int | None]] = []
 
@@ -32,6 +33,11 @@ class VirtualDisk:
 
     def stamp(self, folder: str) -> str:
         return f"{self._restores} {self._changes[folder]} {len(self.sizes(folder))}"
+
+    def changed_ns(self, name: str) -> int:
+        """Only `copy_files` changes it."""
+        self._file(name)
+        return self._copies
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         return bytes(self._file(name)[offset : None if size is None else offset + size])
@@ -123,6 +129,11 @@ class VirtualDisk:
         self.files = {name: bytearray(data) for name, data in snapshot.items()}
         self._synced = {name: len(file) for name, file in self.files.items()}
         self._restores += 1
+
+    def copy_files(self, snapshot: Snapshot) -> None:
+        """Put a backup back file by file. `restore` is like the rollback of a block device, which leaves no trace."""
+        self.restore(snapshot)
+        self._copies += 1
 
     def flip_bits(self, random: Random, flips: int) -> None:
         files = [file for file in self.files.values() if file]
