@@ -377,6 +377,7 @@ class Publisher:
                 hit_rate,
                 totals["disputed"],
                 book.pixels,
+                book.near_misses,
             ),
             remote=replace(remote, age_s=remote_age_s, stale=centre_stale),
             hutch=hutch,
