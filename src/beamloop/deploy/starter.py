@@ -33,11 +33,12 @@ rate_hz = {rate_hz}
 
 [instrument]
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
-{standby}# counter_lag_s = 0.25    # How old its count may be. A DECTRIS gateway needs this: see docs/how-to/dectris.md.
+{standby}# counter_lag_s = 0.25    # How old its count may be, one exposure included. Each verdict waits this long.
 
 # A knob that a scientist may steer. docs/how-to/steering.md has the choices.
 # [instrument.knobs.distance_mm]
 # limits = [80.0, 300.0]
+# lag_s = 0               # From the end of a move until the beam sees it. `dilution` and `sample` need this.
 # upset_s = 1.2           # The longest that a move upsets the jet. Without it, the first verdicts wait longer.
 
 [store]
