@@ -108,7 +108,7 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
             lone_pixels=thresholds.lone_pixels,
             resend_window_s=RESEND_WINDOW_S,
         ),
-        instrument=InstrumentConfig(counter=next(addresses)),
+        instrument=InstrumentConfig(counter=next(addresses), counter_lag_s=0.0),
         indexing=IndexingConfig("sample.cell" if cell else None, at_hutch=False),
         node=local_nodes(counts, addresses),
     )
