@@ -15,6 +15,7 @@ from beamloop.net.calls import Caller, Done
 from beamloop.net.devices import disks_of
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
+from beamloop.net.one_disk import one_disk_alarms
 from beamloop.net.wire import Buffer
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
@@ -151,7 +152,11 @@ class Peers:
         )
 
     def alarms(self) -> list[str]:
-        return [f"address: {peer.wrong_address}" for peer in self.by_name.values() if peer.wrong_address]
+        alarms = [f"address: {peer.wrong_address}" for peer in self.by_name.values() if peer.wrong_address]
+        if self._node.role == "edge":
+            devices = {name: peer.holdings.device for name, peer in self.by_name.items() if peer.holdings}
+            alarms += one_disk_alarms(self.tier, devices | {self._node.name: self._space.device})
+        return alarms
 
     def partners(self) -> list[str]:
         """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges.
@@ -177,10 +182,10 @@ class Peers:
     def separation(self, peer: Peer) -> tuple[bool, ...]:
         """The greater it is, the less likely the peer is to fail together with this node.
 
-        Archive nodes on one machine also go by their disks, since trimming does.
+        Nodes on one machine go by their disks.
         """
         racks_differ, machines_differ = self._separations[peer.node.name]
-        device = peer.holdings.device if peer.holdings and peer.node.role == "archive" else ""
+        device = peer.holdings.device if peer.holdings else ""
         return (
             racks_differ,
             machines_differ,
