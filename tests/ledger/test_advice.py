@@ -57,7 +57,7 @@ def test_advice_comes_without_the_link_outlasts_its_ledger_and_applies_once(monk
     assert all(0 < len(it.q) <= advisor.FULL_SAMPLE for it in asked)
 
 
-def with_a_beam_that_jumps(monkeypatch):
+def with_a_beam_that_jumps(monkeypatch, cpu_s=0.5):
     """The beam is right until `has_jumped` is set. With `stalls`, no analysis gets any CPU time."""
     beam, run = SimpleNamespace(has_jumped=False, stalls=False, sizes=[]), node.Ledger.run
 
@@ -74,7 +74,7 @@ def with_a_beam_that_jumps(monkeypatch):
             advice = replace(
                 advice, offer=offer, indexed=blank.hits - 1, warnings=(f"geometry: off. {APPLY}",)
             )
-        return Answer(advice, None, 0.5)
+        return Answer(advice, None, cpu_s)
 
     monkeypatch.setattr(node, "Background", lambda only_idle: nullcontext(SimpleNamespace(run=analyse)))
     monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
@@ -112,6 +112,18 @@ def test_a_jump_is_advised_within_seconds_and_its_correction_leaves_its_epoch_al
     Shift(2, story).play()
 
 
+def test_a_jump_is_advised_within_seconds_though_the_budget_for_analyses_is_spent(monkeypatch):
+    async def story(shift):
+        await shift.moves(3, 4)
+        assert newest(results := await shift.results()).advice.epoch < max(results)
+        await asyncio.sleep(10)
+        beam.has_jumped = True
+        await shift.until(lambda it: newest(it).advice.offer, within_s=15)
+
+    beam = with_a_beam_that_jumps(monkeypatch, cpu_s=0.6 * advisor.BURST_CPU_S)
+    Shift(2, story).play()
+
+
 def test_advice_that_cannot_be_checked_says_how_old_it_is(monkeypatch):
     async def story(shift):
         await shift.until(has_full_advice, within_s=200)
@@ -127,7 +139,7 @@ def test_advice_that_cannot_be_checked_says_how_old_it_is(monkeypatch):
 def test_costly_analyses_stop_when_their_budget_is_spent(monkeypatch):
     asked = with_analysis(monkeypatch, cpu_s=0.6 * advisor.BURST_CPU_S)
     Shift(2, lambda shift: shift.moves(3, 3)).play()
-    assert len(asked) == 2
+    assert sum(question.standing is None for question in asked) == 2
 
 
 def test_epochs_without_a_cell_end_show_no_yield_and_are_indexed_once_it_is_given():

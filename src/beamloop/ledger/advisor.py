@@ -46,6 +46,7 @@ RETRY_AFTER_S = 10.0
 RECENT_EPOCHS = 16
 MOST_PAGES = 300
 # The analyses get this share of one core over a shift, and may run ahead of that by so much.
+# Checks go on when that is spent. An analysis that a failed check asks for may run twice as far ahead.
 CPU_SHARE, BURST_CPU_S = 0.05, 120.0
 
 _CRYSTAL = Mark.HIT.value | Mark.USABLE.value
@@ -99,18 +100,21 @@ class Advisor:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             now = self._host.now()
-            if not active() or not (due := self._due(now)) or self._paid_at > now + BURST_CPU_S / CPU_SHARE:
+            ahead_cpu_s = (self._paid_at - now) * CPU_SHARE
+            may_analyse = ahead_cpu_s <= BURST_CPU_S
+            if not active() or ahead_cpu_s > 2 * BURST_CPU_S or not (due := self._due(now, may_analyse)):
                 continue
             book, watch = due
             try:
-                if _needs_analysis(watch, book.totals["hits"], now) or not await self._check(book, watch):
+                is_due = may_analyse and _needs_analysis(watch, book.totals["hits"], now)
+                if not is_due and (confirmed := await self._check(book, watch)):
+                    give(confirmed)
+                elif is_due or watch.standing is None:
                     await self._measure(book, watch)
                     # What an earlier epoch has shown changes the reach of the newest offer too.
                     for number in sorted({book.epoch.number, max(self._measured)}):
                         self._measured[number] = with_reach(self._measured[number], self._before(number))
                         give(self._measured[number])
-                else:
-                    give(self._measured[book.epoch.number])
             except BeamloopError as error:
                 log.warning("no advice on epoch %d for now: %s", book.epoch.number, error)
                 watch.not_before = self._host.now() + RETRY_AFTER_S
@@ -122,38 +126,50 @@ class Advisor:
                 own = own if own and own.basis == basis else None
                 yield Earlier(epoch.number, basis, own, totals["refined"], totals["indexed"])
 
-    def _due(self, now: float) -> tuple[EpochEntries, _Watch] | None:
+    def _due(self, now: float, may_analyse: bool) -> tuple[EpochEntries, _Watch] | None:
         """The newest epoch that has enough new hits."""
         watches, self._watches, due = self._watches, {}, None
         for book in self._tally.books[-RECENT_EPOCHS:]:
             if book.epoch.kind != "steady" or book.sparse or self._tally.is_unread(book.epoch.number):
                 continue
             key = book.epoch.number, book.epoch.indexing.version
-            watch = self._watches[key] = watches.get(key) or _Watch(now)
+            watch = self._watches[key] = watches.get(key) or _Watch(now, standing=self._carried_to(book))
             if book.included != watch.included:
                 watch.included, watch.grew_at = book.included, now
-            if _needs_analysis(watch, book.totals["hits"], now) or _needs_check(watch, book, now):
+            needs_analysis = may_analyse and _needs_analysis(watch, book.totals["hits"], now)
+            if needs_analysis or _needs_check(watch, book, now):
                 due = book, watch
         return due
 
-    async def _check(self, book: EpochEntries, watch: _Watch) -> bool:
-        """Whether the standing advice holds for the newest hits. If not, all hits before those are set aside."""
-        number, hits, cpu_s = book.epoch.number, book.totals["hits"], 0.0
+    def _carried_to(self, book: EpochEntries) -> Advice | None:
+        """The advice that a new epoch shows until it has its own."""
+        newest = self._measured[max(self._measured)] if self._measured else None
+        return newest if newest and newest.basis == basis_of(book.epoch) else None
+
+    async def _check(self, book: EpochEntries, watch: _Watch) -> Advice | None:
+        """The standing advice with a new date, if it holds for the newest hits.
+
+        If it does not, it is dropped, and all hits before those are set aside.
+        """
+        standing, hits = watch.standing, book.totals["hits"]
         frames = await _newest_crystals(book, watch.seen_frame + 1, CHECK_SAMPLE)
-        if len(frames) >= LEAST_CHECK_SAMPLE:
-            question = await self._question(book, frames, hits)
-            answer = await self._ask(dataclasses.replace(question, standing=watch.standing))
-            if answer.advice is None:
-                # The change may have come in the middle of these hits, so only the newer half is kept.
-                kept = frames[: len(frames) // 2]
-                watch.first_frame, watch.hits_set_aside, watch.asked_hits = kept[-1], hits - len(kept), 0
-                watch.before_change, self._search = watch.before_change or watch.standing, None
-                return False
-            self._measured[number] = _dated(self._measured[number], book, frames[0])
-            watch.seen_frame, cpu_s = frames[0], answer.cpu_s
-        watch.seen_hits = hits
-        watch.check_at = self._host.now() + max(CHECK_EVERY_S, cpu_s / CHECK_CPU_SHARE)
-        return True
+        watch.seen_hits, watch.check_at = hits, self._host.now() + CHECK_EVERY_S
+        if standing is None or len(frames) < LEAST_CHECK_SAMPLE:
+            return None
+        question = await self._question(book, frames, hits)
+        answer = await self._analyse(dataclasses.replace(question, standing=standing))
+        if answer.advice is None:
+            if watch.seen_frame >= 0:  # Otherwise it was never seen to hold in this epoch.
+                watch.before_change = watch.before_change or standing
+            # The change may have come in the middle of these hits, so only the newer half is kept.
+            kept = frames[: len(frames) // 2]
+            watch.first_frame, watch.hits_set_aside, watch.asked_hits = kept[-1], hits - len(kept), 0
+            watch.standing = self._search = None
+            return None
+        watch.seen_frame = frames[0]
+        watch.check_at = self._host.now() + max(CHECK_EVERY_S, answer.cpu_s / CHECK_CPU_SHARE)
+        self._measured[standing.epoch] = _dated(self._measured[standing.epoch], book, frames[0])
+        return self._measured[standing.epoch]
 
     async def _measure(self, book: EpochEntries, watch: _Watch) -> None:
         epoch, hits, now = book.epoch, book.totals["hits"], self._host.now()
@@ -161,7 +177,8 @@ class Advisor:
         if frames := await _newest_crystals(book, watch.first_frame, FULL_SAMPLE):
             question = await self._question(book, frames, hits)
             cells = self._cells_found_lately(question.blank, now)
-            answer = await self._ask(dataclasses.replace(question, found_before=cells))
+            answer = await self._analyse(dataclasses.replace(question, found_before=cells))
+            self._paid_at = max(self._paid_at, now) + answer.cpu_s / CPU_SHARE
             if answer.searched is not None:
                 self._search = _Search(question.blank.basis, question.blank.hits, now, answer.searched)
             advice, watch.seen_frame = _dated(answer.advice or advice, book, frames[0]), frames[0]
@@ -193,11 +210,6 @@ class Advisor:
         geometry = self._tally.reader.geometry_of(epoch).supplied(distance_of(epoch))
         return Question(blank, [hit.q for hit in hits.each()], geometry, hits.cell)
 
-    async def _ask(self, question: Question) -> Answer:
-        asked_at, answer = self._host.now(), await self._analyse(question)
-        self._paid_at = max(self._paid_at, asked_at) + answer.cpu_s / CPU_SHARE
-        return answer
-
 
 def _needs_analysis(watch: _Watch, all_hits: int, now: float) -> bool:
     hits = all_hits - watch.hits_set_aside
@@ -214,7 +226,11 @@ def _needs_check(watch: _Watch, book: EpochEntries, now: float) -> bool:
     if watch.standing is None or not (book.epoch.has_cell or watch.standing.cell):
         return False
     has_new_hits = book.totals["hits"] >= watch.seen_hits + LEAST_CHECK_SAMPLE
-    return book.epoch.end_frame is None and has_new_hits and now >= max(watch.check_at, watch.not_before)
+    return (
+        book.epoch.end_frame is None
+        and has_new_hits
+        and now >= max(watch.check_at, watch.not_before, watch.since + AFTER_S)
+    )
 
 
 def _dated(advice: Advice, book: EpochEntries, newest_frame: int) -> Advice:

@@ -104,7 +104,7 @@ def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdic
         left = "yield and resolution are not compared" if hits_differ else "only their hit rates are compared"
         detail = (
             f"The two epochs were indexed with different {' and '.join(differences)}, so {left}. "
-            "`beamloop reindex` indexes earlier epochs again, with what is in force now."
+            "If what is in force now was right for the earlier epochs too, `beamloop reindex` indexes them again."
         )
         verdict = _on_hit_rate_alone(verdict, NOT_COMPARABLE, detail)
     return (
