@@ -10,6 +10,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.publishing.near_miss_warnings import near_miss_warnings
 from beamloop.ledger.publishing.tag_results import tag_warnings
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
@@ -49,6 +50,7 @@ def warnings_of(book: EpochEntries) -> tuple[str, ...]:
     return (
         *_on_pixels(book),
         *book.epoch.warnings,
+        *near_miss_warnings(book.near_misses, book.totals["hits"]),
         *_on_screening(book),
         *book.findings.energies.warnings(book.epoch),
         *_on_counts(book),
@@ -150,10 +152,12 @@ def _warnings_of_last(windows: int, book: EpochEntries, finding: Finding) -> lis
     counts, rejected = (book.marked(each << FINDINGS_SHIFT) for each in (finding, Finding.NOT_A_CRYSTAL))
     first = max(0, len(counts) - windows)
     frames, hits, recovered = (_sum_from(first, book, name) for name in ("included", "hits", "recovered"))
+    # Near misses are among the rejected frames, but were not screened.
+    near_misses = int(book.notes["near_misses"][first:, :2].sum())
     return warnings_for(
         {finding: int(counts[first:].sum())},
         frames,
-        hits - recovered + int(rejected[first:].sum()),
+        hits - recovered + int(rejected[first:].sum()) - near_misses,
         jet_unknown=2 * book.findings.jet_unknown > book.totals["no_jet"],
     )
 
