@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from fastapi import FastAPI, Response
+from msgspec import UNSET
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
@@ -108,6 +109,8 @@ def _result_metrics(result: Result) -> Iterator[Metric]:
         "hits_shed": remote.hits_shed,
         "indexed": remote.indexed,
     }
+    if (near := edge.near_misses) is not UNSET:
+        counts |= {"near_misses_kept": near.kept, "near_misses_not_kept": near.not_kept}
     for name, value in counts.items():
         yield GaugeMetricFamily(f"beamloop_result_{name}", f"The current epoch's {name}.", value)
 

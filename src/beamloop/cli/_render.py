@@ -3,6 +3,7 @@
 import re
 from collections.abc import Sequence
 
+from msgspec import UNSET
 from msgspec.structs import astuple, replace
 from rich import box
 from rich.cells import cell_len
@@ -42,7 +43,7 @@ COLOURS = {
     "undecided": "default",
     "moving": "cyan",
 }
-FIGURES = ("yield", "resol.", "hit rate", "idx rate", "frames")
+FIGURES = ("mean yield", "resol.", "hit rate", "idx rate", "frames")
 BOTH_INTERVALS_WIDTH = 94  # In less, only the interval of the change is shown.
 
 
@@ -129,7 +130,7 @@ class EpochTable:
                 *map(printable, knobs),
                 *(it.name for it in self._own),
                 *FIGURES,
-                "verdict",
+                "verdict at the move",
                 "state",
             ]
         ]
@@ -245,6 +246,8 @@ def _coverage_table(result: Result) -> Table:
         f"{remote.indexed:,} of {remote.hits_refined:,} hits indexed",
     )
     table.add_row(" to come", f"{remote.hits_pending:,} hits pending, {remote.hits_shed:,} shed")
+    if (near := edge.near_misses) is not UNSET and (near.kept or near.not_kept):
+        table.add_row(" near miss", f"{near.kept:,} frames kept", f"{near.not_kept:,} not kept")
     if hutch := result.hutch:
         shown = ", which the figures above rest on" * (result.indexer == "hutch")
         table.add_row(

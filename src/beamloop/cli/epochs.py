@@ -34,14 +34,12 @@ def epochs(
         print_json(results)
     else:
         from beamloop.api.wording.tune_wording import tune_totals
-        from beamloop.api.wording.wording import FIGURES_AND_VERDICTS
         from beamloop.cli._render import EpochTable, show
         from beamloop.cli._tags import narrowed_to
 
         passing = set() if every else passing_epochs({it.epoch: it.cause for it in results})
         listed = [it for it in results if it.epoch not in passing]
         show(EpochTable(narrowed_to(tag, listed) if tag else listed, own))
-        print(FIGURES_AND_VERDICTS)
         for words in tune_totals(results).values():
             print(words)
         if last is None and results and results[0].epoch:
