@@ -66,3 +66,23 @@ distance scatters 1.3 to 2.3 times as much as its standard error says. So unless
 | 7 standard errors | 0; 2 | 121; 139 |
 | **22** | 0; 0 | 114; 75 |
 | 318, which is Student's limit for a pair | 0; 0 | 2; 1 |
+
+## Noticing a jump
+
+Advice was measured again only every five minutes, so it stayed wrong for that long after the beam had jumped ([N2003](bugs/N2003-advice-missed-a-jump-of-the-beam.md)). Only the last option was built.
+
+| Option | Why it was or was not taken |
+|---|---|
+| The whole analysis every few seconds | It takes 1 to 10 s of CPU. And 200 hits that span a jump are of two geometries |
+| Small samples only | A second form of 6% shows in 200 hits, and not in 30 |
+| Analyse again when the indexing rate falls | It needs the compute centre, and misses a jump that is too small to stop indexing |
+| **Check the standing advice on the newest 16 to 30 hits** | It indexes them once at the known position, and fits that position. It needs no link, and finds a jump of one pixel |
+
+A failed check keeps only the newer half of its hits, since the jump may lie among them, and the sample grows from there as in a new epoch. A false alarm so costs only a few seconds with a small sample.
+On real processes at 48 hits a second, on a busy machine, checks took 1.9% of a core, and three jumps of 6 pixels got their offers after 1.6, 3.8 and 3.2 s.
+
+**A wrong first design.** Checks were paid from the analyses' budget, and a new epoch had none until its own first analysis. Reading the arithmetic again showed that a shift with many moves spends that budget,
+after which one analysis of 3 s holds up everything for a minute. Checks now have their own 2%, a new epoch checks the advice that it has taken over, and a failed check may overdraw the budget.
+
+An epoch has one geometry, so a correction after a jump must spoil one side of it. The offer leaves that epoch alone, because the time before a jump may be hours and the time after it is seconds.
+It says so by naming only the next epoch. A new field would have been plainer, but `Reindex` refuses unknown fields and stands in every result, so an older API could not have read those during an upgrade.

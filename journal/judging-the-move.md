@@ -112,7 +112,7 @@ called, yield inherits the hit rate's share. A call stands until the change is w
 | Field | Holds |
 |---|---|
 | `change` | For each metric, the ratio of new to old, with its limits, which exclude 1 only with a call. A metric is left out while its limits are over a thousandfold apart, and if the old setting had none of it |
-| `headline` | A few words for the wall. When yield and resolution disagree it does not choose: "Sharper, but fewer". While yield is undecided it gives the likely change, in steps: "Undecided: likely about 50% more" |
+| `headline` | A few words for the wall. When yield and resolution disagree it does not choose: "Sharper, but fewer". While yield is undecided it gives no direction. It once gave the likely change, which misled: see [N2004](bugs/N2004-a-headline-contradicted-its-figures.md) |
 | `detail` | How long a call has held, and whether the change has gone back. While yield is undecided: whether waiting will help or may help. If not, why, and what would: a quicker move, a longer stay before it, or a trial |
 
 A jump of the hit rate or the yield while nothing is moved is news of its own, in the result's `jet_steps`: "yield halved at
