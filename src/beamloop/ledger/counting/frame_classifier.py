@@ -41,12 +41,10 @@ def distance_of(epoch: Epoch) -> float | None:
 
 
 def may_be_dark(rows: Table) -> Table:
-    """Which frames may have been taken behind a closed shutter.
-
-    No monitor shows beam in them, and they have no more background than an error of the pedestal could give.
-    """
-    is_faint = ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
-    return np.asarray(is_faint & ~(rows["monitor"] > 0))
+    """Which frames have no more background than an error of the pedestal could give behind a closed shutter."""
+    return np.asarray(
+        ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
+    )
 
 
 def may_lack_beam(rows: Table) -> Table:
