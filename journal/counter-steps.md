@@ -50,6 +50,26 @@ frames are being saved a reading gets no more than time allows. Only those frame
 
 **What is left.** A creep is believed while no frame is saved, as between two trains, or if it gains under a tenth. A glitch within one block is believed, or within 0.25 s of frames if it comes with a burst. So is one of up to 2 s that falls on a successor's first reading.
 
+## Until a frame is saved
+
+The sections above describe the rules up to release 0.6.0. By then a steady epoch was also bounded by the saved frames and their pace, but only once there was one
+([N626](bugs/N626-counter-that-reads-high.md)). Now the counter vouches for nothing until a frame of its run is saved.
+
+| What happens to the waiting frames | Outcome |
+|---|---|
+| After 1.5 s they go to a transition that lasts until a frame is saved, as after an unproven step | No move is accepted in a transition, so a beamline without a lane could not move its motors. Lanes that start 2 s late would cost the first frames their setting |
+| A transition every few seconds, each followed by a steady epoch | Not built: thousands of empty epochs in a shift of commissioning, each of which outdates commands |
+| **The steady epoch stays open, and takes them once a frame is saved** | Moves work, and late lanes lose nothing. Until then the frames are not in `captured`, so an alarm says what is wrong |
+
+A steady epoch now protects itself in every case, which made these rules needless: the pace of the run before, the bound on a run's first reading, a new agent's first look at the edge nodes, the transition
+for a rising counter that is ahead of the saved frames, and the wait for a saved frame after an unproven step. The last one had barred moves for good ([N2180](bugs/N2180-stall-barred-moves-for-good.md)).
+
+**Wrong guess.** That a reading needs to be vouched for only once. During a doubt no new reading is taken in, so a burst whose only saved frame was found a moment after its reading went to a transition.
+The latest reading now stays available until a newer one replaces it.
+
+**What the tests had hidden.** The test bench had no lane, so four tests that bound the watermark's delay by 40 or 50 ms had measured it without the wait for saved frames. With a lane that saves every 50 ms they
+gave 40 to 145 ms, the last with syncs of 0.1 s. They now use a `recorded` series, which waits for no frame, and keep their limits. Every other test has a lane unless it says otherwise.
+
 ## The thresholds for steps and leaps
 
 Moved from the manual, as it stood before release 0.5.0.

@@ -22,17 +22,20 @@ from tests.api.support import Beamline, free_address, make_result, make_verdict,
 
 KNOBS = {
     "jet_um": KnobConfig((-200.0, 200.0), upset_s=0.0),  # Otherwise a trial waits 4.5 s after each move.
-    "dilution": KnobConfig((0.5, 64.0)),
+    "dilution": KnobConfig((0.5, 64.0), lag_s=0.0),
     "nozzle_um": KnobConfig((10.0, 200.0), manual=True, start=50.0),
     "well": KnobConfig(),
-    "sample": KnobConfig(),
+    "sample": KnobConfig(lag_s=0.0),
 }
 START = {"jet_um": 0.0, "dilution": 2.0, "well": "A1", "sample": "a"}
 RATE_HZ = 100
 
 
 class Instrument:
-    """`orders` holds the targets of every move, and None for every stop."""
+    """`orders` holds the targets of every move, and None for every stop.
+
+    No lane saves its frames. So its series are `recorded`, which lets the agent count them all the same.
+    """
 
     def __init__(self, now=time.monotonic):
         self.values, self.targets, self.orders, self.move_s = dict(START), {}, [], 0.02
@@ -52,7 +55,7 @@ class Instrument:
             return int(((it["ended"] or self._now()) - it["began"]) * RATE_HZ) if it["began"] else 0
 
         return [
-            Series(str(n), 0, captured(it), it["run"], bool(it["ended"]))
+            Series(str(n), 0, captured(it), it["run"], bool(it["ended"]), recorded=True)
             for n, it in enumerate(self._armings)
         ]
 
@@ -88,7 +91,9 @@ class Hutch(Beamline):
     def __init__(self, folder, apis=1):
         super().__init__(folder, apis)
         address = free_address()
-        self.cluster = replace(self.cluster, instrument=InstrumentConfig(address, address, KNOBS))
+        self.cluster = replace(
+            self.cluster, instrument=InstrumentConfig(address, address, KNOBS, counter_lag_s=0.0)
+        )
         self.instrument, self.map, self.shown = Instrument(), EpochMap(), lambda result: result
         self.answering, self.hanging = True, False
 

@@ -423,6 +423,7 @@ def test_turns_last_as_long_at_another_frame_rate(factor):
         bench = TrialBench(agents=1, edges=2)
         bench.check = lambda: None  # The truth knows only the declared rate.
         bench.instrument.extra = lambda series: replace(series, captured=int(factor * series.captured))
+        bench.taken = lambda: (1, int(factor * Bench.taken(bench)[1]), bench.world.now())
 
         async def story():
             await asyncio.sleep(3)

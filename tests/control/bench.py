@@ -4,9 +4,11 @@ import asyncio
 import itertools
 import math
 from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
 from beamloop.archive import node as archive
 from beamloop.config.cluster import Cluster, Node
@@ -19,12 +21,15 @@ from beamloop.control.instrument import KnobReading, Series, serve_counter, serv
 from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.steering import PREFIX, Steering, read_decision
 from beamloop.control.store import open_store
+from beamloop.errors import Unreachable
 from beamloop.model.commands import Command, Decision
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
+from beamloop.storage.client import LogClient
 from beamloop.storage.service import Storage
+from tests.ledger.hutch import frame_records
 
 RATE_HZ = 10_000
 START = {"jet_um": 0.0, "dilution": 4.0, "sample": "lysozyme"}
@@ -103,8 +108,11 @@ class Instrument:
     def values(self, time):
         return START | {motion.knob: motion.value(time) for motion in self.motions if motion.began <= time}
 
+    def readback_time(self):
+        return self.world.now() - self.world.random.uniform(0, self.config.readback_lag_s)
+
     def read(self):
-        time = self.world.now() - self.world.random.uniform(0, self.config.readback_lag_s)
+        time = self.readback_time()
         begun = [motion for motion in self.motions if motion.began <= time]
         values, moving = self.values(time), any(time < motion.ended for motion in begun)
         starts = Counter(motion.knob for motion in begun)
@@ -138,7 +146,9 @@ class Instrument:
 
 
 class Bench:
-    def __init__(self, seed=0, agents=2, edges=3, more_knobs=None, archives=0, **instrument):
+    def __init__(self, seed=0, agents=2, edges=3, more_knobs=None, archives=0, lane=True, **instrument):
+        """Without a `lane` no frame is saved, so no steady epoch takes one while its series lasts."""
+        instrument = {"counter_lag_s": 0.0} | instrument
         knobs = {
             "jet_um": KnobConfig((-200.0, 200.0)),
             "dilution": KnobConfig((0.1, 64.0), lag_s=0.2),
@@ -154,7 +164,7 @@ class Bench:
         self.instrument = Instrument(self.world, config)
         self.map = EpochMap()
         self.final_ends = {}
-        self._ids = 0
+        self._ids, self._has_lane = 0, lane
 
     def run(self, story):
         """Tell the story once the first steady epoch is open, then compare the map with the truth."""
@@ -173,9 +183,34 @@ class Bench:
             self.world.start(node.name, lambda host, node=node: programs[node.role](host, self.cluster, node))
         self.instrument.edges = self.cluster.nodes("edge")
         self.world.start("instrument", self.instrument.serve)
+        if self._has_lane:
+            self.start_lane()
         client = self.world.host("client")
         self.store, self.steering = open_store(client, self.cluster), Steering(client, self.cluster)
         client.spawn(self.map.follow(client, self.store, self._watch_ends))
+
+    def start_lane(self):
+        self.world.kill("lane")
+        self.world.start("lane", self._keep_saving)
+
+    def taken(self):
+        """The newest series' run, how many frames it has, and the timestamp of the last."""
+        arming = self.instrument.armings[-1]
+        captured = arming.captured(self.world.now())
+        return arming.run, captured, (captured - 1) / RATE_HZ
+
+    async def _keep_saving(self, host):
+        """Twenty times a second it saves the newest frame."""
+        log, saved = LogClient(host, self.cluster.nodes("edge")), None
+        while True:
+            await asyncio.sleep(0.05)
+            run, captured, time_s = self.taken()
+            if run and captured and saved != (run, captured):
+                records = frame_records(np.array([captured - 1]), run, hit=False)
+                records.rows["time_s"] = time_s
+                with suppress(Unreachable):
+                    await log.save(records)
+                    saved = run, captured
 
     async def edge(self, host, cluster, node):
         storage = Storage(host, node, cluster.nodes("edge"))
@@ -238,6 +273,14 @@ class Bench:
                     assert value == epoch.setting[knob] or abs(value - epoch.setting[knob]) <= 0.001
         commands = [command for command, targets in instrument.actuations if targets]
         assert len(commands) == len(set(commands))
+
+
+class Replaying(Bench):
+    """Its series are `recorded`, so their count waits for no saved frame. That leaves the agent's own delays."""
+
+    def __init__(self, **options):
+        super().__init__(lane=False, **options)
+        self.instrument.extra = lambda series: msgspec.structs.replace(series, recorded=True)
 
 
 async def read_decisions(store):

@@ -6,11 +6,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.counter.leaps import Leaps
 from beamloop.storage.client import LogClient
 from tests.control.bench import RATE_HZ, Bench
 from tests.control.test_leaps import Leaping, start_lane
 from tests.ledger.hutch import frame_records
+
+
+async def lose_the_lane(bench):
+    """After it has saved enough frames to show their pace."""
+    await asyncio.sleep(1)
+    bench.world.kill("lane")
 
 
 @pytest.mark.parametrize(
@@ -22,8 +29,9 @@ from tests.ledger.hutch import frame_records
         (int(1.5 * RATE_HZ), 0.1),
     ],
 )
-def test_the_watermark_does_not_follow_a_glitch(size, for_s):
-    bench = Leaping()
+@pytest.mark.parametrize("lane", [True, False])
+def test_the_watermark_does_not_follow_a_glitch(size, for_s, lane):
+    bench = Leaping(lane=lane)
 
     async def story():
         bench.offset = size
@@ -36,20 +44,39 @@ def test_the_watermark_does_not_follow_a_glitch(size, for_s):
     bench.run(story)
 
 
-@pytest.mark.parametrize(("size", "for_s"), [(int(1.5 * RATE_HZ), 2), (30 * RATE_HZ, 2), (10**9, 2)])
-def test_nothing_is_moved_while_the_counter_is_below_the_watermark(size, for_s):
+@pytest.mark.parametrize("lane", [True, False])
+@pytest.mark.parametrize("size", [int(1.5 * RATE_HZ), 30 * RATE_HZ, 10**9])
+def test_a_move_just_after_a_long_glitch_puts_no_frame_under_a_wrong_setting(size, lane):
+    bench = Leaping(lane=lane)
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        await lose_the_lane(bench)
+        bench.offset = size
+        await asyncio.sleep(2)
+        bench.offset = 0
+        await asyncio.sleep(0.3)
+        await bench.change(set={"jet_um": 5.0})
+        bench.start_lane()
+        await asyncio.sleep(3)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("size", [int(1.5 * RATE_HZ), 4 * RATE_HZ])
+def test_nothing_is_moved_while_the_counter_is_below_the_watermark(size):
     bench = Leaping()
     bench.check = lambda: None  # The truth knows nothing of the glitch.
 
     async def story():
-        bench.offset = size
-        await asyncio.sleep(for_s)
-        bench.offset = 0
+        await asyncio.sleep(5)
+        bench.offset = -size
         await asyncio.sleep(0.3)
         reply = await bench.send(set={"jet_um": 5.0})
         assert reply.status == "rejected"
         assert "fallen back" in reply.reason
         assert "fallen back" in " ".join(bench.map.current.warnings)
+        bench.offset = 0
         bench.instrument.restart()
         await bench.until(lambda: bench.map.current.run == 2 and bench.map.current.kind == "steady")
         assert (await bench.change(set={"jet_um": 5.0})).setting["jet_um"] == 5.0
@@ -66,6 +93,8 @@ def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken
     async def story():
         if saving:
             start_lane(bench)
+        else:
+            await lose_the_lane(bench)
         bench.offset = size
         await asyncio.sleep(2)
         bench.offset = 0
@@ -86,7 +115,7 @@ def test_the_numbers_of_a_step_that_no_frame_bears_out_lie_in_no_steady_epoch():
     bench = Leaping()
 
     async def story():
-        await asyncio.sleep(1)
+        await lose_the_lane(bench)
         steady, bench.offset = bench.map.current, 30 * RATE_HZ
         await asyncio.sleep(2)
         bench.offset = 0
@@ -135,19 +164,25 @@ def test_a_step_that_the_frames_make_too_is_followed_at_once(size):
 
 
 @pytest.mark.parametrize("takeover", [False, True])
-def test_the_transition_of_an_unproven_step_lasts_until_a_frame_is_saved(takeover):
+def test_after_an_unproven_step_knobs_move_but_no_steady_epoch_grows_until_a_frame_is_saved(takeover):
     bench = Leaping()
 
     async def story():
+        await lose_the_lane(bench)
         bench.offset = 30 * RATE_HZ
         await asyncio.sleep(2)
         if takeover:
             bench.world.kill(await bench.active_agent())
         await asyncio.sleep(10)
-        assert bench.map.current.leap
-        assert bench.map.watermark.frame > 41 * RATE_HZ
+        moved = await bench.change(set={"jet_um": 5.0})
+        await asyncio.sleep(3)
+        assert moved.first_frame > 42 * RATE_HZ
+        assert (
+            sum(bench.map.final_end(it) - it.first_frame for it in bench.map.epochs if it.kind == "steady")
+            < 1.2 * RATE_HZ
+        )
         start_lane(bench, lambda: bench.offset)
-        await bench.until(lambda: bench.map.current.kind == "steady", within_s=0.5)
+        await bench.until(lambda: bench.map.final_end(moved) > moved.first_frame + 3 * RATE_HZ, within_s=0.5)
 
     bench.run(story)
 
@@ -156,6 +191,7 @@ def test_a_lost_last_burst_is_captured_and_keeps_nobody_from_moving():
     bench = Leaping()
 
     async def story():
+        await lose_the_lane(bench)
         last = bench.instrument.series()[0].captured + 5 * RATE_HZ
         bench.instrument.extra = lambda series: replace(series, captured=last)
         await asyncio.sleep(4)
@@ -219,7 +255,7 @@ def test_a_counter_that_has_said_that_it_is_behind_may_catch_up():
 
 
 def test_a_burst_at_the_very_start_of_a_series_lies_in_a_steady_epoch():
-    bench = Bench()
+    bench = Bench(lane=False)
     bench.check = lambda: None  # The truth knows no bursts.
 
     async def story():
@@ -242,11 +278,14 @@ def test_pulse_trains_stay_in_their_epoch_while_no_frame_is_saved(period_s):
     bench, train = Leaping(), period_s * RATE_HZ
 
     async def story():
+        await lose_the_lane(bench)
         steady = bench.map.current
         bench.instrument.extra = lambda it: replace(it, captured=it.captured + -it.captured % train)
         await asyncio.sleep(10)
+        bench.start_lane()
+        await asyncio.sleep(0.5)
         assert bench.map.current.number == steady.number
-        assert bench.map.watermark.frame >= 10 * RATE_HZ
+        assert bench.map.watermark.frame >= 11 * RATE_HZ
 
     bench.run(story)
 
@@ -292,7 +331,7 @@ def test_frames_after_a_glitch_within_a_burst_count_under_the_setting_that_they_
 
 @pytest.mark.parametrize("lost", [RATE_HZ // 5, 2 * RATE_HZ, 4 * RATE_HZ])
 def test_a_burst_with_a_lost_tail_is_captured_and_its_saved_frames_keep_their_epoch(lost):
-    bench = Leaping()
+    bench = Leaping(lane=False)
 
     async def story():
         steady, last = bench.map.current, bench.instrument.series()[0].captured + 5 * RATE_HZ
@@ -370,6 +409,7 @@ def start_timed_lane(bench, offset=lambda: 0):
             records.rows["time_s"] = newest / RATE_HZ
             await log.save(records)
 
+    bench.world.kill("lane")
     bench.world.start("lane", lane)
 
 
@@ -405,14 +445,7 @@ def test_a_step_at_a_change_of_agent_puts_no_frame_under_an_earlier_setting():
     bench.run(story)
 
 
-NO_FRAME_YET = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Only time checks a counter until its run has a saved frame.",
-)
-
-
-@pytest.mark.parametrize("saves_for_s", [2, pytest.param(0, marks=NO_FRAME_YET)])
+@pytest.mark.parametrize("saves_for_s", [2, 0])
 def test_a_counter_that_gains_while_nothing_is_saved_puts_no_frame_under_an_earlier_setting(saves_for_s):
     bench = Leaping()
     bench.check = lambda: Bench.check(bench)
@@ -497,7 +530,7 @@ async def gain(bench, for_s):
         await asyncio.sleep(0.05)
 
 
-def test_the_pace_of_the_series_before_checks_a_counter_until_a_frame_is_saved():
+def test_a_gain_in_a_new_series_of_which_nothing_is_saved_puts_no_frame_under_an_earlier_setting():
     bench = Leaping()
     bench.check = lambda: Bench.check(bench)
 
@@ -513,7 +546,7 @@ def test_the_pace_of_the_series_before_checks_a_counter_until_a_frame_is_saved()
     bench.run(story)
 
 
-def test_the_pace_of_the_series_before_checks_a_first_reading_too():
+def test_nor_does_a_first_reading_that_is_too_high():
     bench = Leaping()
     bench.check = lambda: Bench.check(bench)
 
@@ -545,7 +578,7 @@ def test_saved_frames_show_a_counters_undeclared_lag(lag_s):
 
 
 def test_a_knob_can_be_moved_after_a_long_glitch():
-    bench = Leaping()
+    bench = Leaping(lane=False)
     bench.check = lambda: None
 
     async def story():
@@ -563,7 +596,7 @@ def test_moves_after_a_long_glitch_put_no_frame_under_a_wrong_setting():
     bench.check = lambda: Bench.check(bench)
 
     async def story():
-        await asyncio.sleep(1)
+        await lose_the_lane(bench)
         bench.offset = 30 * RATE_HZ
         await asyncio.sleep(2)
         bench.offset = 0
@@ -585,7 +618,7 @@ def test_moves_after_a_long_glitch_put_no_frame_under_a_wrong_setting():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The watermark has followed an unproven step.")
 def test_frames_after_a_long_glitch_count_under_a_setting():
-    bench = Leaping()
+    bench = Leaping(lane=False)
 
     async def story():
         bench.offset = 10**9
@@ -600,11 +633,13 @@ def test_frames_after_a_long_glitch_count_under_a_setting():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lag that is not declared cannot be seen.")
 def test_a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting():
-    bench = Bench()
+    bench = Bench(counter_lag_s=InstrumentConfig("counter:1").counter_lag_s)
+    bench.instrument.config = replace(bench.instrument.config, counter_lag_s=0.0)
     bench.instrument.extra = lambda it: replace(it, captured=max(it.captured - RATE_HZ // 5, 0))
 
     async def story():
-        await bench.change(set={"jet_um": 5.0})
+        moved = await bench.change(set={"jet_um": 5.0})
         await asyncio.sleep(1)
+        assert bench.map.final_end(moved) > moved.first_frame
 
     bench.run(story)

@@ -21,7 +21,7 @@ class PvBench(Bench):
     """Its counter only names the series, and its PV shows the count of the newest."""
 
     def __init__(self, monkeypatch):
-        super().__init__(counter_pv="images", counter_ioc="10.0.0.8", counter_lag_s=0.1)
+        super().__init__(lane=False, counter_pv="images", counter_ioc="10.0.0.8", counter_lag_s=0.1)
         self.pv_answers = self.counter_answers = True
         self.shown = None  # An earlier arming whose count the PV keeps.
         self.instrument.extra = self._named

@@ -32,9 +32,7 @@ def test_one_epoch_has_the_clock_times_of_hundreds_of_triggers():
 def test_every_trigger_has_its_clock_time(monkeypatch, kind, readback_lag_s):
     """The room for times is made small, so that the triggers fill it twice."""
     monkeypatch.setattr(dating, "MAX_TIMES", 6)
-    bench, triggered_at = Bench(agents=1, edges=0, readback_lag_s=readback_lag_s), []
-    bench.instrument.extra = lambda series: replace(series, captured=10 * len(triggered_at))
-    bench.check = lambda: None  # The truth knows nothing of the pauses.
+    bench = Triggered(readback_lag_s=readback_lag_s)
 
     async def story():
         if kind == "transition":
@@ -43,11 +41,11 @@ def test_every_trigger_has_its_clock_time(monkeypatch, kind, readback_lag_s):
         await asyncio.sleep(10)
         first = bench.map.current
         for _ in range(14):
-            triggered_at.append(bench.world.now())
+            await bench.trigger()
             await asyncio.sleep(3)
         await asyncio.sleep(readback_lag_s)
         epochs = bench.map.epochs[first.number :]
-        for trigger, unix_s in enumerate(triggered_at):
+        for trigger, unix_s in enumerate(bench.triggered_at):
             epoch = [it for it in epochs if it.first_frame <= 10 * trigger][-1]
             assert abs(unix_time_of(epoch.frame_times, 10 * trigger, RATE_HZ) - unix_s) <= MAX_ERROR_S
         assert len(epochs) <= 5
@@ -116,8 +114,8 @@ def dating_error_s(bench, frame, unix_s):
 class Triggered(Bench):
     """Each trigger takes ten frames, which are saved with timestamps by `clock`."""
 
-    def __init__(self, clock=lambda time: time + 500):
-        super().__init__(agents=1, readback_lag_s=0.05)
+    def __init__(self, clock=lambda time: time + 500, readback_lag_s=0.05):
+        super().__init__(agents=1, lane=False, readback_lag_s=readback_lag_s)
         self.triggered_at, self.ended, self.clock = [], False, clock
         self.instrument.extra = lambda it: replace(it, captured=10 * len(self.triggered_at), ended=self.ended)
 

@@ -4,6 +4,7 @@ import asyncio
 import signal
 import subprocess
 import sys
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -124,7 +125,7 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
     async def story():
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 1.0}))
         assert (epoch.setting["distance_mm"], epoch.warnings) == (1.0, ())
-        await beamline.until(lambda epoch: beamline.map.final_end(epoch) > epoch.first_frame > 0)
+        await beamline.until(lambda epoch: beamline.map.watermark.captured > epoch.first_frame > 0)
 
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 200.0}))
         assert (epoch.setting["distance_mm"], epoch.warnings) == (
@@ -156,6 +157,20 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 3.0}))
         assert epoch.setting["distance_mm"] == 2 and "SET is on" in epoch.warnings[0]
         await other.close()
+
+    beamline.run(story)
+
+
+def test_a_stall_of_the_readings_keeps_nobody_from_moving_though_no_frame_is_saved(beamline):
+    """The PV counts far faster than the declared rate, so after the stall it seems to have made a step."""
+
+    async def story():
+        await beamline.until(lambda _: beamline.map.watermark.captured > 0)
+        time.sleep(1.2)
+        await asyncio.sleep(3)
+        await beamline.steady_after(-1)
+        epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 1.0}))
+        assert epoch.setting["distance_mm"] == 1.0
 
     beamline.run(story)
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
-from tests.control.bench import START, Bench
+from tests.control.bench import START, Bench, Replaying
 
 LAGS = [{}, {"readback_lag_s": 0.2, "counter_lag_s": 0.1}]
 
@@ -24,7 +24,7 @@ def most_settled_ms(bench):
 
 
 def test_a_detector_that_waits_for_its_run_starts_in_a_steady_epoch():
-    bench = Bench()
+    bench = Replaying()
 
     async def story():
         await asyncio.sleep(1)
@@ -71,7 +71,7 @@ def test_a_transition_takes_few_settled_frames_beyond_the_declared_lags(lags, by
 
 
 def test_the_new_epoch_has_its_first_watermark_within_50_ms_of_settling():
-    bench = Bench()
+    bench = Replaying()
 
     async def story():
         epoch = await bench.change(set={"jet_um": 5.0})
@@ -336,7 +336,7 @@ def test_a_detectors_warning_is_added_to_each_epoch_once():
 
 
 def test_slow_disks_delay_a_move_without_giving_settled_frames_to_its_transition():
-    bench = Bench()
+    bench = Replaying()
 
     async def story():
         for disk in bench.world.disks.values():

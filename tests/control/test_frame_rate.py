@@ -80,6 +80,9 @@ class Rearmed(Bench):
     def check(self):
         """The instrument's truth knows only the declared rate."""
 
+    def taken(self):
+        return (self.instrument.armings[-1].run, *self.counts[-1]) if self.counts else super().taken()
+
     async def arm(self):
         self.counts.append((0, self.world.now()))
         self.instrument.restart()
@@ -322,7 +325,7 @@ def test_readings_that_stall_do_not_spoil_the_rate(monkeypatch, stalls, stall_s)
 
 @pytest.mark.parametrize("factor", [1.5, 3])
 def test_a_faster_detector_is_measured_although_its_count_waits_for_slow_lanes(factor):
-    bench = Bench(agents=1, counter_lag_s=0.045)
+    bench = Bench(agents=1, lane=False, counter_lag_s=0.045)
     bench.check = lambda: None  # The instrument's truth knows only the declared rate.
     bench.instrument.extra = lambda it: replace(it, captured=int(it.captured * factor))
 

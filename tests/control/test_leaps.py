@@ -21,6 +21,7 @@ def start_lane(bench, offset=lambda: 0):
             captured = bench.instrument.armings[-1].captured(bench.world.now()) + offset()
             await log.save(frame_records(captured - np.arange(3, 0, -1), hit=False))
 
+    bench.world.kill("lane")
     bench.world.start("lane", lane)
 
 
@@ -89,11 +90,13 @@ def test_after_a_long_stop_of_all_agents_the_frames_of_that_time_are_no_leap(siz
         for name in [*others, "client"]:
             bench.world.pause(name)
         bench.world.kill("agent0")
+        bench.world.kill("lane")
         await asyncio.sleep(700)
         bench.instrument.extra = lambda series: replace(series, captured=series.captured + size)
         bench.world.start("agent0")
         for name in [*others, "client"]:
             bench.world.resume(name)
+        start_lane(bench, lambda: size)
         await bench.until(lambda: bench.map.watermark.frame > 700 * RATE_HZ)
         assert any(epoch.leap for epoch in bench.map.epochs) == bool(size)
 

@@ -53,6 +53,7 @@ class Site(Bench):
         newest = len(self.instrument.armings) - 1
         self.instrument.series = lambda: type(self.instrument).series(self.instrument)[newest:]
         self.world.start("instrument", self.instrument.serve)
+        self.start_lane()
 
     @property
     def run_given(self):

@@ -1,8 +1,10 @@
 """What the agent tells the people who watch: clock times, where the motors are, and who moved what."""
 
 import asyncio
+import math
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.model.clock_time import unix_time_of
 from tests.control.bench import RATE_HZ, Bench
@@ -27,11 +29,15 @@ def test_each_epoch_has_the_clock_time_of_its_first_frame():
 
 def test_frames_after_a_pause_of_the_detector_keep_their_clock_times():
     bench = Bench()
+    bench.instrument.extra = lambda series: replace(series, ended=False)
 
     async def story():
         await asyncio.sleep(3)
         arming, epoch = bench.instrument.armings[-1], bench.map.current
         began_s, paused_at = arming.began, arming.captured(bench.world.now())
+        bench.instrument.end()
+        await asyncio.sleep(0.1)  # The lane saves the last frame before the pause.
+        arming.ended = math.inf
         arming.began += 30  # The counter stands still until it has caught up.
         await asyncio.sleep(35)
         assert bench.map.current.number == epoch.number

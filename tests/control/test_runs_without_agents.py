@@ -334,7 +334,7 @@ def test_an_agent_gives_runs_while_the_edge_nodes_are_not_upgraded_yet(monkeypat
 
 
 def test_a_long_forgotten_series_is_counted_whole_though_the_detector_is_not_armed_again():
-    bench = Bench()
+    bench = Bench(lane=False)
 
     async def story():
         [run] = await forget_series(bench, 1, saved=False)
@@ -485,7 +485,7 @@ def test_a_forgotten_series_after_one_that_is_still_listed_gets_no_later_setting
 
 
 def test_the_series_of_a_long_outage_keep_the_runs_that_their_counter_has_forgotten():
-    bench = Bench()
+    bench = Bench(lane=False)
 
     async def story():
         await take_away(bench, AWAY[1])

@@ -31,7 +31,7 @@ def test_a_change_of_rate_within_a_series_is_measured_within_five_seconds():
 
 @pytest.mark.parametrize("saving", [True, False])
 def test_a_slow_series_does_not_misdate_the_next(saving):
-    bench = Bench(agents=1)
+    bench = Bench(agents=1, lane=False)
     bench.check = lambda: None  # The instrument's truth knows only the declared rate.
     bench.instrument.extra = lambda it: replace(it, captured=it.captured // RATE_HZ) if it.id == "0" else it
 

@@ -31,6 +31,7 @@ class Counts:
     def __init__(self, config: InstrumentConfig, captured: int) -> None:
         self.captured = captured
         self.passed_at = -math.inf  # When the reading behind the latest `captured_before` arrived.
+        self._passed: int | None = None  # That answer. It stays true until a newer reading passes.
         self._lag_s = config.counter_lag_s
         self._readings: deque[tuple[Span, int]] = deque()
 
@@ -55,10 +56,9 @@ class Counts:
 
     def captured_before(self, time: float) -> int | None:
         """All frames below the answer were captured before `time`. Forgets the readings that it passes."""
-        frame = None
         while self._readings and self._readings[0][0].received <= time:
-            (_, self.passed_at), frame = self._readings.popleft()
-        return frame
+            (_, self.passed_at), self._passed = self._readings.popleft()
+        return self._passed
 
     def captured_after(self, time: float) -> int | None:
         """All frames from the answer on were captured after `time`. Forgets the readings that it passes."""

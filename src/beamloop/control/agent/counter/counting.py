@@ -35,8 +35,12 @@ from beamloop.model.epochs import Epoch
 VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
-UNVOUCHED_S = 0.5  # Of frames. While none is saved, the watermark falls no further behind a rising counter.
-SAVED_WITHIN_S = 1.5  # The watermark waits no longer for a saved frame that bears out the count.
+SAVED_WITHIN_S = 1.5  # After the counter's last rise, the watermark waits so long for a saved frame.
+NOTHING_SAVED_S = 3.0  # The agent raises an alarm if a run's first saved frame takes longer than this.
+NOTHING_SAVED = (
+    "The detector has taken frames, but none of this series has been saved. Results will include them, or list "
+    "them as missing, once one is saved or the series ends. Check the lanes."
+)
 FORGOTTEN = "forgotten/"  # With its run, the id of a series that only saved frames tell of.
 
 
@@ -80,12 +84,8 @@ class Counting:
         self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
         self.hidden_lag = HiddenLag()
         self._waits_since = now  # For a saved frame that bears out the count.
-        self._usual_trail_s = 0.0  # `unvouched_s` at the last saved frame: unused lag, and the time to save.
-        self._trail_of = -1  # That frame.
-        self.has_looked = timeline.epoch is None  # For saved frames, since this tenure began.
+        self._first_counted_at = math.inf  # When this agent first saw the current run's count rise.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
-        if timeline.epoch and timeline.epoch.leap:
-            self.leaps.await_proof(timeline.counts.captured, now)
 
     @property
     def current_series(self) -> tuple[str, ...]:
@@ -95,13 +95,17 @@ class Counting:
     @property
     def doubted_from(self) -> tuple[int, int] | None:
         """The run, and the number from which a saved frame is sought to judge the counter by. Else None."""
-        if (count := self.leaps.unproven_from) is not None:
-            return self._timeline.run, count
         count = self._timeline.counts.captured if self.leaps.doubting else self.leaps.ahead_from
         return None if count is None else (self._timeline.run, count)
 
     @property
     def counter_trouble(self) -> str | None:
+        if (
+            self._is_live
+            and self.gains.newest < 0
+            and self._counted_at > self._first_counted_at + NOTHING_SAVED_S
+        ):
+            return NOTHING_SAVED
         return self.leaps.trouble
 
     def bars_moves(self, epochs: Sequence[Epoch], now: float) -> bool:
@@ -126,8 +130,6 @@ class Counting:
         count = self._timeline.counts.captured_before(time)
         if not (count and self._is_live):
             return count
-        if not self.has_looked and self.gains.newest < 0:
-            return None
         return self.gains.vouched(count, time, self._timeline.dating.rate.hz)
 
     def unvouched_s(self, now: float) -> float:
@@ -253,19 +255,11 @@ class Counting:
             self._epochs.write(now)
 
     def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
-        """Counted frames that no saved one bears out get a transition, so that they are reported as missing."""
-        rests = self.gains.counter_rose_at < now
-        if self.gains.newest not in (-1, self._trail_of):
-            self._usual_trail_s, self._trail_of = self.unvouched_s(now), self.gains.newest
-        if (
-            self.unvouched_s(now)
-            <= (0 if rests else self._usual_trail_s + self._config.counter_lag_s + UNVOUCHED_S)
-            or is_after_gap
-        ):
+        """If the counter rests beyond what the saved frames bear out, a transition reports the rest as missing."""
+        gains = self.gains
+        if is_after_gap or gains.newest < 0 or self.unvouched_s(now) <= 0:
             self._waits_since = now
-        elif now > max(self._waits_since, self.gains.found_at) + SAVED_WITHIN_S:
-            if self.gains.counter_rose_at > self._waits_since:
-                self.leaps.await_proof(self._timeline.counts.captured, now)
+        elif now > max(self._waits_since, gains.found_at, gains.counter_rose_at) + SAVED_WITHIN_S:
             self._epochs.interrupt("leap")
             self._epochs.write(now)
 
@@ -308,9 +302,8 @@ class Counting:
         if step == "doubted":
             self._count_saved(series, listed, span)
             return False
-        if timeline.epoch is None:
-            self.leaps.trust_again()  # The experiment's first count is no step.
-        if step == "leap" or (step == "unproven" and self._epochs.steady):
+        # Until a frame is saved the steady epoch takes no frame, so it needs no protection from a step.
+        if step == "leap" or (step == "unproven" and self._epochs.steady and self.gains.newest >= 0):
             if timeline.epoch is None:
                 self._epochs.begin("transition", "start", {})
             elif self._epochs.steady or not timeline.open:
@@ -341,7 +334,8 @@ class Counting:
         if self._is_live:
             series = self._with_hidden_lag(series, span)
         if series.captured > counts.captured:
-            self.gains.note_rise(counts.captured, series.captured, self.times.uncounted_after, span.received)
+            self.gains.note_rise(self.times.uncounted_after, span.received)
+            self._first_counted_at = min(self._first_counted_at, span.received)
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
@@ -407,7 +401,7 @@ class Counting:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self.leaps.begin_run()
-        self.gains = Gains(self.gains.pace_hz)
+        self.gains, self._first_counted_at = Gains(), math.inf
         if (
             epoch is not None
             and (series.remembered or not count_final)

@@ -2,8 +2,8 @@
 
 A steady epoch reaches only as far as the saved frames bear out: to the newest, and on at their pace for the time since
 it was taken. Their timestamps give both, so lanes that fall behind hold up nothing. That time ends with the counter's
-last rise, since the detector may have paused. Until a frame of the run is saved, the pace of the run before counts,
-from the reading before the counter's first rise.
+last rise, since the detector may have paused. Until a frame of the run is saved, nothing checks the counter, so a
+steady epoch takes no frame. It stays open, and takes the waiting frames once one of them is saved.
 """
 
 import math
@@ -17,28 +17,16 @@ PACES_KEPT = 9  # Each is between two frames that were found. The median ignores
 class Gains:
     """Of one run, as one agent has seen it."""
 
-    def __init__(self, pace_before_hz: float | None = None) -> None:
+    def __init__(self) -> None:
         self.newest = -1  # The highest frame known to be saved.
         self.found_at = self.counter_rose_at = -math.inf
         self._running_at = -math.inf  # The detector had not paused for good by then.
         self._time_s = math.nan  # The timestamp of `newest`.
         self._taken_by = -math.inf  # The latest that it can have been taken, on the agent's clock.
         self._paces: deque[float] = deque(maxlen=PACES_KEPT)
-        self._pace_before_hz = pace_before_hz
-        self._first_rise: tuple[int, float] | None = (
-            None  # As much as there was time for, and when it was read.
-        )
 
-    @property
-    def pace_hz(self) -> float | None:
-        """The latest that saved frames have shown."""
-        return median_low(self._paces) if self._paces else self._pace_before_hz
-
-    def note_rise(self, before: int, count: int, after: float, now: float) -> None:
-        """The counter has risen from `before`, by frames that were taken after that time."""
-        if self._pace_before_hz:
-            count = before + math.ceil(min(count - before, self._pace_before_hz * (now - after)))
-        self._first_rise = self._first_rise or (count, now)
+    def note_rise(self, after: float, now: float) -> None:
+        """The counter has risen, by frames that were taken after that time."""
         self._running_at, self.counter_rose_at = max(self._running_at, after), now
 
     def note_saved(self, frame: int, time_s: float, now: float) -> None:
@@ -52,12 +40,9 @@ class Gains:
         self.newest, self._time_s, self.found_at = frame, time_s, now
 
     def vouched(self, count: int, time: float, rate_hz: float) -> int:
-        """How many of the counted frames had been taken by this time. Without any saved frame, all of them."""
-        if self.newest >= 0:
-            known, known_at, pace_hz = self.newest + 1, self._taken_by, median_low(self._paces or [rate_hz])
-        elif self._first_rise and self._pace_before_hz:
-            (known, known_at), pace_hz = self._first_rise, self._pace_before_hz
-        else:
-            return count
+        """How many of the counted frames are known to have been taken by this time."""
+        if self.newest < 0:
+            return 0
+        known, known_at, pace_hz = self.newest + 1, self._taken_by, median_low(self._paces or [rate_hz])
         since_s = min(time, max(self._running_at, known_at)) - known_at
         return known + math.floor(max(min(count - known, pace_hz * since_s), -known))

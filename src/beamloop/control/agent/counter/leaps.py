@@ -2,8 +2,8 @@
 
 The watermark can never come back. So a steady epoch grows only as far as elapsed time or a saved frame allows.
 A larger step of the counter is doubted until the saved frames have caught up with it, and the count follows them.
-If it lasts and no frame is saved, it is unproven: its other numbers go to a transition, and so do all that follow until
-a frame is saved. Small steps that add up to a large one are doubted only while frames are being saved, since nothing
+If it lasts and no frame is saved, it is unproven: its other numbers go to a transition.
+Small steps that add up to a large one are doubted only while frames are being saved, since nothing
 else tells them from a faster detector. A counter that falls back below the watermark is noticed.
 """
 
@@ -23,10 +23,6 @@ AHEAD = (
     "The frame counter is far ahead of the frames that are being saved, so only those are counted. "
     "If this lasts, arm the detector again."
 )
-UNPROVEN = (
-    "The frame counter has made a step, and no frame has been saved since. Its frames count under no setting "
-    "until one is. Check the lanes, or arm the detector again."
-)
 
 # Counters rise in blocks. A reading may be one block ahead: the frames of so long, but within these bounds.
 BLOCK_S, LEAST_BLOCK_FRAMES, MOST_BLOCK_FRAMES = 0.25, 16, 1024
@@ -44,9 +40,7 @@ class Leaps:
     """What one agent has seen of the counter's steps. All counts are of the current run."""
 
     def __init__(self, lag_s: float) -> None:
-        self.unproven_from: int | None = (
-            None  # The count after an unproven step, until such a frame is saved.
-        )
+        self.calm_at = -math.inf  # No steady epoch begins before this time.
         self._lag_s = lag_s
         self.ahead_from: int | None = (
             None  # While small steps add up to over a block, the count where they began.
@@ -60,8 +54,8 @@ class Leaps:
         )  # Readings, with their times.
         self._followed, self._reached_at = 0, -math.inf  # What `follow` returns.
         self._saved = 0  # One more than the number of the newest frame that was saved during the doubt.
-        self._saved_at = self._unproven_rose_at = -math.inf
-        self._calm_at = self._leapt_at = self._rose_at = -math.inf
+        self._saved_at = -math.inf
+        self._leapt_at = self._rose_at = -math.inf
         self._below_since = math.inf
         self.reading = 0  # The latest that was compared with the watermark.
 
@@ -70,27 +64,13 @@ class Leaps:
         return self._doubted_since < math.inf
 
     @property
-    def calm_at(self) -> float:
-        """No steady epoch begins before this time. One may while an unproven counter rests, so that knobs can move."""
-        return max(self._calm_at, self._unproven_rose_at + RISING_S)
-
-    @property
     def trouble(self) -> str | None:
         if self._saved and self._unreached and self._unreached[-1][1] > self._unreached[0][1] + RISING_S:
             return AHEAD
-        return None if self.unproven_from is None else UNPROVEN
-
-    def await_proof(self, count: int, now: float) -> None:
-        """A predecessor has followed a step to `count`, which may have been unproven."""
-        self.unproven_from, self._unproven_rose_at = count, now
-
-    def trust_again(self) -> None:
-        """From now on elapsed time vouches for the counter again."""
-        self.unproven_from, self._unproven_rose_at = None, -math.inf
+        return None
 
     def begin_run(self) -> None:
-        """Nothing that was unproven or saved in the run before bears on this one."""
-        self.trust_again()
+        """Nothing that was doubted or saved in the run before bears on this one."""
         self._end_doubt()
         self.ahead_from, self._ahead, self._newest, self._newest_at = None, 0.0, -1, -math.inf
 
@@ -103,8 +83,6 @@ class Leaps:
         """An edge node has this frame."""
         if frame > self._newest:
             self._newest, self._newest_at = frame, now
-        if self.unproven_from is not None and frame >= self.unproven_from:
-            self.trust_again()
         if self.doubting and frame >= self._saved:
             self._saved, self._saved_at = frame + 1, now
 
@@ -123,10 +101,6 @@ class Leaps:
         spare = block + rate_hz * self._lag_s
         is_spent = self.ahead_from is not None and now < self._newest_at + DOUBT_S
         possible = in_time + (0 if is_spent else spare)
-        if self.unproven_from is not None and now >= self.calm_at:
-            possible = (
-                0  # A steady epoch may have begun, and time proves nothing from a count that may be wrong.
-            )
         # Frames are saved a little after they are counted. Those that outrun time trail the counter by more.
         saved_step = max(self._saved - self._doubted_from, 0)
         trail = saved_step - possible
@@ -142,9 +116,6 @@ class Leaps:
             soon = step <= possible + rate_hz * (self._doubted_since + RISING_S - now)
             if saving or soon or not lasted:
                 return "doubted"
-            self.unproven_from = reading
-        if step > 0 and self.unproven_from is not None:
-            self._unproven_rose_at = now
         self._end_doubt()
         self._ahead = 0.0 if step > possible else max(self._ahead + step - in_time, 0.0)
         self._level = self._level if self._ahead else reading
@@ -152,7 +123,7 @@ class Leaps:
         if reading - count <= largest_step:
             return "unproven" if unproven else "frames"
         if now < self._leapt_at + CALM_S:
-            self._calm_at = now + CALM_S
+            self.calm_at = now + CALM_S
         self._leapt_at = now
         return "leap"
 

@@ -28,7 +28,6 @@ ASK_SLOWLY_EVERY_S = 0.1
 COMPARE_EVERY_S = 0.5
 AWAITED_EVERY_S = 0.05
 TRAILS_S = 0.1  # Of frames: more than a beat, and what lanes take to save one.
-FIRST_LOOK_S = 0.3  # For so long a new agent's watermark waits for a silent node, if no other has a frame.
 MADE_UP_S = 10.0  # Of frames. No counter lags by so many.
 TIMEOUT_S = 1.0
 
@@ -36,9 +35,6 @@ TIMEOUT_S = 1.0
 async def keep_asking(host: Host, cluster: Cluster, sequencer: Sequencer, images: ImageCount) -> NoReturn:
     edges = ByNode(host.membership.members, cluster.nodes("edge"), lambda node: node)
     with closing(Strays(host, cluster.nodes("edge"))) as strays:
-        if not sequencer.counting.has_looked:
-            await asyncio.gather(*(_look_once(host, sequencer, strays, node) for node in edges.values()))
-            sequencer.counting.has_looked = True
         await edges.run_each(partial(_keep_asking_node, host, sequencer, strays, images))
 
 
@@ -46,7 +42,7 @@ async def _keep_asking_node(
     host: Host, sequencer: Sequencer, strays: Strays, images: ImageCount, node: Node
 ) -> NoReturn:
     with closing(Caller(host, node.address)) as caller:
-        compared_at = host.now()
+        compared_at = -math.inf  # A new agent's watermark waits for the first answer.
         while True:
             if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(
                 sequencer.counting, host.now()
@@ -73,12 +69,6 @@ def _compare_every_s(counting: Counting, now: float) -> float:
     if counting.unvouched_s(now) > (0 if rests else TRAILS_S):
         return AWAITED_EVERY_S
     return ASK_SLOWLY_EVERY_S if counting.gains.newest < 0 else COMPARE_EVERY_S
-
-
-async def _look_once(host: Host, sequencer: Sequencer, strays: Strays, node: Node) -> None:
-    with closing(Caller(host, node.address)) as caller, suppress(BeamloopError, TimeoutError):
-        async with asyncio.timeout(FIRST_LOOK_S):
-            await _compare(host, sequencer, strays, caller)
 
 
 async def _compare(host: Host, sequencer: Sequencer, strays: Strays, caller: Caller) -> None:
