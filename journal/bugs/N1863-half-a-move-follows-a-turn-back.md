@@ -1,16 +1,19 @@
 # N1863: the waiting half of a move follows a turn back by hand
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that read the code. Another showed it in virtual time.
 
 **How it showed.** The store hung between a move's gateway knob and its motor record. A person turned that knob back to just where it had been, and the record was still written. A turn to another place ended the move.
 
-**Cause.** `Clearance` takes a knob at its old place for one whose move has not been sent.
+**Cause.** `Clearance` took a knob at its old place for one whose move had not been sent.
 
-**Fix.** None was tried, for lack of time. `Devices.move` could remember that the gateway has taken the order, as `EpicsMotors` does for records.
+**Fix.** The sequencer already notes the knobs that it has seen away from their place. One of those that is not at its target now ends the move, wherever it is. Readings within the readback's lag
+of the first that showed it away clear no move, since a late one could look like a turn back.
 
-**Test.** The expected failure `tests/control/test_records_in_outages.py::test_the_waiting_half_of_a_move_heeds_a_gateways_knob_that_was_turned_back`.
+**What is left.** If no agent saw the knob away, it still looks like one that was never sent. That needs the agent to be replaced, and the knob to go and be turned back before the next one reads it.
+
+**Test.** `control/records_in_outages::the_waiting_half_of_a_move_heeds_a_gateways_knob_that_was_turned_back`, with the store away for 3 to 31 s. It failed on 0.6.0.
 
 **Cost.** None.
 

@@ -116,8 +116,8 @@ def test_a_move_of_two_records_waits_for_the_store_between_them(bench, monkeypat
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a move that was not sent.")
-def test_the_waiting_half_of_a_move_heeds_a_gateways_knob_that_was_turned_back(bench):
+@pytest.mark.parametrize("hangs_s", [2, 10, 30])
+def test_the_waiting_half_of_a_move_heeds_a_gateways_knob_that_was_turned_back(bench, hangs_s):
     move = bench.instrument.move
     bench.instrument.move = lambda *order: (move(*order), bench.world.pause("store0"))
 
@@ -125,7 +125,7 @@ def test_the_waiting_half_of_a_move_heeds_a_gateways_knob_that_was_turned_back(b
         await bench.send(set={"jet_um": 10.0, "x_mm": 5.0})
         await asyncio.sleep(1)
         bench.instrument.turn("jet_um", 0.0)
-        await asyncio.sleep(2)
+        await asyncio.sleep(hangs_s)
         bench.world.resume("store0")
         await asyncio.sleep(3)
         assert not bench.written

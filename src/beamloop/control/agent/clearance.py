@@ -6,6 +6,7 @@ A successor need not know whether the move was sent before. If a knob is elsewhe
 """
 
 import math
+from collections.abc import Collection
 
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Span, differing
@@ -31,14 +32,19 @@ class Clearance:
         """`reading` is None if the knobs have not answered."""
         self._rest = (reading.values, span) if reading and not reading.moving else None
 
-    def displaced(self, before: Setting, targets: Setting, now: float) -> list[str] | None:
-        """The knobs that are neither as `before` nor at their target. None while no reading can tell."""
+    def displaced(
+        self, before: Setting, targets: Setting, departed: Collection[str], now: float
+    ) -> list[str] | None:
+        """The knobs that have left their place `before` and are not at their target. None while no reading can tell.
+
+        `departed` are the knobs that were seen elsewhere. If one of them is back, somebody has turned it back.
+        """
         if self._rest is None:
             return None
         values, span = self._rest
         if span.sent < max(self._from, now - ASKED_WITHIN_S) or span.received < now - RECEIVED_WITHIN_S:
             return None
-        moved = differing(self._config, before, values)
+        moved = {*differing(self._config, before, values), *departed}
         elsewhere = differing(self._config, before | targets, values)
         return [knob for knob in self._config.knobs if knob in moved and knob in elsewhere]
 

@@ -367,7 +367,7 @@ class Sequencer:
         if order.order != self._cleared_order:  # It has just been committed.
             self._cleared_order = order.order
             self._clearance.require_reading_from(max(now, self._trusted_from))
-        displaced = self._clearance.displaced(self.head.readback, order.targets, now)
+        displaced = self._clearance.displaced(self.head.readback, order.targets, self._departed, now)
         if displaced:
             self.end_outdated_epoch(now)
             may_be_sent = order.order <= self._tried_order and not self.head.move_withheld
