@@ -1,21 +1,29 @@
-# N627: a lag that is declared too short mislabels frames
+# N627: a lag that is not declared, or too short, mislabels frames
 
-**State.** Open.
+**State.** Fixed for lags that are left out. A knob's `lag_s` that is declared too short is a limit.
 
 **Found by.** A model that listed the known bugs of release 0.5.0.
 
-**How it showed.** With a counter 0.2 s late and `counter_lag_s = 0`, frames of the motion count in the next steady epoch, in silence.
+**How it showed.** With a counter 0.2 s late and no `counter_lag_s`, frames of the motion counted in the next steady epoch, in silence. A `dilution` without `lag_s` counted
+the old sample under the new setting at every move. With a readback 0.6 s late, a move was called missed, and the frames of its motion counted under the old setting.
 
-**Cause.** The agent takes each declared lag for an upper bound.
+**Cause.** Each lag was 0 by default, and the agent takes it for an upper bound.
 
-**Fix.** In part. A frame that is saved before the counter has counted it proves a lag. The agent takes the median of five such waits
-(`hidden_lag.py`), adds it and 0.25 s to the declared lag, and gives the epoch a warning.
+**Fix.** [lags.md](../lags.md) has the options.
 
-**What is left.** An agent's first seconds, and a lag that is shorter than a save. For readbacks and knobs no fix is possible: a readback that is late
-gives the same readings as a move that is made later. Requiring the lags would refuse the cluster files of 0.5.0, and a required figure can still be
-too short.
+- `counter_lag_s` is 0.25 s unless it is written. Beyond that, a frame that is saved before the counter has counted it proves a lag, as before (`hidden_lag.py`).
+- The agent rejects moves of a knob of the sample or its flow that has no `lag_s`, and has an alarm. After a turn by hand of such a knob it waits 60 s.
+- It times how long a gateway takes to show each move, and allows for the longest of the last 16 (`readback_lag.py`).
 
-**Test.** `tests/control/test_counter_glitches.py`, `test_saved_frames_show_a_counters_undeclared_lag`, seen failing without the fix.
-`test_a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting` saves no frame, and is an expected failure. Not run on real processes.
+**What is left.** A turn by hand before the first move has only the declared lag of the readback. A readback that is polled shows a different delay at each move, so the first few
+may not reach its longest. One that is over 2 s later than declared makes its move fail as missed, and then shows as a turn by hand. A flow knob whose name has none of the listed words
+has the lag 0.
 
-**Cost.** A sender that makes up the numbers of a fifth of all batches, a few seconds ahead of the counter, lengthens transitions and ages results by as much.
+**Test.** `tests/control/test_undeclared_lags.py`, and `control/counter_glitches::a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting`. They were seen failing on 0.6.0.
+
+**Cost.** Where `counter_lag_s` is left out, each transition is 0.25 s longer, and results are called 0.25 s older. Declared lags cost what they did. A move that the gateway takes and never
+makes fails 2 s later, though its frames are kept. A sender that makes up the numbers of a fifth of all batches, a few seconds ahead of the counter, lengthens transitions and ages results by as much.
+
+Cluster files with `sample = {}` or a manual `sample` need `lag_s = 0` added before that knob can be steered.
+
+**Rank.** 1

@@ -539,7 +539,9 @@ def test_a_series_that_was_held_back_from_its_first_image_on_never_counts_under_
 
 
 def test_a_counter_lag_too_short_to_be_true_is_refused():
-    cluster = Cluster(DetectorConfig("", 1), InstrumentConfig("gateway:1"), IndexingConfig(""), ())
+    cluster = Cluster(
+        DetectorConfig("", 1), InstrumentConfig("gateway:1", counter_lag_s=0.05), IndexingConfig(""), ()
+    )
     world = World()
     with pytest.raises(InputError, match="counter_lag_s"):
         world.run(gateway.run(world.host("gateway"), cluster, [], Beamline().read_clock))

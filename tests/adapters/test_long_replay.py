@@ -26,7 +26,7 @@ from tests.control.bench import Bench
     [(1, 1), (3000, 0.3), (140_000, 800), (1_000_003, 20), (1_500_000, 6000), (10**9, 10**5)],
 )
 def test_all_frames_of_a_replay_lie_in_its_first_epoch_though_none_is_seen_saved(total, frames_a_second):
-    sent, now, series, config = 0, 0.0, new_series(), InstrumentConfig("instrument:1")
+    sent, now, series, config = 0, 0.0, new_series(), InstrumentConfig("instrument:1", counter_lag_s=0.0)
     cluster = Cluster(DetectorConfig("g", RATE_HZ), config, IndexingConfig("c"), Bench().cluster.node)
     catalogue = Catalogue(EpochMap())
     headers = HeaderCheck(catalogue.geometry_of, {})

@@ -142,7 +142,7 @@ class Instrument:
         self.motions.append(Motion(knob, now, now + self.move_s, self.values(now)[knob], target))
 
     def effective_at(self, motion):
-        return motion.ended + self.config.knobs[motion.knob].lag_s
+        return motion.ended + self.config.knobs[motion.knob].declared_lag_s
 
 
 class Bench:

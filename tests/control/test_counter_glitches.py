@@ -631,7 +631,6 @@ def test_frames_after_a_long_glitch_count_under_a_setting():
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lag that is not declared cannot be seen.")
 def test_a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting():
     bench = Bench(counter_lag_s=InstrumentConfig("counter:1").counter_lag_s)
     bench.instrument.config = replace(bench.instrument.config, counter_lag_s=0.0)

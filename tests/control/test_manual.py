@@ -49,7 +49,7 @@ def test_stop_withdraws_the_request():
 
 
 def test_a_sample_that_a_person_mounts_brings_its_cell():
-    bench = Bench(more_knobs={"sample": KnobConfig(manual=True, start="lysozyme")})
+    bench = Bench(more_knobs={"sample": KnobConfig(lag_s=0.0, manual=True, start="lysozyme")})
     bench.check = lambda: None  # The instrument knows nothing of this sample.
 
     async def story():

@@ -209,7 +209,7 @@ def test_a_sample_remembers_its_cell(tmp_path, how):
 
 
 def test_a_new_sample_may_have_no_cell_and_the_others_keep_theirs(tmp_path):
-    hutch = Hutch(tmp_path, more_knobs={"sample": KnobConfig()})
+    hutch = Hutch(tmp_path, more_knobs={"sample": KnobConfig(lag_s=0.0)})
 
     async def story():
         await hutch.change(set={"sample": "thaumatin"}, cell=THAUMATIN)

@@ -80,7 +80,7 @@ def test_an_agent_refuses_a_distance_that_takes_names(knob):
 
 @pytest.mark.parametrize("cell", [LACKS_A_LINE, LOST_BY_ROUNDING])
 def test_a_cell_is_checked_as_it_would_be_stored_whichever_command_brings_it(cell):
-    bench = Bench(more_knobs={"sample": KnobConfig(manual=True, start="lysozyme")})
+    bench = Bench(more_knobs={"sample": KnobConfig(lag_s=0.0, manual=True, start="lysozyme")})
 
     async def story():
         assert (await bench.send(reindex=Reindex(cell=cell, epochs=(0,)))).status == "rejected"

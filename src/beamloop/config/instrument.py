@@ -17,6 +17,11 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 RELOAD = "reload"  # Setting it to 1 brings the edge nodes' edited files into force. No steady epoch shows it.
 REDUCTION_KNOBS = ("geometry", "mask", "calibration", "min_peaks", "false_peaks", "lone_pixels", RELOAD)
 ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignment` says otherwise.
+DEFAULT_COUNTER_LAG_S = 0.25
+# A knob with one of these words in its name changes what flows to the jet, so the beam sees its effect later.
+_FLOW_WORDS = frozenset(
+    {"buffer", "concentration", "dilution", "flow", "flowrate", "ligand", "mixing", "pump", "substrate"}
+)
 _RECORD = re.compile(r"[^\s.]+")
 
 
@@ -32,7 +37,8 @@ def split_ioc(ioc: str) -> tuple[str, int | None]:
 class KnobConfig(Section, frozen=True):
     limits: tuple[float, float] | None = None  # None: the knob takes a name, as `sample` does.
     tolerance: Annotated[float, msgspec.Meta(ge=0)] = 0.001  # Readbacks closer than this are one position.
-    lag_s: Seconds = 0.0  # After a move, how long until the beam sees its effect.
+    # After a move, how long until the beam sees its effect. None: at once, but see `knobs_lacking_a_lag`.
+    lag_s: Seconds | None = None
     pv: str | None = None  # An EPICS motor record. Otherwise the knob is the gateway's, unless it is manual.
     stall_s: Seconds = 0.8  # A record that rests off its target for this long has stalled.
     manual: bool = False  # It has no motor and no readback: a person sets it, and confirms.
@@ -44,6 +50,10 @@ class KnobConfig(Section, frozen=True):
     # default, since one that is too short gives false calls. Declare it if you know it. See journal/upsets-by-knob.md.
     upset_s: Seconds | None = None
     ioc: str | None = None  # The address of the IOC that has `pv`: see `split_ioc`.
+
+    @property
+    def declared_lag_s(self) -> float:
+        return self.lag_s or 0.0
 
     def __post_init__(self) -> None:
         if self.limits is not None and not self.limits[0] <= self.limits[1]:
@@ -71,12 +81,18 @@ def same_position(first: float | str, second: float | str, tolerance: float) -> 
     return abs(first - second) <= tolerance
 
 
+def _sets_flow(knob: str) -> bool:
+    """`sample` counts only as a whole name, since one such as `sample_x` is a stage's."""
+    return knob.lower() == "sample" or not _FLOW_WORDS.isdisjoint(re.findall("[a-z]+", knob.lower()))
+
+
 class InstrumentConfig(Section, frozen=True):
     counter: str  # Where the detector's frame counter answers, as host:port.
     motors: str | None = None  # Where the knobs answer, as host:port.
     knobs: dict[str, KnobConfig] = {}  # `distance_mm`, if present, replaces the geometry's camera length.
-    readback_lag_s: Seconds = 0.0  # How old a readback may be.
-    counter_lag_s: Seconds = 0.0  # How old a reading of the counter may be, one exposure included.
+    readback_lag_s: Seconds = 0.0  # How old a readback may be. The agent measures a longer one.
+    # How old a reading of the counter may be, one exposure included. If it is left out, `DEFAULT_COUNTER_LAG_S`.
+    counter_lag_s: Seconds = math.nan
     move_timeout_s: Seconds = 120.0  # A move that takes longer is stopped.
     # A PV that counts the images of the present acquisition, so that a series' last ones show as missing if they never
     # arrive. Not every IOC counts exposures, so there is no default. Set it if yours does: journal/counter-steps.md.
@@ -97,6 +113,14 @@ class InstrumentConfig(Section, frozen=True):
         aligning = dict.fromkeys(ALIGNMENT_KNOBS, True) | declared
         return frozenset(name for name, aligns in aligning.items() if aligns)
 
+    @property
+    def knobs_lacking_a_lag(self) -> tuple[str, ...]:
+        """The knobs that change the sample or its flow, and have no `lag_s`. The agent refuses to move them.
+
+        The cluster file is not refused for them, since one of an earlier release must still open its data.
+        """
+        return tuple(name for name, knob in self.knobs.items() if knob.lag_s is None and _sets_flow(name))
+
     def __post_init__(self) -> None:
         for address in filter(None, (*self.counters, self.motors)):
             split_address(address)
@@ -106,9 +130,11 @@ class InstrumentConfig(Section, frozen=True):
             split_ioc(self.counter_ioc)
             if not self.counter_pv:
                 raise ValueError("`counter_ioc` says where `counter_pv` is, so it needs that")
-        # EPICS always lags, and a lag left at 0 would put frames under the wrong setting.
-        if self.counter_pv and not self.counter_lag_s:
+        # EPICS always lags, by a period that no default can know.
+        if self.counter_pv and not self.counter_lag_s > 0:
             raise ValueError("`counter_pv` needs `counter_lag_s`: the PV's update period, plus one exposure")
+        if math.isnan(self.counter_lag_s):
+            msgspec.structs.force_setattr(self, "counter_lag_s", DEFAULT_COUNTER_LAG_S)
         if not self.readback_lag_s and any(knob.pv for knob in self.knobs.values()):
             raise ValueError(
                 "a knob with a `pv` needs `readback_lag_s`: the controller's idle polling period"

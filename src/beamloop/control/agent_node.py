@@ -17,6 +17,7 @@ from beamloop.control.agent.inheritance import AskUncommitted, Uncommitted, ask_
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.paths import Paths
 from beamloop.control.agent.readings import require_energy_in_ev, require_iocs, require_numeric_distance
+from beamloop.control.agent.rules import lag_request
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epoch_map import RATE_KEY, require_rate
 from beamloop.control.handover import Fitness, Handover
@@ -245,7 +246,8 @@ class Agent:
         tenure = self._tenure
         other_past = OTHER_PAST.format(self._set_apart) if self._set_apart else None
         troubles = tenure.alarms() if tenure else [self._paths.standby_alarm()]
-        alarms = tuple(filter(None, [self._seal_trouble, other_past, *troubles]))
+        lacking = map(lag_request, self._cluster.instrument.knobs_lacking_a_lag)
+        alarms = tuple(filter(None, [self._seal_trouble, other_past, *troubles, *lacking]))
         gauges = {"commands_total": float(tenure.sequencer.head.decisions)} if tenure else {}
         members, progress = self._host.membership.members.known, self._steward.progress
         return Health(

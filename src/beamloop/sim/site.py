@@ -107,8 +107,9 @@ def write_site(
             photon_energy_ev=sensor.photon_ev,
         )
     upset_s = instrument.upset_s if instrument.upset_s >= 0 else None
+    # The simulated gateway announces the lag of each move, so no knob has one of its own.
     knobs = {
-        knob: KnobConfig(getattr(instrument.limits, knob, None), upset_s=upset_s)
+        knob: KnobConfig(getattr(instrument.limits, knob, None), lag_s=0.0, upset_s=upset_s)
         for knob in starting_knobs(scenario)
     }
     cluster = Cluster(

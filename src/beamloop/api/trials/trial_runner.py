@@ -109,7 +109,7 @@ class TrialRunner:
         instrument = services.cluster.instrument
         self.course = Course(services.store, trial, instrument.knobs)
         self._longest_move_s = instrument.move_timeout_s + max(
-            (it.lag_s for it in instrument.knobs.values()), default=0
+            (knob.declared_lag_s for knob in instrument.knobs.values()), default=0
         )
         self._here = trial.request.epoch  # The steady epoch that the trial last knew for its own.
         self._began_s, self._busy_s = self._host.now() - trial.seconds, busy_s

@@ -31,7 +31,9 @@ class GatewayLags:
         if moved and reading.stamp not in self._left:
             self.end = max(self.end, now + reading.lag_s)
         if not reading.moving and (self._moved or reading.stamps != self._rest.stamps):
-            self.end = max([self.end, *(now + self._config.knobs[name].lag_s for name in self._moved)])
+            self.end = max(
+                [self.end, *(now + self._config.knobs[name].declared_lag_s for name in self._moved)]
+            )
             if reading.stamp != self._rest.stamp:
                 self._left[self._rest.stamp] = now
             self._rest, self._moved = reading, set()

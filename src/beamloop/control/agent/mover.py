@@ -188,7 +188,7 @@ class Mover:
     async def _catch_up(self) -> None:
         """After slow readings or an outage, the next epoch would take every frame that is not vouched for yet."""
         sequencer, now = self._sequencer, self._host.now
-        until = now() + CATCH_UP_S + self._cluster.instrument.readback_lag_s
+        until = now() + CATCH_UP_S + sequencer.readback_lag.seconds
         while sequencer.steady and not sequencer.caught_up(now()) and now() < until:
             await asyncio.sleep(CATCH_UP_POLL_S)
 

@@ -202,6 +202,8 @@ def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
             raise InputError(
                 f"There is no knob {name!r}. The knobs are: {', '.join([*knobs, *REDUCTION_KNOBS])}."
             )
+        if name in cluster.instrument.knobs_lacking_a_lag:
+            raise InputError(lag_request(name))
         if command.step:
             position = setting.get(name, None if name in knobs else getattr(cluster.detector, name, None))
             if not isinstance(position, float | int):
@@ -217,6 +219,13 @@ def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
         changes = {name: value for name, value in (setting | targets).items() if name in REDUCTION_KNOBS}
         reduction.changed_detector(cluster.detector, changes)
     return targets
+
+
+def lag_request(knob: str) -> str:
+    return (
+        f"The knob {knob} cannot be steered until it has `lag_s` in the cluster file. Give the seconds that the "
+        "new sample needs to reach the beam, or 0 if it is there at once, and restart the agents."
+    )
 
 
 def _stepped(position: float, step: float) -> float:

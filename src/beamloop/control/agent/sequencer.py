@@ -25,12 +25,14 @@ from beamloop.control.agent.counter.counting import Counting
 from beamloop.control.agent.counter.leaps import FALLEN
 from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.knob_energy import KnobEnergy
+from beamloop.control.agent.readback_lag import ReadbackLag
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rules import (
     SILENT_KNOBS,
     Turn,
     check_form,
     check_size,
+    kinds,
     knobs_to_stop,
     moves_motors,
 )
@@ -89,9 +91,10 @@ class Sequencer:
         self._departed = set(sent.targets if sent else ())
         self._log = CommandLog(cluster, head, agent, now, timeline.unix_time)
         self._read_at = now
+        self.readback_lag = ReadbackLag(config.readback_lag_s, head)
         self.counting = Counting(self, config, now)
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
-        self._trusted_from = now + config.readback_lag_s
+        self._trusted_from = now + self.readback_lag.seconds
         self.counting.series_waits_until = now
         self._vouched_at = -math.inf
         self._asked_at = -math.inf  # When the latest reading of the knobs was asked for.
@@ -142,6 +145,8 @@ class Sequencer:
         self._readback, self._asked_at = reading.values, span.sent
         self._clearance.see(reading, span)
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
+        if self.readback_lag.awaits_move:
+            reading = self._time_readback(reading, span, shows_move=reading.tentative or not as_before)
         if self.steady:
             if as_before and (self.head.move or self.energy.follows(self.head.setting)):
                 self._vouch(span)
@@ -155,13 +160,17 @@ class Sequencer:
                 return
             if span.sent < self._trusted_from and not as_before:
                 return
-            self._trusted_from = span.received + self._config.readback_lag_s
+            self._trusted_from = span.received + self.readback_lag.seconds
             self._rests.wait_for(differing(self._config, reading.values, self.head.readback))
             self.interrupt("hand")
             self.write(span.received)
         self._check_distance(reading.values, span.received)
         if span.sent >= self._trusted_from:
-            self._departed.update(differing(self._config, reading.values, self.head.readback))
+            away = differing(self._config, reading.values, self.head.readback)
+            if not self._departed.issuperset(away):  # A late reading must not pass for a turn back by hand.
+                self._clearance.require_reading_from(span.sent + self.readback_lag.seconds)
+            self._departed.update(away)
+        self._rests.wait_for_undeclared(differing(self._config, self.head.readback, reading.values))
         move = self.head.move
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")
@@ -249,7 +258,7 @@ class Sequencer:
         self._log.on_halt(stop, sender)
         if self._log.changed:
             self.end_outdated_epoch(now)
-            self._await_new_rest(now + self._config.readback_lag_s)
+            self._await_new_rest(now + self.readback_lag.seconds)
             self.write(now)
         return only
 
@@ -259,7 +268,7 @@ class Sequencer:
             self.end_outdated_epoch(now)
 
     def caught_up(self, now: float) -> bool:
-        return now - self.timeline.counts.passed_at <= self._config.readback_lag_s + CAUGHT_UP_S
+        return now - self.timeline.counts.passed_at <= self.readback_lag.seconds + CAUGHT_UP_S
 
     def end_outdated_epoch(self, now: float) -> None:
         if self.steady and (move := self.head.move):
@@ -281,8 +290,11 @@ class Sequencer:
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):
             self.end_outdated_epoch(now)
-            lag_s = 0.0 if self.head.retuning else self._config.readback_lag_s
+            lag_s = 0.0 if self.head.retuning else self.readback_lag.seconds
             self._log.on_ordered(order, refusal)
+            moved = differing(self._config, order.targets, self.head.readback)
+            if not refusal and "gateway" in kinds(self._config, moved):
+                self.readback_lag.on_move_taken(now)
             self._await_new_rest(now + lag_s)
             self.write(now)
 
@@ -362,6 +374,14 @@ class Sequencer:
     def _await_new_rest(self, shown_from: float) -> None:
         self._rests.current, self._trusted_from = None, max(self._trusted_from, shown_from)
 
+    def _time_readback(self, reading: KnobReading, span: Span, *, shows_move: bool) -> KnobReading:
+        """Returns the reading, as tentative while the move that the gateway has taken may still show."""
+        lag_before_s = self.readback_lag.seconds
+        self.readback_lag.see(span, shows_move=shows_move)
+        if self.readback_lag.seconds > lag_before_s:
+            self._await_new_rest(span.received)  # The rest that the late readings showed was over already.
+        return replace(reading, tentative=True) if self.readback_lag.awaits_move else reading
+
     def _is_cleared(self, order: Order, now: float) -> bool:
         """Whether this move may be tried now. One that a turn by hand has outdated fails here."""
         if order.order != self._cleared_order:  # It has just been committed.
@@ -393,9 +413,8 @@ class Sequencer:
         catalogue.note_all()
         onward = correction.onward
         self.head.cell = (onward or catalogue.epochs[-1]).cell
-        self.begin(
-            "steady", cause, self.head.setting, indexing=onward and replace(onward.indexing, version=0)
-        )
+        indexing = replace(onward.indexing, version=0) if onward else None
+        self.begin("steady", cause, self.head.setting, indexing=indexing)
         self.write(now, writes)
 
     def _adopt(self, new: reduction.Reduction, stored: StoredSetup | None) -> dict[str, bytes]:
@@ -433,7 +452,7 @@ class Sequencer:
         self.counting.series_waits_until = rest.since + SERIES_WAITS_S
         if is_settled:
             self.counting.steady_since = effective_at
-            self._trusted_from = rest.since + self._config.readback_lag_s
+            self._trusted_from = rest.since + self.readback_lag.seconds
             self._settle(rest.reading)
             self._vouch(span)
             self.write(span.received)
@@ -468,6 +487,7 @@ class Sequencer:
             settlement.warnings.append(EDITED)
         elif targets and "geometry" not in targets and self.catalogue.is_new_geometry(head.reduction.setup):
             settlement.warnings.append(EDITED_GEOMETRY)
+        settlement.warnings.extend(self.readback_lag.warnings)
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
         self.begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand))
@@ -475,7 +495,7 @@ class Sequencer:
 
     def _vouch(self, span: Span) -> None:
         self._vouched_at = span.sent
-        self.timeline.advance(self.counting.vouched_before(span.sent - self._config.readback_lag_s))
+        self.timeline.advance(self.counting.vouched_before(span.sent - self.readback_lag.seconds))
 
     def _begin_move(self, move: Decision) -> None:
         asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())

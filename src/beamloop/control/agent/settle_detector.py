@@ -17,6 +17,7 @@ from beamloop.control.instrument import KnobReading, Setting
 
 STALL_QUIET_S = 0.25
 QUIET_S = 0.08
+UNDECLARED_LAG_S = 60.0  # After somebody has turned a knob that should have a `lag_s`, and has none.
 
 
 class Rest(NamedTuple):
@@ -45,8 +46,13 @@ class SettleDetector:
         self._starts_left, self.current = len(knobs), None
 
     def wait_for(self, knobs: Collection[str]) -> None:
-        lags_s = [knob.lag_s for name, knob in self._config.knobs.items() if name in knobs]
+        lags_s = [knob.declared_lag_s for name, knob in self._config.knobs.items() if name in knobs]
         self._lag_due_s = max([self._lag_due_s, *lags_s])
+
+    def wait_for_undeclared(self, turned: Collection[str]) -> None:
+        """The agent moves no knob that lacks its lag, but a person may. The next rest then waits a cautious time."""
+        if self.current is None and any(name in turned for name in self._config.knobs_lacking_a_lag):
+            self._lag_due_s = max(self._lag_due_s, UNDECLARED_LAG_S)
 
     def see(
         self, reading: KnobReading, lags_end: float, targets: Setting, now: float, *, trusted: bool

@@ -111,6 +111,8 @@ class AgentState(msgspec.Struct):
     series_unlisted: bool = (
         False  # The counter has left out the current series, so its count may be of any age.
     )
+    # How long the readback took to show each of the latest moves, or 0 if it kept to its declared lag.
+    readback_delays_s: tuple[float, ...] = ()
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
     counter: PermittedCounter = PermittedCounter()

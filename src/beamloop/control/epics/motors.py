@@ -94,7 +94,7 @@ class Motor:
 
     @property
     def lag_ends(self) -> float:
-        return self._moved_at + self.knob.lag_s
+        return self._moved_at + self.knob.declared_lag_s
 
 
 class EpicsMotors:

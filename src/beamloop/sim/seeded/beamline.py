@@ -89,7 +89,7 @@ class Knobs:
                 "at_s": it.began_t,
                 "knob": it.knob,
                 "value": it.target,
-                "lag_s": self._config.knobs[it.knob].lag_s,
+                "lag_s": self._config.knobs[it.knob].declared_lag_s,
             }
             for it in self._motions
         ]
@@ -97,7 +97,7 @@ class Knobs:
 
     def setting_at(self, t: float) -> int:
         knobs = self._config.knobs
-        if any(it.began_t <= t < it.ended_t + knobs[it.knob].lag_s for it in self._motions):
+        if any(it.began_t <= t < it.ended_t + knobs[it.knob].declared_lag_s for it in self._motions):
             return -1
         return bisect.bisect_right(self._motions, t, key=lambda motion: motion.began_t)
 

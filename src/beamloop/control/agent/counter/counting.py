@@ -26,6 +26,7 @@ from beamloop.control.agent.counter.leaps import (
     Leaps,
 )
 from beamloop.control.agent.evidence import CaptureTimes, Span
+from beamloop.control.agent.readback_lag import ReadbackLag
 from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline, continued
 from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting
@@ -49,6 +50,7 @@ class Epochs(Protocol):
 
     head: AgentState
     timeline: Timeline
+    readback_lag: ReadbackLag
 
     @property
     def steady(self) -> bool: ...
@@ -376,7 +378,7 @@ class Counting:
         """
         timeline, resting = self._timeline, self._epochs.resting
         unvouched = timeline.frame < timeline.counts.captured and (self._epochs.steady or resting)
-        in_time = now < self._counted_at + self._config.readback_lag_s + VOUCHED_WITHIN_S
+        in_time = now < self._counted_at + self._epochs.readback_lag.seconds + VOUCHED_WITHIN_S
         return (end_known and unvouched and in_time) or (resting and now < self.series_waits_until)
 
     def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
