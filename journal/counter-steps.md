@@ -67,8 +67,8 @@ for a rising counter that is ahead of the saved frames, and the wait for a saved
 **Wrong guess.** That a reading needs to be vouched for only once. During a doubt no new reading is taken in, so a burst whose only saved frame was found a moment after its reading went to a transition.
 The latest reading now stays available until a newer one replaces it.
 
-**What the tests had hidden.** The test bench had no lane, so four tests that bound the watermark's delay by 40 or 50 ms had measured it without the wait for saved frames. With a lane that saves every 50 ms they
-gave 40 to 145 ms, the last with syncs of 0.1 s. They now use a `recorded` series, which waits for no frame, and keep their limits. Every other test has a lane unless it says otherwise.
+**What the tests had hidden.** The test bench had no lane, so six tests of the watermark's delay, or of the settled frames in a transition, had left out the wait for saved frames. With a lane that saves every 50 ms,
+limits of 40 or 50 ms gave 40 to 145 ms (the last with syncs of 0.1 s), and one of 150 ms gave 157, for a person who stops and starts. They now use a `recorded` series, which waits for no frame, and keep their limits. Every other test has a lane unless it says otherwise.
 
 ## The thresholds for steps and leaps
 

@@ -71,7 +71,7 @@ class Instrument:
         self.motions, self.armings, self.actuations = [], [Arming()], []
         self.move_s, self.stalls_at = 0.3, None
         self.own_stamps = True  # Otherwise all knobs share one.
-        self.edges = ()
+        self.edges, self.recorded = (), False
         self.extra = lambda series: series
 
     async def serve(self, host):
@@ -90,6 +90,7 @@ class Instrument:
                 arming.captured(time if arming is self.armings[-1] else math.inf),
                 arming.run,
                 arming.ended <= time,
+                recorded=self.recorded,
             )
             for index, arming in enumerate(self.armings)
         ]
@@ -146,8 +147,14 @@ class Instrument:
 
 
 class Bench:
-    def __init__(self, seed=0, agents=2, edges=3, more_knobs=None, archives=0, lane=True, **instrument):
-        """Without a `lane` no frame is saved, so no steady epoch takes one while its series lasts."""
+    def __init__(
+        self, seed=0, agents=2, edges=3, more_knobs=None, archives=0, lane=True, recorded=False, **instrument
+    ):
+        """Without a `lane` no frame is saved, so no steady epoch takes one while its series lasts.
+
+        A `recorded` series has no lane either, but is counted all the same. That leaves only the agent's own delays,
+        and suits tests that save frames of their own under other numbers.
+        """
         instrument = {"counter_lag_s": 0.0} | instrument
         knobs = {
             "jet_um": KnobConfig((-200.0, 200.0)),
@@ -162,9 +169,10 @@ class Bench:
         self.cluster = Cluster(DetectorConfig("g", RATE_HZ), config, IndexingConfig("c"), tuple(nodes))
         self.world = World(seed)
         self.instrument = Instrument(self.world, config)
+        self.instrument.recorded = recorded
         self.map = EpochMap()
         self.final_ends = {}
-        self._ids, self._has_lane = 0, lane
+        self._ids, self._has_lane = 0, lane and not recorded
 
     def run(self, story):
         """Tell the story once the first steady epoch is open, then compare the map with the truth."""
@@ -273,14 +281,6 @@ class Bench:
                     assert value == epoch.setting[knob] or abs(value - epoch.setting[knob]) <= 0.001
         commands = [command for command, targets in instrument.actuations if targets]
         assert len(commands) == len(set(commands))
-
-
-class Replaying(Bench):
-    """Its series are `recorded`, so their count waits for no saved frame. That leaves the agent's own delays."""
-
-    def __init__(self, **options):
-        super().__init__(lane=False, **options)
-        self.instrument.extra = lambda series: msgspec.structs.replace(series, recorded=True)
 
 
 async def read_decisions(store):

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
-from tests.control.bench import START, Bench, Replaying
+from tests.control.bench import START, Bench
 
 LAGS = [{}, {"readback_lag_s": 0.2, "counter_lag_s": 0.1}]
 
@@ -24,7 +24,7 @@ def most_settled_ms(bench):
 
 
 def test_a_detector_that_waits_for_its_run_starts_in_a_steady_epoch():
-    bench = Replaying()
+    bench = Bench(recorded=True)
 
     async def story():
         await asyncio.sleep(1)
@@ -50,7 +50,7 @@ def test_frames_from_before_the_agent_started_go_to_a_transition():
 @pytest.mark.parametrize("by_hand", [False, True])
 @pytest.mark.parametrize(("knob", "value"), [("jet_um", 5.0), ("dilution", 8.0), ("sample", "thaumatin")])
 def test_a_transition_takes_few_settled_frames_beyond_the_declared_lags(lags, by_hand, knob, value):
-    bench = Bench(**lags)
+    bench = Bench(recorded=True, **lags)
 
     async def story():
         await asyncio.sleep(1)
@@ -71,7 +71,7 @@ def test_a_transition_takes_few_settled_frames_beyond_the_declared_lags(lags, by
 
 
 def test_the_new_epoch_has_its_first_watermark_within_50_ms_of_settling():
-    bench = Replaying()
+    bench = Bench(recorded=True)
 
     async def story():
         epoch = await bench.change(set={"jet_um": 5.0})
@@ -138,7 +138,7 @@ def test_a_motor_that_reports_done_on_the_way_opens_one_epoch():
 @pytest.mark.parametrize("commanded", [{}, {"jet_um": 90.0}, {"dilution": 8.0}])
 @pytest.mark.parametrize("rest_s", [0.03, 0.07, 0.12, 0.23])
 def test_a_person_who_stops_and_starts_gives_no_transition_150_ms_of_settled_frames(commanded, rest_s):
-    bench = Bench()
+    bench = Bench(recorded=True)
     instrument = bench.instrument
 
     async def story():
@@ -336,7 +336,7 @@ def test_a_detectors_warning_is_added_to_each_epoch_once():
 
 
 def test_slow_disks_delay_a_move_without_giving_settled_frames_to_its_transition():
-    bench = Replaying()
+    bench = Bench(recorded=True)
 
     async def story():
         for disk in bench.world.disks.values():

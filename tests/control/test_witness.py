@@ -14,7 +14,7 @@ from beamloop.control.log.control_log import Entry
 from beamloop.control.store.protocol import RESULTS_HEAD_KEY
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.errors import Corrupt, InputError, Unreachable
-from tests.control.bench import Bench, Replaying
+from tests.control.bench import Bench
 from tests.control.stores import patiently
 
 
@@ -119,7 +119,7 @@ def test_a_change_by_hand_while_the_store_and_every_agent_are_lost_takes_back_no
 
 @pytest.mark.parametrize("fault", ["pause", "power_loss", "kill"])
 def test_the_watermark_does_not_wait_for_one_edge_node(fault):
-    bench = Replaying()
+    bench = Bench(recorded=True)
 
     async def story():
         await asyncio.sleep(0.5)
