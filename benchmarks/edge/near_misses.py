@@ -3,7 +3,7 @@
     python -m benchmarks.edge.near_misses [--rounds N]
 
 Frames are those of a JUNGFRAU of 2048 x 2048, on one core. The settings take turns, and times are CPU times: the median
-over the rounds. A crystal has 100 spots.
+over the rounds. A crystal has 25 spots.
 """
 
 import argparse
@@ -48,7 +48,7 @@ def main():
     rounds, rng, geometry = parser.parse_args().rounds, np.random.default_rng(0), make.detector(SIDE)
     calibration, water = make.jungfrau(rng, geometry.shape), make.water(geometry)
     means = [water] * BLANKS + [
-        make.add_spots(water, make.scattered(rng, water.shape, 100), 200) for _ in range(CRYSTALS)
+        make.add_spots(water, make.scattered(rng, water.shape, 25), 200) for _ in range(CRYSTALS)
     ]
     frames = [make.jungfrau_words(rng, rng.poisson(mean), calibration) for mean in means]
     cases = reducers(geometry, calibration, rng)

@@ -15,13 +15,9 @@ def near_miss_warnings(near_misses: NearMisses, hits: int) -> Iterator[str]:
     rejected = near_misses.default_hits
     if rejected < max(LEAST_REJECTED, LEAST_REJECTED_SHARE * (rejected + hits)):
         return
-    fate = "They are kept as near misses, which `beamloop export --near-misses` writes."
-    # A few are always on their way to the disks, and then count as not kept.
-    if near_misses.not_kept > max(LEAST_REJECTED, LEAST_REJECTED_SHARE * rejected):
-        fate = (
-            f"{near_misses.kept:,} near misses are kept, but the pixels of {near_misses.not_kept:,} are not, because "
-            "hits come first and the room for near misses is limited."
-        )
+    fate = f"{near_misses.kept:,} are kept as near misses, which `beamloop export --near-misses` writes."
+    if near_misses.not_kept:
+        fate += f" {near_misses.not_kept:,} gave way to hits, or are not saved yet."
     yield (
         f"near misses: the thresholds or the mask reject {rejected:,} frames that the default settings take for hits, "
         f"and accept {hits:,}. Unless those are noise, ice or a streak, check min_peaks, false_peaks and the mask. "

@@ -4,7 +4,7 @@ import numpy as np
 
 from beamloop.config.detector import Thresholds
 from beamloop.model.live import DARK_PHOTONS, State
-from beamloop.model.records import RowFlag, Table
+from beamloop.model.records import RowFlag, Table, are_near_misses
 
 MOST = 0.9  # Of the frames. A pulse pattern may leave many without beam, and droplets many without a ring.
 LEAST_SPOTS = 4  # Above five times `false_peaks`. Noise gives that many in under one frame in a million.
@@ -32,6 +32,12 @@ def diagnose(
             f"The threshold may be too high: {len(near):,} {of} have spots, about {np.median(near):.0f} each, but "
             f"min_peaks is {min_peaks}, which {hits:,} reach. The others keep their pixels only if they have "
             f"{Thresholds().min_peaks} peaks or more, as near misses."
+        )
+    rejected = np.count_nonzero(are_near_misses(recent) & (recent["flags"] & RowFlag.DEFAULT_HIT.value != 0))
+    if rejected >= max(LEAST_NEAR_MISSES, NEAR_MISSES_A_HIT * hits):
+        return "threshold", (
+            f"The mask or the thresholds may be wrong: they reject {rejected:,} {of} that the default settings take "
+            f"for hits, and accept {hits:,}."
         )
     if hits:
         return (
