@@ -33,7 +33,10 @@ class Beamline(Hutch):
 
     def __init__(self, folder):
         super().__init__(
-            folder, edges=len(EDGES), more_knobs={"photon_ev": KnobConfig((5e3, 15e3), tolerance=1.0)}
+            folder,
+            edges=len(EDGES),
+            recorded=True,
+            more_knobs={"photon_ev": KnobConfig((5e3, 15e3), tolerance=1.0)},
         )
         self.edits, flat = {"calibration": "gains.npz"}, np.ones((1, 128, 128))
         for name in EDGES:

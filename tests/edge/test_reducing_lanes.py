@@ -38,7 +38,8 @@ class Detector:
     """One lane in front of a `Hutch`. It notes which frames the edge nodes had to reduce."""
 
     def __init__(self, folder, monkeypatch):
-        self.hutch, self.raw, self.saved, self.lost, self.offered = Hutch(folder), [], [], {}, 0
+        self.hutch = Hutch(folder, recorded=True)
+        self.raw, self.saved, self.lost, self.offered = [], [], {}, 0
         reduce = LiveReducer.reduce
         monkeypatch.setattr(
             LiveReducer,
