@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from scipy import ndimage
 
 from beamloop.ledger.counting.frame_classifier import may_be_dark
 from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.ledger.queries.live_words import diagnose
+from beamloop.model.live import DARK_PHOTONS
 from beamloop.science.geometry.layout import tiled_geometry
 from beamloop.science.reducer import Reducer
 from tests.science.frames import PHOTON_EV, numbered, water
@@ -13,6 +15,7 @@ from tests.science.test_drifted_pedestal import MODULES, reduced
 
 PANELS = tiled_geometry((256, 256), 0.4, 100, PHOTON_EV, (2, 2))
 JET, AIR = water(PANELS, 0.1, 1.0), 4 / (1 + (PANELS.radius_mm() / 20) ** 2)
+STEP = 0.9 * (np.arange(256) < 70)[:, None]
 
 
 def after_a_jet(photons, read):
@@ -90,12 +93,46 @@ def test_a_closed_shutter_is_dark_though_the_pedestal_is_uneven_within_panels(of
     assert is_dark(records) == (True, True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The step passes for a ring of blurred photons."
-)
 def test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel():
-    step = 0.9 * (np.arange(256) < 70)[:, None]
-    assert is_dark(after_a_jet(0, lambda rng, photons: floats()(rng, photons + step))) == (True, True)
+    assert is_dark(after_a_jet(0, lambda rng, photons: floats()(rng, photons + STEP))) == (True, True)
+
+
+BEAMS = {
+    "steady": np.ones(24),
+    "flickering": np.random.default_rng(0).exponential(1, 24).clip(0.3),
+    "attenuated": np.repeat([3, 0.3], 12),
+    "alternating": np.tile([1, 0], 12),
+    "in trains": np.tile([1, 1, 1, 1, 0, 0], 4),
+}
+
+
+def backgrounds_under(pulses, mean, blur, pedestal):
+    rng = np.random.default_rng(0)
+    photons = [ndimage.gaussian_filter(rng.poisson(pulse * mean).astype("f4"), blur) for pulse in pulses]
+    frames = rng.normal(np.array(photons) + pedestal, 0.06).astype("f4")
+    return Reducer(PANELS).reduce(1, frames, numbered(len(frames), 0)).rows["background"]
+
+
+@pytest.mark.parametrize("beam", BEAMS)
+@pytest.mark.parametrize("blur", [0, 0.35, 0.5])
+@pytest.mark.parametrize("pedestal", [STEP, 0.9 * (PANELS.panel_map == 0)], ids=["step", "panel"])
+def test_a_step_of_the_pedestal_does_not_darken_faint_light(beam, blur, pedestal):
+    backgrounds = backgrounds_under(BEAMS[beam], water(PANELS, 0.02, 0.15), blur, pedestal)
+    assert (backgrounds[BEAMS[beam] > 0] > DARK_PHOTONS).all()
+
+
+@pytest.mark.parametrize("beam", ["alternating", "in trains"])
+def test_a_step_of_the_pedestal_shows_no_beam_between_faint_pulses(beam):
+    backgrounds = backgrounds_under(BEAMS[beam], water(PANELS, 0.02, 0.05), 0.35, STEP)
+    assert (backgrounds[4:][BEAMS[beam][4:] == 0] < DARK_PHOTONS).all()
+
+
+@pytest.mark.parametrize("read", [counts, floats()])
+def test_a_frame_that_is_sent_again_and_again_stays_lit(read):
+    rng = np.random.default_rng(0)
+    frames = [read(rng, rng.poisson(0.2, PANELS.shape))] * 10
+    rows = Reducer(PANELS).reduce(1, frames, numbered(10, 0)).rows
+    assert rows["background"] == pytest.approx(0.2, rel=0.1)
 
 
 @pytest.mark.parametrize("high", [slice(64, 192), slice(75, 170)])

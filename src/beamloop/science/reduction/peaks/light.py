@@ -3,6 +3,9 @@
 Such an error raises neighbouring pixels alike, and their noise is symmetric. Light comes in photons, so the third
 moment of the pixels equals their mean number, whatever the pedestal and the noise. And it varies with the distance from
 the beam. Both are measured within tiles of the panels, since each may have its own error.
+
+A step of the pedestal within a tile would pass for light. But it stays from frame to frame, and photons do not. So a
+frame whose pixels differ less from their own past than from each other is judged again, against that past.
 """
 
 import math
@@ -13,6 +16,7 @@ import numpy as np
 from beamloop.model.live import DARK_PHOTONS
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel, step
+from beamloop.science.compile.simd import WIDTH, filled, load, magnitude, store, total, where
 from beamloop.science.reduction.peaks.background import Background
 from beamloop.science.reduction.peaks.plan import Plan
 from beamloop.science.reduction.photons import Array
@@ -31,14 +35,20 @@ _TILES = 8  # Along each side of the frame.
 _CHANCE_CHI_SQUARED = 50  # Of so many shells, once in 100,000 frames.
 _SMALL_SHARE = 0.1  # Of the background. Photons that are shared between pixels still show a third of it.
 _GLANCE_SAMPLES, _DARK_SAMPLES = 512, 4096
+_PAST_FRAMES = 3  # One for each factor of the third moment.
+# Of the variance of a steady pattern, the shells' means hold more than this for a ring, and less for a step.
+_RADIAL_SHARE = 0.15
+_SURE_ERRORS = 3.0  # A third moment of so many standard errors is no chance.
 
 
 class Regions(NamedTuple):
     """A division of the background's sample, and room to work."""
 
     region: Array  # Of each place in the sample, or -1.
-    sums: Array  # (regions, 2): count and sum.
-    shells: Array  # (shells, 2): the same, less the regions' means.
+    sums: Array  # (regions, 6): count, sum, sum of squares, and the summed changes since each past frame.
+    shells: Array  # (shells, 2): count, and sum less the regions' means.
+    past: Array  # (_PAST_FRAMES, places): the samples of the last faint frames that this thread has seen.
+    n_seen: Array  # Its one element counts those frames.
 
 
 def tiles_of(plan: Plan, panel: Array) -> Regions:
@@ -47,7 +57,10 @@ def tiles_of(plan: Plan, panel: Array) -> Regions:
     row, column = np.divmod(plan.slot_pixel, n_columns)
     labels = panel * _TILES**2 + row * _TILES // n_rows * _TILES + column * _TILES // n_columns
     numbers = np.where(panel < 0, -1, np.unique(labels, return_inverse=True)[1]).astype(np.int32)
-    return Regions(numbers, np.zeros((numbers.max() + 1, 2)), np.zeros((_SHELLS, 2)))
+    past = np.full((_PAST_FRAMES, min(_DARK_SAMPLES + len(plan.bin_share), len(panel))), np.nan, np.float32)
+    return Regions(
+        numbers, np.zeros((numbers.max() + 1, 6)), np.zeros((_SHELLS, 2)), past, np.zeros(1, np.int64)
+    )
 
 
 @step()
@@ -57,43 +70,115 @@ def measure_light(background: Background, row: Any, tiles: Regions, light: Any) 
     if not light["variance"] < _MOST_READ_VARIANCE:
         return
     noise, small = math.sqrt(abs(light["variance"])), max(_SMALL_SHARE * abs(row["background"]), DARK_PHOTONS)
-    _, photons = _moments(background, _GLANCE_SAMPLES, noise, tiles)
-    if photons < small + noise**3 / 2:  # That is five times what chance gives at a glance.
-        variance, photons = _moments(background, _DARK_SAMPLES, noise, tiles)
-        if photons < small and _is_flat(tiles.shells, variance, small / _TILES):
-            light["most_photons"] = max(photons, 0.0)
+    most = _most_photons(background, noise, small, np.inf, tiles)
+    if most > DARK_PHOTONS:
+        changing = _variance_of_changes(background, noise, tiles.past)
+        if changing < light["variance"]:
+            most = min(most, _most_photons(background, noise, small, changing, tiles))
+    light["most_photons"] = most
+    oldest = tiles.past[tiles.n_seen[0] % _PAST_FRAMES]
+    for slot in range(0, len(oldest), WIDTH):
+        store(oldest, slot, load(background.samples, slot))
+    tiles.n_seen[0] += 1
 
 
 @step()
-def _is_flat(shells: Array, variance: float, within: float) -> bool:
-    count = between = 0.0
-    for shell in range(_SHELLS):
-        count += shells[shell, 0]
-        between += shells[shell, 1] ** 2 / max(shells[shell, 0], 1.0)
-    return bool(between <= _CHANCE_CHI_SQUARED * variance + within**2 * count)
+def _most_photons(
+    background: Background, noise: float, small: float, changing: float, tiles: Regions
+) -> float:
+    """`changing` is the variance of the pixels' changes. If it is infinite, the frame is judged without its past."""
+    photons = error = 0.0
+    is_flat = False
+    # The first bound is five times what chance gives at a glance.
+    for n_samples, bound in (_GLANCE_SAMPLES, small + noise**3 / 2), (_DARK_SAMPLES, small):
+        photons, error, is_flat = _moments(background, n_samples, noise, small / _TILES, changing, tiles)
+        if not photons < bound:
+            return np.inf
+    if not is_flat:
+        return np.inf
+    if changing == np.inf:
+        return max(photons, 0.0)
+    # Light in the past frames makes the moment less sure. And that of blurred photons is far below their number.
+    return max(photons, 0.0) + (2 * DARK_PHOTONS if photons > _SURE_ERRORS * error else error)
 
 
 @step()
-def _moments(background: Background, n_samples: int, noise: float, room: Regions) -> tuple[float, float]:
-    """The second and third, about each region's mean, of about so many samples. Spots and hot pixels are left out."""
+def _variance_of_changes(background: Background, noise: float, past: Array) -> float:
+    """Since the past frame that is most like this one, at a glance.
+
+    It is infinite unless most pixels have changed, as an integrating detector's do. Otherwise the photons of a frame
+    that is sent again and again would pass for a pedestal.
+    """
+    least = np.inf
+    for frame in range(_PAST_FRAMES):
+        counts = changed = sums = squares = filled(0)
+        for slot in range(0, max(_GLANCE_SAMPLES, len(background.mean)), WIDTH):
+            change = load(background.samples, slot) - load(past[frame], slot)
+            known = magnitude(change) < 2 + 6 * noise
+            change = where(known, change, 0)
+            counts, changed = counts + where(known, 1, 0), changed + where(change != 0, 1, 0)
+            sums, squares = sums + change, squares + change * change
+        count = total(counts) + 0.0
+        if 2 * total(changed) <= count:
+            return np.inf
+        least = min(least, total(squares) / count - (total(sums) / count) ** 2)
+    return least
+
+
+@step()
+def _moments(
+    background: Background, n_samples: int, noise: float, within: float, changing: float, room: Regions
+) -> tuple[float, float, bool]:
+    """The third moment of about so many samples, its standard error, and whether their profile is flat `within` that.
+
+    All is about each region's mean, without spots and hot pixels. With a past, the moment is the mean product of a
+    pixel's three changes. A steady pedestal cancels in that, and the noise of the past frames averages to nothing.
+    For the profile, each region is then scaled down to the variance `changing`, so that the few with a step do not
+    decide (journal/pedestal-tracking.md).
+    """
     samples, n_bins, reach = background.samples, len(background.mean), 2 + 6 * noise
-    for sums in room.sums, room.shells:
-        for at in range(len(sums)):
-            sums[at, 0] = sums[at, 1] = 0
-    count = squares = cubes = 0.0
+    sums, shells, past, has_past = room.sums, room.shells, room.past, changing < np.inf
+    for table in sums, shells:
+        for at in range(len(table)):
+            for column in range(table.shape[1]):
+                table[at, column] = 0
+    count = cubes = sixths = 0.0
+    squares = weighted = steady = 0.0  # As they are, scaled down, and the steady part of the scaled ones.
     for has_means in False, True:
         for first in range(0, min(n_samples, len(samples)), n_bins):
             for b in range(n_bins):
-                value, region = samples[first + b], room.region[first + b]
-                if region < 0 or not abs(value - background.mean[b]) < reach:
+                slot, region = first + b, room.region[first + b]
+                pixel = samples[slot]
+                if region < 0 or not abs(pixel - background.mean[b]) < reach:
                     continue
-                if has_means:
-                    value -= room.sums[region, 1] / room.sums[region, 0]
-                    count, squares, cubes = count + 1, squares + value**2, cubes + value**3
-                sums, at = (room.shells, b * _SHELLS // n_bins) if has_means else (room.sums, region + 0)
-                sums[at, 0] += 1
-                sums[at, 1] += value
-    return squares / max(count, 1.0), cubes / max(count, 1.0)
+                if has_past and not abs(pixel - (past[0, slot] + past[1, slot] + past[2, slot]) / 3) < reach:
+                    continue
+                if not has_means:
+                    sums[region, 0] += 1
+                    sums[region, 1] += pixel
+                    if has_past:
+                        sums[region, 2] += pixel**2
+                        for frame in range(_PAST_FRAMES):
+                            sums[region, 3 + frame] += pixel - past[frame, slot]
+                    continue
+                mean = sums[region, 1] / sums[region, 0]
+                value = pixel - mean
+                cube, weight = value**3, 1.0
+                if has_past:
+                    cube, weight = 1.0, changing / max(sums[region, 2] / sums[region, 0] - mean**2, changing)
+                    for frame in range(_PAST_FRAMES):
+                        cube *= pixel - past[frame, slot] - sums[region, 3 + frame] / sums[region, 0]
+                count, cubes, sixths = count + 1, cubes + cube, sixths + cube**2
+                squares, weighted = squares + value**2, weighted + weight * value**2
+                steady += (1 - weight) * weight * value**2
+                shells[b * _SHELLS // n_bins, 0] += 1
+                shells[b * _SHELLS // n_bins, 1] += value * math.sqrt(weight)
+    count, between = max(count, 1.0), 0.0
+    for shell in range(_SHELLS):
+        between += shells[shell, 1] ** 2 / max(shells[shell, 0], 1.0)
+    allowed = _CHANCE_CHI_SQUARED * weighted / count + _RADIAL_SHARE * steady
+    allowed += within**2 * count * (weighted / squares if squares else 1.0)
+    return cubes / count, math.sqrt(sixths) / count, between <= allowed
 
 
 @kernel(nogil=False)
