@@ -37,11 +37,11 @@ def test_one_low_module_hides_no_hit_on_the_others():
 MODULES = tiled_geometry((128, 128), 0.4, 100, PHOTON_EV, (2, 2))
 
 
-def reduced(rng, photons, drifts):
+def reduced(rng, photons, drifts, geometry=MODULES):
     """With these drifts of the four modules."""
-    flat = np.ones(MODULES.shape)
-    reducer = Reducer(MODULES, Calibration(1000 * flat, 3e5 / PHOTON_EV * flat, PHOTON_EV))
-    read = rng.normal(np.array(photons) + np.array(drifts)[MODULES.panel_map], 0.04)
+    flat = np.ones(geometry.shape)
+    reducer = Reducer(geometry, Calibration(1000 * flat, 3e5 / PHOTON_EV * flat, PHOTON_EV))
+    read = rng.normal(np.array(photons) + np.array(drifts)[geometry.panel_map], 0.04)
     return reducer.reduce(1, list(np.rint(1000 + 300 * read).astype("u2")), numbered(len(read), 1))
 
 
@@ -109,28 +109,28 @@ def test_modules_that_are_declared_as_one_panel_have_their_own_drifts(rows, gap,
     assert np.array_equal(decompress(drifted[1].bulk, geometry.shape)[~gaps], photons[1][~gaps])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drift is measured only for a whole module.")
-def test_the_drift_of_a_part_of_a_module_hides_no_weak_spots():
-    rng, mean, flat = np.random.default_rng(0), water(MODULES, 0.01, 0.02), np.ones(MODULES.shape)
-    reducer = Reducer(MODULES, Calibration(0 * flat, 1000 / PHOTON_EV * flat, PHOTON_EV))
-    read = rng.normal(
-        rng.poisson([add_spots(mean, scattered(rng, mean.shape, 30), 12) for _ in range(8)]), 0.04
-    )
-    part = np.indices(mean.shape)[0] < 45
-    found, level = (sum(map(len, reducer.find_peaks(read + it * part))) for it in (0.9, 0))
-    assert found == pytest.approx(level, rel=0.05)
-
-
-FEW_EMPTY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A module's sample has too few pixels without a photon."
-)
-
-
 @pytest.mark.parametrize(
-    "drifts", [(0.6,) * 4, (-0.6,) * 4, (-0.4,) * 4, (0,) * 4, pytest.param((0.6, 0, 0, 0), marks=FEW_EMPTY)]
+    "drifts", [(0.6,) * 4, (-0.6,) * 4, (-0.4,) * 4, (0,) * 4, (0.6, 0, 0, 0), (-0.4, 0, 0, 0)]
 )
 def test_a_drift_is_rounded_the_right_way_on_a_bright_background(drifts):
     rng = np.random.default_rng(0)
     mean = np.full(MODULES.shape, 2.8)
     photons = rng.poisson(add_spots(mean, scattered(rng, MODULES.shape, 30), 300))
     assert np.array_equal(decompress(reduced(rng, [photons], drifts).bulk, MODULES.shape), photons)
+
+
+@pytest.mark.parametrize("drifts", [(0.6,) * 4, (-0.4,) * 4, (0.6, 0, 0, 0), (-0.4, 0.7, 0.3, 0)], ids=str)
+def test_a_larger_detector_rounds_a_drift_the_right_way_on_a_brighter_background(drifts):
+    rng, geometry = np.random.default_rng(0), tiled_geometry((1024, 1024), 0.1, 100, PHOTON_EV, (2, 2))
+    photons = rng.poisson(add_spots(np.full(geometry.shape, 4.2), scattered(rng, geometry.shape, 30), 300))
+    assert np.array_equal(decompress(reduced(rng, [photons], drifts, geometry).bulk, geometry.shape), photons)
+
+
+@pytest.mark.parametrize("background", [3, 4, 5, 6])
+def test_a_module_that_is_a_little_low_is_never_lifted_by_a_photon(background):
+    rng = np.random.default_rng(0)
+    mean = add_spots(np.full(MODULES.shape, float(background)), scattered(rng, MODULES.shape, 30), 300)
+    for _ in range(100):
+        photons = rng.poisson(mean)
+        records = reduced(rng, [photons], (-0.3, 0, 0, 0))
+        assert np.array_equal(decompress(records.bulk, MODULES.shape), photons)

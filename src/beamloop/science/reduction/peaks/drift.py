@@ -17,7 +17,8 @@ from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 _SAMPLES, _SAMPLES_A_MODULE, _LEAST_SAMPLES = 4096, 384, 128
-_SURE_SAMPLES = 30  # Chance does not make or hide so many.
+_MOST_SAMPLES_A_MODULE = 16384  # For one that seems to have drifted under bright light.
+_SURE_VARIANCES = 12  # A count falls short by the root of so many variances about once in 100,000 times.
 _LEAST_DRIFT = 0.04
 _FEW_PHOTONS = 2.5  # Beyond these, an error in a module's gain would shift the phase too.
 _SPILL = 0.07  # Noise puts up to this share of the pixels with no photon into the count below.
@@ -34,11 +35,13 @@ class ModuleSamples(NamedTuple):
 
 def module_samples(plan: Plan, n_modules: int) -> ModuleSamples:
     module = of_slots(plan.module_map, plan)
-    slots = np.full((n_modules, _SAMPLES_A_MODULE), -1, np.int32)
+    largest = int(np.bincount(module[module >= 0], minlength=1).max())
+    width = min(max(largest + -largest % WIDTH, _SAMPLES_A_MODULE), _MOST_SAMPLES_A_MODULE)
+    slots = np.full((n_modules, width), -1, np.int32)
     for number, own in enumerate(slots):
-        first = np.flatnonzero(module == number)[:_SAMPLES_A_MODULE]
+        first = np.flatnonzero(module == number)[:width]
         own[: len(first)] = first
-    return ModuleSamples(slots, np.zeros(_SAMPLES_A_MODULE, np.float32), module)
+    return ModuleSamples(slots, np.zeros(width, np.float32), module)
 
 
 @step()
@@ -52,7 +55,7 @@ def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
     # Only on a faint background are there sure to be pixels with no photon.
     _, _, variance = pooled(background.running, 0, len(background.mean))
     if variance > 2:
-        return _offset_in_bright_light(samples, fraction)
+        return fraction + _is_a_photon_higher(background.samples, fraction)
     whole, spill = 0, _SPILL * count
     while whole > -MOST_DRIFT and _count_below(samples, whole + fraction - 0.5) > spill:
         whole -= 1
@@ -69,14 +72,21 @@ def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
 
 
 @step()
-def _offset_in_bright_light(samples: Array, fraction: float) -> float:
-    """The fraction, or a photon more if the lowest counts prove that."""
+def _is_a_photon_higher(samples: Array, fraction: float) -> bool:
+    """Whether a drift that seems to be this negative `fraction` is really over half a photon high."""
+    if fraction >= -DRIFT_PHOTONS:
+        return False
     none = _count_below(samples, fraction + 0.5)
     one = _count_below(samples, fraction + 1.5) - none
-    two = _count_below(samples, fraction + 2.5) - one - none
-    # Any light leaves at least so many pixels empty: Poisson's law, with the Cauchy-Schwarz inequality.
-    least_empty = one**2 / (2 * two + 2)
-    return fraction + (fraction < -DRIFT_PHOTONS and least_empty > max(_SURE_SAMPLES, 3 * none))
+    sums = filled(0)
+    for slot in range(0, len(samples), WIDTH):
+        photons = load(samples, slot) - np.float32(fraction)
+        sums += where(photons < MOST_DRIFT, photons, 0)
+    # By Poisson's law, even light leaves so many pixels empty, and uneven light leaves more.
+    least_empty = one / max(total(sums) / _count_below(samples, fraction + MOST_DRIFT), 1.0)
+    return bool(
+        none < _SPILL * (none + one) and least_empty - none > math.sqrt(_SURE_VARIANCES * least_empty)
+    )
 
 
 @step()
@@ -87,10 +97,15 @@ def level_modules(background: Background, offset: float, modules: ModuleSamples,
     """
     largest = 0.0
     for module in range(len(drifts)):
-        _gather_module(background, modules, module, offset)
-        drift, doubt = _drift_by_majority(modules.photons)
+        photons = modules.photons[:_SAMPLES_A_MODULE]
+        _gather_module(background, modules, module, offset, photons)
+        drift, doubt = _drift_by_majority(photons)
         if not doubt:
-            drift, doubt = _drift_by_lowest(modules.photons)
+            # Bright light leaves few pixels empty, so it takes a larger sample to tell which way a drift went.
+            if abs(_phase(photons, MOST_DRIFT)[0]) > DRIFT_PHOTONS:
+                photons = modules.photons
+                _gather_module(background, modules, module, offset, photons)
+            drift, doubt = _drift_by_lowest(photons)
         drifts[module] = drift
         if abs(drift) > max(doubt, _LEAST_DRIFT):
             largest = max(largest, abs(drift))
@@ -124,10 +139,7 @@ def _drift_by_majority(photons: Array) -> tuple[float, float]:
 def _drift_by_lowest(photons: Array) -> tuple[float, float]:
     """With its doubt, or zeros. It is for a module with more light."""
     drift, count, doubt = _phase(photons, _FEW_PHOTONS)
-    if drift < -DRIFT_PHOTONS and _count_below(photons, drift + 0.5) < _SPILL * _count_below(
-        photons, drift + 1.5
-    ):
-        drift += 1  # No pixels lie that low: the module is more than half a photon high.
+    drift += _is_a_photon_higher(photons, drift)
     # Further whole photons count only downwards, since a module that begins higher may have more light.
     while count and _count_below(photons, drift - 0.5) > max(
         _SPILL * count, 3 * _SPILL * _count_below(photons, drift + 0.5)
@@ -141,9 +153,9 @@ def _drift_by_lowest(photons: Array) -> tuple[float, float]:
 @step()
 def _most_begin_above(background: Background, modules: ModuleSamples, offset: float) -> bool:
     """Whether most modules have no pixels at `offset`, and light cannot be the reason."""
-    votes, voters, photons = 0, 0, modules.photons
+    votes, voters, photons = 0, 0, modules.photons[:_SAMPLES_A_MODULE]
     for module in range(len(modules.slots)):
-        _gather_module(background, modules, module, offset)
+        _gather_module(background, modules, module, offset, photons)
         count = _count_below(photons, np.inf)
         if count >= _LEAST_SAMPLES:
             above = _count_below(photons, 0.5) < _SPILL * count
@@ -154,9 +166,13 @@ def _most_begin_above(background: Background, modules: ModuleSamples, offset: fl
 
 
 @step()
-def _gather_module(background: Background, modules: ModuleSamples, module: int, offset: float) -> None:
-    for i, slot in enumerate(modules.slots[module]):
-        modules.photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
+def _gather_module(
+    background: Background, modules: ModuleSamples, module: int, offset: float, photons: Array
+) -> None:
+    """Fill `photons` with the module's first samples, less `offset`, and with NaN if it has too few."""
+    for i in range(len(photons)):
+        slot = modules.slots[module, i]
+        photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
 
 
 @step()
