@@ -40,14 +40,18 @@ class Rough(NamedTuple):
     whole: bool  # Whether 16-bit arithmetic will do: the pedestals are whole, and a photon raises the value.
 
 
-def rough_constants(pedestal: Array, scale: Array) -> Rough:
-    """From the first stage's flat `pedestal` and `scale`, which is NaN for a masked pixel."""
+def rough_constants(pedestal: Array, scale: Array, dtype: Any = None) -> Rough:
+    """From the first stage's flat `pedestal` and `scale`, which is NaN for a masked pixel.
+
+    `dtype` is that of the pedestal's codes. By default it is the smallest that is fine enough.
+    """
     usable = np.isfinite(scale)
     sample = np.flatnonzero(usable)[::7]
     usual = float(np.quantile(scale[sample], 0.5, method="lower")) if len(sample) else 1.0
 
     low, high = _range(pedestal[sample])
-    dtype = np.uint8 if (high - low) / 253 * abs(usual) < _COARSEST_STEP_PHOTONS else np.uint16
+    if dtype is None:
+        dtype = np.uint8 if (high - low) / 253 * abs(usual) < _COARSEST_STEP_PHOTONS else np.uint16
     step = (high - low) / (np.iinfo(dtype).max - 2)
     whole = 2**-14 < usual <= 1.5 and 0 <= high < 2**15 and (usual <= 0.25 or (step == 0 and low % 1 == 0))
     low, step = (math.floor(low), max(math.ceil(step), 1)) if whole else (low, max(step, 1e-3 / abs(usual)))

@@ -1,4 +1,7 @@
-"""Finds the peaks of a batch of frames in one call that holds no lock. A frame's result depends on it alone."""
+"""Finds the peaks of a batch of frames in one call that holds no lock.
+
+A frame's peaks depend on it alone, unless the `PedestalTracker` has found a drift within a module.
+"""
 
 import threading
 from copy import copy
@@ -40,6 +43,7 @@ from beamloop.science.reduction.peaks.local_scan import (
     new_boxes,
 )
 from beamloop.science.reduction.peaks.measure import Patch, Shape, measure, new_patch, prefetch_patch
+from beamloop.science.reduction.peaks.pedestal_tracker import PedestalTracker
 from beamloop.science.reduction.peaks.plan import Plan, make_plan, of_slots
 from beamloop.science.reduction.peaks.saturated import join_saturated
 from beamloop.science.reduction.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
@@ -55,6 +59,10 @@ FOUND = np.dtype([*PEAK.descr, ("shape", "u1"), ("frame", "<u4")], align=True)
 
 _SCAN_MARGIN_SIGMAS = 1.3  # A sharp or a broad spot stands out less in the scan's 3 x 3 sum than in its own.
 _PIXELS_A_CANDIDATE = 8192  # Unshuffling that many in a row takes as long as fetching one patch from planes.
+
+_Tables = tuple[
+    Conversion, Conversion, Rough, Plan
+]  # The second conversion is that of the background's sample.
 
 
 class _Workspace(NamedTuple):
@@ -95,6 +103,7 @@ class PeakFinder:
         """`modules`: each pixel's. `false_peaks`: how many peaks photon noise may give in a frame, on average."""
         self._geometry, self._converter, self._n_modules = geometry, converter, int(modules.max()) + 1
         self._plan = make_plan(geometry, converter, modules)
+        self.pedestal_tracker = PedestalTracker(converter, self._plan)
         self._sigmas = self._sigmas_for(false_peaks)
         self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
         self._thread = threading.local()
@@ -120,24 +129,29 @@ class PeakFinder:
 
         With it come the pedestal drifts of each frame's modules, on top of its row's `offset`, and each frame's LIGHT.
         """
+        plain = self.conversion(dtype), self._conversions[dtype][1], self._converter.rough, self._plan
+        if (correction := self.pedestal_tracker.correction) is None:
+            return self._find(frames, plain, rows, measures=True, searches=True)
+        # The drifts that are taken off the stored pixels must not rest on the tracker, and neither does the light.
+        _, drifts, lights = self._find(frames, plain, rows, measures=True, searches=False)
+        corrected, spare_rows = (
+            (*correction.conversions(dtype), correction.rough, correction.plan),
+            rows.copy(),
+        )
+        found, _, _ = self._find(frames, corrected, spare_rows, measures=False, searches=True)
+        rows["flags"] |= spare_rows["flags"] & RowFlag.STREAK.value
+        return found, drifts, lights
+
+    def _find(
+        self, frames: Raw, tables: _Tables, rows: Table, *, measures: bool, searches: bool
+    ) -> tuple[Table, Array, Array]:
         if (work := getattr(self._thread, "work", None)) is None:
             work = self._thread.work = _new_workspace(self._geometry, self._plan, self._n_modules)
-        conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
         parts, done, drifts = [], 0, np.zeros((len(rows), self._n_modules), np.float32)
         lights = np.zeros(len(rows), LIGHT)
         while done < len(rows):
             done, n_found = _find(
-                frames,
-                done,
-                conversion,
-                sample,
-                self._converter.rough,
-                self._plan,
-                self._sigmas,
-                work,
-                rows,
-                drifts,
-                lights,
+                frames, done, *tables, self._sigmas, measures, searches, work, rows, drifts, lights
             )
             parts.append(work.found[:n_found].copy())
         return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts, lights
@@ -161,12 +175,17 @@ def _find(
     rough: Rough,
     plan: Plan,
     sigmas: float,
+    measures: bool,
+    searches: bool,
     work: _Workspace,
     rows: Array,
     drifts: Array,
     lights: Table,
 ) -> tuple[int, int]:
-    """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
+    """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found.
+
+    It fills in the `lights` only if it `measures`, and looks for peaks only if it `searches`.
+    """
     background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, modules, room = work
     count, scan_sigmas, (n_rows, n_columns) = 0, sigmas - _SCAN_MARGIN_SIGMAS, plan.bins.shape
     for number in range(first, len(rows)):
@@ -191,8 +210,11 @@ def _find(
             take_off_drift(background, offset)
         lights[number]["variance"] = pooled(background.running, 0, len(background.mean))[2]
         signal["solvent"] = solvent_height(background)
-        measure_light(background, signal, room, lights[number])
+        if measures:
+            measure_light(background, signal, room, lights[number])
         signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
+        if not searches:
+            continue
         noise = uneven_noise(plan.bin_share, neighbours, background)
         # A background that is radial but very bright is scanned locally, and still measured against its rings.
         scan_noise = noise or saturated_noise(plan.bin_share, background, units_a_photon(frame, sound, rough))

@@ -74,7 +74,7 @@ def make_plan(geometry: Geometry, converter: Converter, modules: Array) -> Plan:
         cell_gain=_cell_gain(converter),
         cell_module=_cell_modules(modules, usable, band_rows, cell_run.shape),
         module_map=modules.ravel(),
-        code_start=_code_starts(converter.rough.pedestal, *usable.shape),
+        code_start=code_starts(converter.rough.pedestal, *usable.shape),
         probes=probes,
         probe_bins=bins.ravel()[probes + WIDTH // 2],
         probe_panel=probe_panel,
@@ -86,7 +86,7 @@ def of_slots(parts: Array, plan: Plan) -> Array:
     return np.where(plan.slot_pixel >= 0, parts.ravel()[plan.slot_pixel], -1).astype(np.int32)
 
 
-def _code_starts(codes: Array, rows: int, columns: int) -> Array:
+def code_starts(codes: Array, rows: int, columns: int) -> Array:
     """A photon counter's rows differ only in their masks, so most can use codes that are in the cache already."""
     first: dict[bytes, int] = {}
     starts = range(0, rows * columns, columns)

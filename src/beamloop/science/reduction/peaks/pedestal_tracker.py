@@ -1,0 +1,179 @@
+"""Follows a pedestal that has drifted unevenly within a module, so that the search for peaks can take it off.
+
+Left in, such a drift passes for light with the noise of light, and hides weak spots. A pixel's own past shows it: on a
+faint background, the lowest value to which the pixel keeps returning is that of no photon. A small sample of the pixels
+is watched all the time. Only when it shows such a drift are all pixels measured, on a few dozen blanks.
+
+The result only helps the search. Stored pixels never depend on it, so a wrong one cannot spoil them. Each measurement
+starts afresh, so errors cannot add up (journal/pedestal-tracking.md).
+"""
+
+import threading
+from typing import Any
+
+import numpy as np
+
+from beamloop.model.records import Table
+from beamloop.science.reduction.peaks.background import MOST_DRIFT, sample_conversion
+from beamloop.science.reduction.peaks.plan import Plan, code_starts
+from beamloop.science.reduction.photons import Array, Conversion, Converter
+from beamloop.science.reduction.quantised_calibration import rough_constants
+from beamloop.science.screening.screening import DRIFT_PHOTONS
+
+LOOKS_A_SECOND = 10
+LOOKS_A_MEASUREMENT = 24
+
+_SAME_PHOTONS = 0.5  # Values this close have the same number of photons.
+_RUN = 4  # The sample has runs of so many neighbours, so that lone warm pixels do not count.
+_MOST_RUNS, _PIXELS_A_RUN = 1024, 64
+_MOSTLY = 0.5  # Photon noise gives a pixel any count but zero in at most 37% of the frames.
+_LEAST_DRIFTED_SHARE, _LEAST_DRIFTED_RUNS = 0.005, 3
+# The correction fades out as the share of frames without a photon falls from the first to the second of these, which
+# is at 1.2 to 1.9 photons a pixel. An abrupt end would be a new step, and brighter light hides the drift anyway.
+_FULL_SHARE, _NO_SHARE = 0.3, 0.15
+_SMOOTHED_PIXELS = 15
+_LEAST_RETURNS = 3  # Under the spot of a crystal that stays in the beam, the lowest value seldom recurs.
+_SLOWEST = 64  # While corrections do not help, the looks grow rarer up to this factor.
+
+
+class LowestLevels:
+    """For each of some pixels, the mean of its lowest values so far, and how many those are."""
+
+    def __init__(self, size: int) -> None:
+        self.photons = np.full(size, np.inf, np.float32)
+        self.returns = np.zeros(size, np.uint8)
+        self.n_frames = 0
+
+    def add(self, photons: Array) -> None:
+        """NaN stands for a pixel that says nothing."""
+        np.copyto(self.photons, photons, where=(lower := photons < self.photons - _SAME_PHOTONS))
+        rest = photons - self.photons
+        same = abs(rest) <= _SAME_PHOTONS
+        self.returns *= ~lower
+        self.returns += same
+        np.add(self.photons, rest / self.returns.clip(1), out=self.photons, where=same)
+        self.n_frames += 1
+
+
+class Correction:
+    """The tables of the search, for a pedestal that has drifted by so many `photons`."""
+
+    def __init__(self, converter: Converter, plan: Plan, photons: Array) -> None:
+        self._converter, self._pedestal = converter, converter.pedestal.copy()
+        self._pedestal[0] += np.nan_to_num(photons / converter.scale[0])
+        # Codes of another type would have to be compiled anew.
+        self.rough = rough_constants(self._pedestal[0], converter.scale[0], converter.rough.pedestal.dtype)
+        self.plan = plan._replace(code_start=code_starts(self.rough.pedestal, *plan.bins.shape))
+        self.drifted_pixels = int(np.count_nonzero(abs(photons) > DRIFT_PHOTONS))
+        self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
+
+    def conversions(self, dtype: np.dtype[Any]) -> tuple[Conversion, Conversion]:
+        """That of the frame, and that of the background's sample."""
+        if dtype not in self._conversions:
+            conversion = self._converter.conversion(dtype)._replace(pedestal=self._pedestal)
+            self._conversions[dtype] = conversion, sample_conversion(conversion, self.plan)
+        return self._conversions[dtype]
+
+
+class PedestalTracker:
+    """Any number of threads may share one. A thread that finds it busy goes on without it."""
+
+    def __init__(self, converter: Converter, plan: Plan) -> None:
+        self.correction: Correction | None = None
+        self._converter, self._plan = converter, plan
+        size = converter.usable.size
+        n_runs = min(_MOST_RUNS, size // _PIXELS_A_RUN)
+        runs = np.sort(np.random.default_rng(0).choice(size // _RUN, n_runs, replace=False))
+        self._watched = (_RUN * runs[:, np.newaxis] + np.arange(_RUN)).ravel()
+        self._levels = LowestLevels(len(self._watched))
+        self._measures_all = False
+        self._last_frame, self._n_looks, self._slowdown = 0, 0, 1
+        self._busy = threading.Lock()
+
+    def alarms(self) -> list[str]:
+        if (correction := self.correction) is None:
+            return []
+        return [
+            f"pedestal: that of {correction.drifted_pixels:,} pixels has drifted apart from the rest of their modules. "
+            "The search for peaks allows for that, but stored pixels keep it. Take new dark frames."
+        ]
+
+    def learn(self, images: Any, rows: Table, rate_hz: float | None) -> None:
+        """Look at one of these frames, if it is time to. Their rows must say which are hits."""
+        if not len(self._converter.pedestal):
+            return
+        frame = int(rows["frame"][0])
+        # The gaps vary, so that the looks do not keep in step with a pattern of pulses.
+        gap = self._slowdown * (rate_hz or 1000) / LOOKS_A_SECOND + self._n_looks % 3
+        if abs(frame - self._last_frame) < gap or not self._busy.acquire(blocking=False):
+            return
+        try:
+            places = np.flatnonzero(rows["n_peaks"] == 0) if self._measures_all else range(len(rows))
+            if len(places):
+                self._last_frame, self._n_looks = frame, self._n_looks + 1
+                place = places[self._n_looks % len(places)]
+                self._look(images[place] if isinstance(images, list) else np.asarray(images)[place])
+        finally:
+            self._busy.release()
+
+    def _look(self, image: Array) -> None:
+        correction, pixels = self.correction, slice(None) if self._measures_all else self._watched
+        conversion = (
+            correction.conversions(image.dtype)[0] if correction else self._converter.conversion(image.dtype)
+        )
+        self._levels.add(_first_stage_photons(image, conversion, pixels))
+        if self._levels.n_frames < LOOKS_A_MEASUREMENT:
+            return
+        if self._measures_all:
+            drift = _drift_of_each_pixel(self._levels, self._plan)
+            if np.mean(abs(drift) > DRIFT_PHOTONS) > _LEAST_DRIFTED_SHARE / 2:
+                self.correction = Correction(self._converter, self._plan, drift)
+            self._measures_all, self._slowdown = False, min(2 * self._slowdown, _SLOWEST)
+        elif _is_uneven(self._levels, self._plan.module_map[self._watched[::_RUN]]):
+            # One that no longer fits may turn every frame into a hit, and so leave no blanks to measure.
+            self.correction, self._measures_all = None, True
+        else:
+            self._slowdown = 1
+        self._levels = LowestLevels(image.size if self._measures_all else len(self._watched))
+
+
+def _first_stage_photons(image: Array, conversion: Conversion, pixels: Array | slice) -> Array:
+    """NaN for masked pixels, flags and later gain stages, and for values that no drift explains."""
+    raw = image.ravel()[pixels]
+    photons = (raw.astype(np.float32) - conversion.pedestal[0, pixels]) * conversion.scale[0, pixels]
+    photons[~((raw >= conversion.lowest) & (raw <= conversion.highest) & (abs(photons) < MOST_DRIFT))] = (
+        np.nan
+    )
+    return np.asarray(photons)
+
+
+def _is_uneven(levels: LowestLevels, modules: Array) -> bool:
+    """Whether enough of the sample's runs rest at another level than most of their module."""
+    is_known = (levels.returns > _MOSTLY * levels.n_frames).reshape(-1, _RUN).all(1)
+    photons, modules = np.median(levels.photons.reshape(-1, _RUN)[is_known], axis=1), modules[is_known]
+    apart = abs(photons - _medians(photons, modules, modules.max(initial=0) + 1)[modules]) > DRIFT_PHOTONS
+    return bool(apart.sum() >= max(_LEAST_DRIFTED_RUNS, _LEAST_DRIFTED_SHARE * is_known.size))
+
+
+def _drift_of_each_pixel(levels: LowestLevels, plan: Plan) -> Array:
+    """In photons, apart from that of its whole module, which each frame shows by itself."""
+    from scipy import ndimage  # It is slow to import, and few detectors need it.
+
+    def smoothed(values: Array) -> Array:
+        image = values.reshape(plan.bins.shape)
+        return np.asarray(ndimage.uniform_filter(image, _SMOOTHED_PIXELS, np.float32)).ravel()
+
+    modules, is_seen = plan.module_map, levels.returns > 0
+    share = smoothed(levels.returns) / (levels.n_frames * smoothed(is_seen).clip(1e-3))
+    weight = ((share - _NO_SHARE) / (_FULL_SHARE - _NO_SHARE)).clip(0, 1) * (levels.returns >= _LEAST_RETURNS)
+    known = np.flatnonzero(weight == 1)
+    known = known[:: 1 + len(known) // 65536]
+    usual = _medians(levels.photons[known], modules[known], modules.max() + 1)
+    return np.asarray(weight * np.nan_to_num(levels.photons - usual[modules], posinf=0), np.float32)
+
+
+def _medians(photons: Array, modules: Array, n_modules: int) -> Array:
+    """Of each module's values. NaN for one without any."""
+    counts = np.bincount(modules, minlength=n_modules)
+    ordered = np.append(photons[np.lexsort((photons, modules))], np.float32(np.nan))
+    return np.asarray(ordered[np.where(counts > 0, np.cumsum(counts) - (counts + 1) // 2, -1)])
