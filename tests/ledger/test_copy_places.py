@@ -30,7 +30,7 @@ def test_the_current_result_warns_of_edge_nodes_on_one_disk(monkeypatch, machine
     hutch = hutch_with(machine=machines)
 
     async def story():
-        await asyncio.sleep(5)
+        await asyncio.sleep(0.5)
         assert conditions(hutch.seen.head.current) == expected
         hutch.change()
         await asyncio.sleep(1)

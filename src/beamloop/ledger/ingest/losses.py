@@ -10,6 +10,7 @@ Trimmed pixels that the archive has lost cost only themselves. The archive tells
 
 import asyncio
 import logging
+from collections.abc import Collection
 from contextlib import suppress
 from typing import NoReturn
 
@@ -23,6 +24,7 @@ from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
+from beamloop.storage.protocol import Holdings
 
 log = logging.getLogger(__name__)
 
@@ -34,15 +36,20 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
     away = BatchSet()  # Only in the archive when the logs were last read, so they may yet hold a duplicate.
     lost_frames = 0  # When the outcomes were last surveyed.
     without_pixels: BatchSet | None = None  # As last marked. A checkpoint may hold other marks.
+
+    async def ask_edge_nodes() -> Collection[Holdings | None]:
+        answers = await edge_log.holdings()
+        accounts.copy_places.hear([*accounts.following.nodes.values()], answers)
+        return answers.values()
+
+    await ask_edge_nodes()  # So that the first results already say where the copies lie.
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
         # Before the holdings, so that a frame that is found again after them brings on another survey.
         books = accounts.tally.books if reports.lost else []
         lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in books)
-        answers = await edge_log.holdings()
-        accounts.copy_places.hear([*accounts.following.nodes.values()], answers)
-        holdings = answers.values()
+        holdings = await ask_edge_nodes()
         if not all(holdings):
             suspects = BatchSet()
             continue
