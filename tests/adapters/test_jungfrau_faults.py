@@ -1,10 +1,11 @@
-"""The joiner under seeded faults of its ports. Every pixel names its shot, so a frame shows what it was joined from.
+"""Frames under seeded faults of the ports. Every pixel names its shot, so a frame shows what it was joined from.
 
 No frame may mix two shots, and no shot may count twice. A failure names its seed in the test's id.
 """
 
 import math
 from collections import Counter
+from contextlib import suppress
 from random import Random
 
 import numpy as np
@@ -12,8 +13,9 @@ import pytest
 
 from beamloop.adapters.dectris.messages import Image
 from beamloop.adapters.sls.acquisitions import Acquisitions
+from beamloop.adapters.sls.buffer import FrameBuffer
 from beamloop.adapters.sls.header import TICKS_HZ, Part
-from beamloop.adapters.sls.joiner import Joiner
+from beamloop.errors import InputError
 from beamloop.science.lost_packets import MISSING
 
 PERIOD_S = 0.02
@@ -21,9 +23,12 @@ FAULTS = ("stall", "outage", "unplugged", "losses", "hiccup", "restart", "pause"
 
 
 class Story:
-    """Six acquisitions with some faults, and after a pause a sound one for which the frame number is set."""
+    """Six acquisitions with some faults, and after a pause a sound one for which the frame number is set.
 
-    def __init__(self, seed, n_faults, writes_files=False):
+    The numbers are set back only if slsReceiver writes files, so that each acquisition has an id.
+    """
+
+    def __init__(self, seed, n_faults, writes_files=True):
         self.writes_files = writes_files
         self.random = random = Random(seed)
         self.n_ports, self.set_back = random.choice([1, 2, 2, 4]), random.choice([0, 0.5, 1])
@@ -58,7 +63,7 @@ class Story:
                 if kind == "restart" and before <= start < began:
                     numbers = [1 if port in ports else it for port, it in enumerate(numbers)]
             if random.random() < self.set_back or began == self.plan[-1][0]:
-                numbers = [1] * self.n_ports
+                numbers = [1 if self.writes_files else 5001 + shot + acquisition] * self.n_ports
             firsts, before, file_index = {}, began, acquisition * self.writes_files
             leads = [random.uniform(0, 0.005) * (self.own_clocks and not self.free_clock) for _ in numbers]
             for index in range(count):
@@ -89,19 +94,23 @@ class Story:
                 yield at, port, part, shot
 
     def images(self):
-        joiner = Joiner(self.n_ports, (4 * self.n_ports, 1), 1 << 20)
-        acquisitions, now = Acquisitions(Random(0), self.n_ports, None), 0.0
+        buffer = FrameBuffer(self.n_ports, (4 * self.n_ports, 1), 1 << 20)
+        acquisitions, now = Acquisitions(Random(0), None), 0.0
         messages = sorted(self.arriving(), key=lambda it: it[0])
         for at, port, part, shot in [*messages, (messages[-1][0] + 5, 0, None, None)]:
             while now + PERIOD_S < at:
                 now += PERIOD_S
-                for frame in () if self.during(0, now, "pause") else joiner.take(now, math.inf):
-                    yield from (it for it in acquisitions.messages(frame, now, now) if isinstance(it, Image))
+                for frame, joined in () if self.during(0, now, "pause") else buffer.take(now, math.inf):
+                    yield from (
+                        it for it in acquisitions.messages(frame, joined, now, now) if isinstance(it, Image)
+                    )
             if part is None:
-                joiner.end(port)
-            elif frame := joiner.open(port, part, at):
-                frame.pixels[port] = shot
-                joiner.close(frame, part, written=True)
+                buffer.end(port)
+                continue
+            with suppress(InputError):  # The gateway makes an alarm of it.
+                if frame := buffer.open(port, part, at):
+                    frame.pixels[port] = shot
+                    buffer.close(frame, part, written=True)
 
     def check(self):
         saved = [it for it in self.images() if isinstance(it.pixels, np.ndarray)]
@@ -113,47 +122,31 @@ class Story:
         assert not saved[-1].warnings, "a sound port stays masked"
         times = [self.plan[n][0] + index * PERIOD_S for n, index in self.shots]
         if len(self.faults) == 1:
-            [(_, ports, start, end)] = self.faults
+            [(kind, ports, start, end)] = self.faults
             spared = 2 * len(ports) <= self.n_ports
+            if (
+                kind == "restart" and not self.writes_files
+            ):  # The next acquisition falls without an id, and is refused.
+                start = min(began for began, _ in self.plan if began > start)
+                end = start + dict(self.plan)[start] * PERIOD_S - 3
             due = (shot for shot, at in enumerate(times) if spared or not start - 0.1 < at < end + 3)
             assert not [self.shots[shot] for shot in due if shot not in counts], "lost"
             in_runs = {(it.key, self.shots[min(own)][0]) for it, own in zip(saved, shots, strict=True)}
             assert len(in_runs) == len(dict(in_runs)), "a run has two acquisitions"
 
 
+@pytest.mark.parametrize("writes_files", [False, True])
 @pytest.mark.parametrize("seed", [*range(200), 3007, 3973, 10168])
-def test_no_frame_mixes_shots_and_no_shot_counts_twice(seed):
-    Story(seed, 1).check()
+def test_no_frame_mixes_shots_and_no_shot_counts_twice(seed, writes_files):
+    Story(seed, 1, writes_files).check()
 
 
-OUT_OF_STEP = pytest.mark.xfail(
-    strict=True, reason="Nothing in a backlog shows that a port has missed an acquisition and its end."
-)
-
-
+@pytest.mark.parametrize("writes_files", [False, True])
 @pytest.mark.parametrize(
-    "seed",
-    [
-        94,
-        276,
-        350,
-        358,
-        437,
-        502,
-        600,
-        709,
-        829,
-        893,
-        *(93, 780, 864, 1159, 1811, 1858, 2405),  # A port is out of step by whole acquisitions.
-        pytest.param(2236, marks=OUT_OF_STEP),
-    ],
+    "seed", [93, 94, 276, 350, 358, 437, 502, 600, 709, 780, 829, 864, 893, 1159, 1811, 1858, 2236, 2405]
 )
-def test_nor_after_three_faults(seed):
-    Story(seed, 3).check()
-
-
-def test_the_file_index_shows_that_a_port_in_a_backlog_has_missed_an_acquisition_and_its_end():
-    Story(2236, 3, writes_files=True).check()
+def test_nor_after_three_faults(seed, writes_files):
+    Story(seed, 3, writes_files).check()
 
 
 def test_a_backlog_of_most_ports_is_saved_though_the_other_has_sent_later_acquisitions():
@@ -188,12 +181,10 @@ def test_ports_with_unlike_delays_or_clocks_get_back_in_step(unlike, fault, coun
     UnlikePorts(unlike, fault, count, pause_s).check()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its parts look like those of a late port.")
 def test_a_port_whose_stream_lost_a_very_short_acquisition_is_not_joined_with_it():
     UnlikePorts("clock", "outage", 2, 0.04).check()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="So short an overlap proves nothing.")
 def test_a_late_port_whose_stream_lost_a_short_acquisition_is_soon_unmasked():
     story = UnlikePorts("delay", "outage", 40, 1.5)
     saved = [it.pixels for it in story.images() if isinstance(it.pixels, np.ndarray)]

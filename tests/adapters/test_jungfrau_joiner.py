@@ -1,317 +1,125 @@
-"""The joiner and the acquisitions alone, with tiny parts at 50 Hz."""
+"""The joiner's invariant: no frame holds two shots, and no shot is saved twice.
 
-import math
+Each seed gives a detector, a history of it, losses, and an order of arrival in which any port may be any number of
+acquisitions behind. Frames are joined at random moments. Acquisitions are short and alike, and their timestamps are
+equal, so that parts of different shots often have the very same header. A failure names its seed.
+"""
+
+from collections import deque
 from random import Random
 
 import pytest
 
-from beamloop.adapters.dectris.messages import Image
-from beamloop.adapters.sls.acquisitions import Acquisitions
-from beamloop.adapters.sls.header import TICKS_HZ, Part
+from beamloop.adapters.sls.header import Part, UserFields
 from beamloop.adapters.sls.joiner import Joiner
 
-PERIOD_S = 0.02
+# Under the last, modules restart, and numbers are set back with or without an id. A stream then keeps the first and the
+# last frame of each acquisition. Under the others, it may lose anything.
+HABITS = "numbers run on", "each is set back with an id", "some are set back with an id", "anything"
 
 
-class Bench:
-    def __init__(self, n_ports=2, buffer_frames=1000):
-        self.ports, self.now, self.images, self.fetching = range(n_ports), 0.0, [], True
-        self.joiner = Joiner(n_ports, (4 * n_ports, 1), 8 * n_ports * buffer_frames)
-        self.acquisitions = Acquisitions(Random(0), n_ports, None)
-        self.clock_lead_s = 0  # Of each port over the one before it.
-        self.unix_lead_s = self.file_index = 0
-        self.wait(1)
+class History:
+    """`streams` has each port's messages: a header and its shot, or None for an end."""
 
-    def send(self, port, index, first=1):
-        ticks = round(((index + 1) * PERIOD_S + port * self.clock_lead_s) * TICKS_HZ)
-        part = Part(1, 3, 16, (1, len(self.ports)), (1, 4), port, 0, first + index, index, 1, ticks, 0)
-        part.file_index = self.file_index
-        if frame := self.joiner.open(port, part, self.now):
-            self.joiner.close(frame, part, written=True)
+    def __init__(self, seed, habit):
+        self.random, self.habit = Random(seed), habit
+        self.n_ports, self.ticks = self.random.choice([1, 2, 2, 3, 4]), self.random.choice([0, 10_000])
+        self.uses_files, self.loss = self.random.random() < 0.5, self.random.choice([0, 0, 0.2, 0.6])
+        self.numbers, self.file_indices = [self.random.choice([1, 1, 9])] * self.n_ports, [0] * self.n_ports
+        self.streams, self.n_shots = [deque() for _ in range(self.n_ports)], 0
+        for acquisition in range(self.random.randint(2, 9)):
+            self.set_up()
+            self.acquire(str(acquisition), self.random.choice([1, 2, 4, 4, 4]))
 
-    def shots(self, indices, first=1, ports=None):
-        for index in indices:
-            for port in ports or self.ports:
-                self.send(port, index, first)
-            self.wait(PERIOD_S)
+    def some_ports(self, chance):
+        if self.random.random() >= chance:
+            return []
+        return self.random.sample(range(self.n_ports), self.random.randint(1, self.n_ports))
 
-    def end(self, *ports):
-        for port in ports or self.ports:
+    def set_up(self):
+        if self.habit == "each is set back with an id":
+            self.numbers = [1] * self.n_ports
+        elif self.random.random() < 0.2:  # The modules are brought level, as the client does after a stop.
+            self.numbers = [max(self.numbers) + self.random.choice([0, 1])] * self.n_ports
+        elif self.habit != "numbers run on" and self.random.random() < 0.3:
+            self.numbers = [self.random.choice([1, 1, 1, 5])] * self.n_ports
+        elif self.habit == "anything" and self.n_shots:
+            for port in self.some_ports(0.4):  # These modules restart.
+                self.numbers[port] = 1
+        for port in self.some_ports(0.2 * (self.habit == "numbers run on")):  # These receivers restart.
+            self.file_indices[port] = 0
+
+    def acquire(self, name, count):
+        has_id = self.habit != "anything" or self.random.random() < 0.3
+        fields = UserFields(name if has_id and not self.uses_files and self.habit != "numbers run on" else "")
+        for port, stream in enumerate(self.streams):
+            caught = [index for index in range(count) if self.random.random() >= self.loss]
+            if self.habit == "anything":
+                caught = sorted({0, *caught, count - 1})
+            elif self.random.random() < self.loss / 2:
+                caught = []
+            # A receiver counts frameIndex from the first frame that it caught, which the stream may then lose.
+            first_index = caught[0] if caught and self.random.random() < 0.3 else 0
+            for index in caught:
+                header = self.numbers[port] + index, index - first_index, 1, self.ticks * (index + 1), 0
+                part = Part(
+                    1, 3, 16, (1, self.n_ports), (1, 4), port, 0, *header, self.file_indices[port], fields
+                )
+                stream.append((part, self.n_shots + index))
+            stream.extend(
+                [None] * self.random.choice([1, 1, 2] if self.random.random() >= self.loss else [0])
+            )
+            self.numbers[port] += count
+            self.file_indices[port] += has_id and self.uses_files
+        self.n_shots += count
+
+
+class Caller:
+    """It gives the joiner the parts of the lowest position, as the gateway does."""
+
+    def __init__(self, n_ports):
+        self.joiner, self.waiting, self.shots, self.saved = Joiner(n_ports), {}, {}, []
+
+    def receive(self, port, message):
+        if message is None:
             self.joiner.end(port)
+            return
+        part, self.shots[id(message[0])] = message
+        if (located := self.joiner.locate(port, part)).position > self.joiner.front:
+            self.waiting.setdefault(located.position, {}).setdefault(port, located)
 
-    def wait(self, seconds):
-        for _ in range(round(seconds / PERIOD_S)):
-            self.now += PERIOD_S
-            if not self.fetching:
-                self.joiner.watch(self.now)
-                continue
-            for frame in self.joiner.take(self.now, math.inf):
-                messages = self.acquisitions.messages(frame, self.now, self.now + self.unix_lead_s)
-                self.images += [it for it in messages if isinstance(it, Image)]
+    def join_next(self):
+        joined = self.joiner.join(list(self.waiting.pop(min(self.waiting)).values()))
+        if joined.accepted and not joined.refused:
+            self.saved.append([self.shots[id(located.part)] for located in joined.parts])
 
-    def captured(self):
-        self.wait(3)
-        keys = dict.fromkeys(it.key for it in self.images)
-        return [1 + max(it.number for it in self.images if it.key == key) for key in keys]
+    def join_all(self):
+        while self.waiting:
+            self.join_next()
 
 
-@pytest.mark.parametrize("fetch_comes_first", [False, True])
-def test_a_backlog_is_not_prompt_after_the_gateway_was_paused(fetch_comes_first):
-    it = Bench()
-    it.now += 5
-    it.wait(PERIOD_S * fetch_comes_first)
-    it.shots([0])
-    assert it.images[0].queued_s >= 5
+def play(history):
+    random, caller = history.random, Caller(history.n_ports)
+    streams = [deque(stream) for stream in history.streams]
+    burst, impatience = random.choice([1, 3, 12, 50]), random.choice([0, 0.1, 0.5, 0.9])
+    while ports := [port for port, stream in enumerate(streams) if stream]:
+        port = random.choice(ports)
+        for _ in range(min(random.randint(1, burst), len(streams[port]))):
+            caller.receive(port, streams[port].popleft())
+            while caller.waiting and random.random() < impatience:
+                caller.join_next()
+    caller.join_all()
+    return caller
 
 
-def test_an_acquisition_that_begins_while_nothing_is_fetched_is_fresh_once_caught_up():
-    it = Bench()
-    it.fetching = False
-    it.shots(range(10))
-    it.wait(1)
-    it.shots(range(100), first=11)
-    it.fetching = True
-    it.shots(range(100, 110), first=11)
-    assert it.images[-1].queued_s < 2 * PERIOD_S
+def check(seed, habit):
+    saved = play(History(seed, habit)).saved
+    assert all(len(set(shots)) == 1 for shots in saved), f"seed {seed} mixes shots"
+    order = [shots[0] for shots in saved]
+    assert order == sorted(set(order)), f"seed {seed} saves a shot twice or out of order"
+    return len(saved)
 
 
-def test_shots_count_once_though_one_of_two_modules_counts_from_1_again():
-    it = Bench()
-    it.shots(range(200), first=5000)
-    for index in range(200):
-        it.send(1, index)
-        it.shots([200 + index], first=5000, ports=[0])
-    it.end()
-    assert it.captured() == [400]
-
-
-def test_the_queue_of_a_receiver_that_wakes_long_after_the_end_is_no_new_acquisition():
-    it = Bench()
-    it.shots(range(100))
-    it.shots(range(100, 200), ports=[0])
-    it.end(0)
-    it.wait(12)
-    it.shots(range(100, 200), ports=[1])
-    it.end(1)
-    assert it.captured() == [200]
-    it.shots(range(30))
-    assert it.captured() == [200, 30]
-    assert not it.images[-1].warnings
-
-
-@pytest.mark.parametrize(("resumes_at", "captured"), [(150, [100, 200]), (400, [450])])
-def test_timestamps_tell_whether_an_outage_hid_the_start_of_another_acquisition(resumes_at, captured):
-    it = Bench()
-    it.shots(range(100))
-    it.wait(6)
-    it.shots(range(resumes_at, resumes_at + 50))
-    assert it.captured() == captured
-
-
-def test_a_full_buffer_hides_no_acquisition():
-    it = Bench(buffer_frames=2)
-    for first in range(1, 2400, 600):
-        for index in range(600):
-            it.send(0, index, first)
-            it.send(1, index, first)
-        it.end()
-    assert it.captured() == [600] * 4
-
-
-def test_frames_that_only_one_port_of_four_sends_are_captured():
-    it = Bench(4)
-    it.shots(range(100))
-    it.shots(range(100, 200), ports=[0])
-    it.end(0)
-    assert it.captured() == [200]
-    assert "readnrows" in it.images[-1].warnings[0]
-
-
-@pytest.mark.parametrize("firsts", [(1, 1), (201, 261)])
-def test_an_acquisition_that_only_one_port_of_four_sends_is_captured(firsts):
-    it = Bench(4)
-    it.shots(range(100))
-    it.shots(range(101, 200), ports=[0])
-    it.end(0)
-    it.shots(range(60), firsts[0], ports=[0])
-    it.end(0)
-    it.wait(1)
-    it.shots(range(30), firsts[1])
-    assert it.captured() == [200, 60, 30]
-
-
-def test_ports_of_two_acquisitions_with_the_same_numbers_are_not_joined():
-    it = Bench()
-    it.shots(range(5), ports=[0])
-    it.end(0)
-    it.shots(range(5))
-    it.wait(3)
-    assert "port 1" in " ".join(it.images[0].warnings)
-
-
-def test_a_stall_after_lost_frames_begins_no_new_acquisition():
-    it = Bench()
-    it.shots(range(50))
-    it.wait(5)
-    for index in range(52, 300):
-        it.send(0, index)
-        it.send(1, index)
-        it.wait(PERIOD_S * (index % 3 == 0))
-    assert it.captured() == [300]
-
-
-@pytest.mark.xfail(strict=True, reason="With separate clocks, a shot's difference looks like a clock's.")
-def test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked():
-    it = Bench()
-    it.shots([0], ports=[0])
-    for index in range(50):
-        it.send(1, index)
-        it.shots([index + 1], ports=[0])
-    it.wait(3)
-    assert "port 1" in " ".join(it.images[25].warnings)
-
-
-@pytest.mark.parametrize("set_back", [False, True])
-@pytest.mark.parametrize("count", [1, 3, 5])
-def test_a_backlog_of_short_acquisitions_is_joined_though_one_port_is_read_ahead(count, set_back):
-    it = Bench()
-    for turn in range(12):
-        for port, number in (0, turn), (1, turn - 2):
-            if 0 <= number < 10:
-                for index in range(count):
-                    it.now += 0.001
-                    it.send(port, index, 1 if set_back else 1 + number * count)
-                it.end(port)
-    assert it.captured() == [count] * 10
-    assert not any(image.warnings for image in it.images)
-
-
-@pytest.mark.parametrize("first", [51, 1])
-def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone(first):
-    it = Bench()
-    it.shots(range(49))
-    it.shots([49], ports=[0])
-    it.end()
-    it.wait(2)
-    it.shots(range(50), first, ports=[1])
-    assert it.captured() == [50, 50]
-
-
-NO_PACE = pytest.mark.xfail(strict=True, reason="So few frames that were held up arrive just the same.")
-
-
-@pytest.mark.parametrize("count", [10, 4, pytest.param(2, marks=NO_PACE), pytest.param(1, marks=NO_PACE)])
-def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_their_own_run(count):
-    it = Bench()
-    it.shots(range(100))
-    it.wait(6)
-    it.shots(range(150, 150 + count))
-    assert it.captured() == [100, 150 + count]
-
-
-@pytest.mark.parametrize("count", [1, 50])
-@pytest.mark.parametrize("shown_by", ["the end before", "its first number", "its file"])
-def test_an_acquisition_whose_start_an_outage_hid_gets_its_own_run_if_any_header_shows_it(shown_by, count):
-    it = Bench()
-    it.shots(range(100), first=51 if shown_by == "its first number" else 1)
-    if shown_by == "the end before":
-        it.end()
-    it.file_index += shown_by == "its file"
-    it.wait(6)
-    it.shots(range(250, 250 + count))
-    assert it.captured() == [100, 250 + count]
-    assert not it.images[-1].warnings
-
-
-def test_the_last_few_frames_of_an_acquisition_stay_in_its_run_if_they_are_held_up_after_a_gap():
-    it = Bench(1)
-    it.shots(range(100))
-    it.wait(6)
-    for index in range(150, 153):
-        it.send(0, index)
-    assert it.captured() == [153]
-
-
-def test_the_module_that_missed_a_trigger_is_the_one_that_the_next_acquisition_masks():
-    it = Bench()
-    it.shots(range(49))
-    it.shots([49], ports=[0])
-    it.end()
-    it.wait(2)
-    for index in range(50):
-        it.send(1, index, first=50)
-        it.shots([index], first=51, ports=[0])
-    it.end()
-    assert it.captured() == [50, 50]
-    assert "port 1" in " ".join(it.images[75].warnings)
-
-
-def test_a_tail_that_was_held_up_and_drains_slowly_stays_in_its_run():
-    it = Bench(1)
-    it.shots(range(100))
-    it.wait(6)
-    for index in range(140, 150):
-        it.now += PERIOD_S / 1.5
-        it.send(0, index)
-    assert it.captured() == [150]
-
-
-@pytest.mark.parametrize("n_ports", [2, 4])
-def test_a_receiver_that_restarts_in_an_acquisition_does_not_split_it(n_ports):
-    it = Bench(n_ports)
-    it.shots(range(50))
-    for index in range(50):
-        it.send(0, index, first=51)
-        it.shots([50 + index], ports=it.ports[1:])
-    assert it.captured() == [100]
-
-
-@pytest.mark.parametrize("clock_lead_s", [0, 7])
-@pytest.mark.parametrize("count", [1, 50])
-def test_a_port_that_has_seen_one_end_more_is_joined_while_it_is_in_time(count, clock_lead_s):
-    it = Bench()
-    it.clock_lead_s = clock_lead_s
-    for _ in range(2):
-        it.end(1)
-        it.wait(1)
-        it.shots(range(count))
-        it.end()
-    assert it.captured() == [count] * 2
-    assert not any(image.warnings for image in it.images)
-
-
-def test_a_port_that_is_an_acquisition_ahead_in_a_backlog_gives_neither_pixels_nor_times():
-    it = Bench()
-    it.clock_lead_s = -0.01
-    it.end(1)
-    for index in range(30):
-        it.now += 0.001
-        it.send(0, index)
-        it.send(1, index)
-    it.end()
-    assert it.captured() == [30]
-    assert all("port 1" in " ".join(image.warnings) for image in it.images)
-    assert [image.time_s for image in it.images] == pytest.approx([PERIOD_S * n for n in range(1, 31)])
-
-
-@pytest.mark.parametrize("step_s", [0, -30, 30])
-def test_a_gateway_that_restarts_after_a_step_of_the_clock_carries_on_the_run(step_s):
-    before, after = Bench(), Bench()
-    before.shots(range(100))
-    after.acquisitions = Acquisitions(Random(1), 2, before.acquisitions.latest)
-    after.now, after.unix_lead_s, after.images = before.now + 50 * PERIOD_S, step_s, before.images
-    after.shots(range(150, 200))
-    assert after.captured() == [200]
-
-
-def test_a_port_that_is_always_a_little_late_is_joined_though_it_has_lost_count():
-    it = Bench()
-    it.end(0)
-    for index in range(54):
-        if index < 50:
-            it.send(0, index)
-        if index >= 4:
-            it.send(1, index - 4)
-        it.wait(PERIOD_S)
-    assert it.captured() == [50]
-    assert not any(image.warnings for image in it.images)
+@pytest.mark.parametrize("habit", HABITS)
+def test_no_frame_holds_two_shots_and_no_shot_is_saved_twice(habit):
+    assert sum(check(seed, habit) for seed in range(1500)) > 5000

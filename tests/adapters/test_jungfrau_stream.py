@@ -50,6 +50,7 @@ class Hutch(Beamline):
     def __init__(self):
         super().__init__(stream_delay_s=0.05)
         self.shots, self.stored, self.masked = 0, {}, {}
+        self.file_index, self.writes_files = 0, True
         self.lane_reducer = SimpleNamespace(calibration=CALIBRATION)
         self.earlier = {}  # By frame, the reducers of those from before `lane_reducer`.
 
@@ -78,10 +79,12 @@ class Hutch(Beamline):
                         "index": index,
                         "time_s": index / RATE_HZ,
                         "pixels": pixels,
+                        "fileIndex": self.file_index,
                     }
                     self.send(port, DETECTOR.message(port, **usual | changes), late.get(port, 0))
             self.shots += 1
         await asyncio.sleep(0.001)
+        self.file_index += self.writes_files
         for port in ends:
             self.send(port, [END], late.get(port, 0))
 
@@ -136,6 +139,37 @@ async def test_each_acquisition_is_a_run_whatever_becomes_of_its_end(hutch, firs
     assert hutch.numbers == {shot: shot % 20 for shot in range(60)}
     assert not hutch.masked
     assert "detector" not in hutch.warnings
+
+
+@in_hutch
+async def test_a_fall_without_a_new_id_is_refused_by_name_and_the_gateway_recovers(hutch):
+    hutch.writes_files = False
+    await hutch.acquire(20, first=7001)
+    await hutch.acquire(20, how=lambda *_: {"addJsonHeader": {"sample": "thaumatin"}})
+    assert await hutch.counts_when_final() == [[20, 20], [0, 20]]
+    for text in hutch.warnings, await hutch.alarms():
+        assert "set back without a new acquisition id" in text
+        assert "rx_jsonpara acquisition" in text
+    await hutch.acquire(20, first=21)
+    await hutch.acquire(20, how=lambda _, port: {"addJsonHeader": {"acquisition": "a", "module": str(port)}})
+    assert await hutch.counts_when_final() == [[20, 20], [0, 20], [20, 20], [20, 20]]
+    assert sorted(hutch.stored) == [*range(20), *range(40, 80)]
+    assert not hutch.masked
+
+
+@in_hutch
+async def test_what_a_gateway_missed_over_an_end_is_listed_as_missing_once_the_numbers_run_on(hutch):
+    acquiring = asyncio.create_task(hutch.acquire(300))
+    await asyncio.sleep(1.5)
+    hutch.world.kill("gateway")
+    await acquiring
+    await asyncio.sleep(0.1)
+    hutch.world.start("gateway")
+    await asyncio.sleep(3)
+    await hutch.acquire(50, first=301)
+    assert await hutch.counts_when_final() == [[len(hutch.stored) - 50, 300], [50, 50]]
+    assert len(hutch.stored) < 250
+    assert "missed the end" in hutch.warnings
 
 
 @in_hutch
@@ -285,6 +319,7 @@ async def test_a_restarted_gateway_carries_on_the_run_and_still_tells_frames_bef
 
 @in_hutch
 async def test_a_restarted_gateway_does_not_take_another_acquisition_of_the_same_numbers_for_its_run(hutch):
+    hutch.writes_files = False
     await hutch.acquire(200, ends=[])
     await asyncio.sleep(0.5)
     hutch.world.kill("gateway")

@@ -1,8 +1,6 @@
 """Turns joined frames into the gateway's series, one for each acquisition, and masks what they lack. No I/O.
 
-The stream has no start. A frame begins an acquisition if the numbers have fallen, or if a trusted port or all its ports
-began theirs after the frame before it, or if after a gap its timestamps count from a later start.
-Images are numbered from the first frame that any port caught.
+The joiner says where an acquisition begins. Its images are numbered from the first frame that any of its ports caught.
 """
 
 import math
@@ -10,35 +8,23 @@ from collections.abc import Iterator
 from random import Random
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.adapters.dectris.messages import End, Image, Parsed, Start
-from beamloop.adapters.files.sls_numbering import TICK_DRIFT, Numbering
-from beamloop.adapters.files.sls_raw import LEAST_SHARE
-from beamloop.adapters.sls.header import TICKS_HZ, Part
-from beamloop.adapters.sls.joiner import Frame
-from beamloop.adapters.sls.ports import JUMP_S, START, Position, Stretch
+from beamloop.adapters.files.sls_numbering import TICK_DRIFT
+from beamloop.adapters.files.sls_ports import LEAST_SHARE
+from beamloop.adapters.sls import troubles
+from beamloop.adapters.sls.buffer import Frame
+from beamloop.adapters.sls.header import TICKS_HZ, AcquisitionId
+from beamloop.adapters.sls.joiner import Joined
+from beamloop.adapters.sls.ports import Position, Stretch
 from beamloop.errors import InputError
 from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
 _SAME_START_S = 1.0
-
-_MASKED = "detector: some frames lack {}. They enter no verdict, unless the mask hides those pixels. {}"
-_LOST_PACKETS = _MASKED.format("packets", "Check readnrows, the network, and slsReceiver's socket buffers.")
-_NO_PORT = _MASKED.format(
-    "port {}, and perhaps others", "It is late or silent, or loses packets while rx_padding is 0."
-)
-_MISNUMBERED = _MASKED.format(
-    "port {}", "Its numbers may mean other shots. Check nextframenumber and its trigger."
-)
-_SKIPPED = (
-    "detector: some frames never reach the gateway. Either it is too slow for the stream, or slsReceiver leaves "
-    "them out: set rx_zmqfreq 1 and rx_discardpolicy nodiscard."
-)
-_DROPPED = "detector: some frames are dropped. "
-_NO_ROOM = "The gateway's buffer was full: they came faster than frames could be reduced and saved."
-_TOO_LITTLE = "Less than half of a frame arrived. Check each module's link, slsReceiver and readnrows."
+_TOP_RATE_HZ = 2200  # No JUNGFRAU is faster, so numbers that rise faster than this were set by somebody.
 
 
 class Acquisition(msgspec.Struct, frozen=True):
@@ -49,150 +35,164 @@ class Acquisition(msgspec.Struct, frozen=True):
     first_number: int
     began_at: float  # Unix time, as its first frame showed it.
     origin: float | None = None  # The same by the machine's monotonic clock, which no step moves.
+    acquisition_id: AcquisitionId | None = None  # None in the note of a gateway that did not record it.
+    under_way: bool = False  # Its end has not been seen.
+    last_number: int | None = None  # Known once it has ended.
+
+    @property
+    def key(self) -> str:
+        return End(self.serial, self.name).key
 
 
 class Acquisitions:
     """The acquisitions of one detector. `earlier` is the latest that this gateway knew before it started."""
 
-    def __init__(self, random: Random, n_ports: int, earlier: Acquisition | None) -> None:
+    def __init__(self, random: Random, earlier: Acquisition | None) -> None:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
         self._random = random
-        self._last: Position | None = None
-        self._senders: list[Stretch] = []  # Of the last frame.
-        self._unclaimed: dict[Stretch, Part] = {}  # The last strays of acquisitions that have no run.
-        self._ended = True
+        self._last: Position | None = None  # The highest that has been counted in the latest acquisition.
+        self._last_time_s = 0.0
+        self._accepted: Joined | None = None  # The latest frame that the joiner has accepted.
+        # By round and first number: the last frames of later acquisitions, which too few ports have sent so far.
+        self._unclaimed: dict[Position, Joined] = {}
         self._prompt_origin = -math.inf  # When timestamp 0 would have come, had it lain in no queue.
-        self._earliest_origin = math.inf  # The same by the promptest frame, whether or not that was queued.
-        self._last_origin, self._last_time_s = math.inf, 0.0
-        self._n_ports, self._numbering = n_ports, Numbering(n_ports)
 
-    def messages(self, frame: Frame, now: float, unix_s: float) -> Iterator[Parsed]:
+    def messages(self, frame: Frame, joined: Joined, now: float, unix_s: float) -> Iterator[Parsed]:
         """The frame's image, after a `Start` if it begins an acquisition."""
-        if frame.stray:
-            yield self._stray(frame, now)
+        if not joined.accepted:
+            yield from self._not_accepted(joined)
             return
-        (falls, number), last = frame.position, self._last
-        by_place = {place: it.first_number for place, it in frame.parts.items()}
-        anew = {
-            it for it in by_place.keys() & self._numbering.trusted if last and last < (falls, by_place[it])
-        }
-        if any(it in self._senders for it in frame.stretches):  # One carries on, so a receiver has restarted.
-            anew.clear()
-        trusted = anew or by_place.keys() - self._numbering.doubted or by_place.keys()
-        firsts = {by_place[place] for place in trusted}
-        stamps = {place: it.timestamp for place, it in frame.parts.items()}
-        goes_on = last is not None and last >= (falls, min(firsts))
-        if last and goes_on and number > last[1] + 1:
-            goes_on = not self._began_anew(frame, stamps)
-        if not goes_on:
-            self._numbering, self._earliest_origin = Numbering(self._n_ports), math.inf
-        time_s = self._numbering.check(by_place, stamps) / TICKS_HZ
-        origin, warnings = frame.arrived_at - time_s, list[str]()
-        if last and goes_on:
-            warnings += [_SKIPPED] * (number > last[1] + 1)
-        elif last or not self._resumes(firsts, origin + unix_s - now, origin, time_s):
-            if any(it.ended for it in self._senders):
+        time_s, warnings = joined.ticks / TICKS_HZ, list[str]()
+        origin = frame.arrived_at - time_s
+        began_at = origin + unix_s - now
+        if not joined.begins:
+            if self._accepted and joined.position[1] > self._accepted.position[1] + 1:
+                warnings.append(troubles.SKIPPED)
+        elif self._accepted or not self._resumes(_earliest(joined), began_at, origin, time_s):
+            if self._accepted and any(located.stretch.ended for located in self._accepted.parts):
                 yield from self.end()
-            yield from self._passed_over(frame)
-            yield self._begin(min(firsts), origin + unix_s - now, origin)
-        self._last, self._senders, self._ended, self._unclaimed = frame.position, frame.stretches, False, {}
-        self._earliest_origin = min(
-            self._earliest_origin + TICK_DRIFT * abs(time_s - self._last_time_s), origin
-        )
-        self._last_origin, self._last_time_s = origin, time_s
-        self._prompt_origin = origin if frame.prompt else self._prompt_origin
-        yield self._image(frame, time_s, self._masked(frame, warnings), warnings, now)
-
-    def _begin(self, first_number: int, began_at: float, origin: float | None = None) -> Start:
-        name = f"jungfrau-{self._random.getrandbits(62):x}"
-        self.latest = Acquisition(name, self.latest.serial + 1, first_number, began_at, origin)
-        self._prompt_origin = -math.inf
-        return Start(self.latest.serial, name)
-
-    def _stray(self, frame: Frame, now: float) -> Image | InputError:
-        """Too few ports sent it, so it is lost. It is captured at once if a trusted one carries on the numbers."""
-        pairs = list(zip(frame.stretches, frame.parts.values(), strict=True))
-        stamps = {it.place: it.timestamp for port, it in pairs if self._last and port.first <= self._last}
-        if (ticks := self._numbering.time_of(stamps)) is not None:
-            return self._image(
-                frame, ticks / TICKS_HZ, InputError(_TOO_LITTLE), [_DROPPED + _TOO_LITTLE], now
-            )
-        for port, part in pairs:
-            if port.before.position >= (self._last or START):
-                self._unclaimed[port] = part
-        return InputError(f"Frames were lost. {_TOO_LITTLE}")
-
-    def _passed_over(self, frame: Frame) -> Iterator[Parsed]:
-        """Acquisitions of which only strays came. Until their port sent this frame, the rest could have been late."""
-        strays = [(port, it) for port, it in self._unclaimed.items() if port not in frame.stretches]
-        place = next((it.place for _, it in strays if it.place in frame.parts), None)
-        for part in (it for _, it in strays if it.place == place):
-            yield self._begin(part.first_number, -math.inf)
-            end, warnings = End(self.latest.serial, self.latest.name), (_DROPPED + _TOO_LITTLE,)
-            yield Image(
-                end.key,
-                part.frame_index,
-                part.timestamp / TICKS_HZ,
-                InputError(_TOO_LITTLE),
-                warnings=warnings,
-            )
-            yield end
-
-    def _image(
-        self, frame: Frame, time_s: float, pixels: Array | InputError, warnings: list[str], now: float
-    ) -> Image:
-        return Image(
-            End(self.latest.serial, self.latest.name).key,
-            frame.position[1] - self.latest.first_number,
-            time_s,
-            pixels,
-            queued_s=max(now - self._prompt_origin - time_s, 0.0),
-            warnings=tuple(warnings),
-            jungfrau_settings=frozenset(it.det_spec3 & SETTING_BITS for it in frame.parts.values()),
+            yield from self._passed_over(joined, unix_s)
+            yield from self._begin(joined, began_at, origin, unix_s)
+        if not self.latest.under_way:
+            self.latest = replace(self.latest, under_way=True, last_number=None)
+        self._accepted, self._unclaimed = joined, {}
+        if frame.prompt:
+            self._prompt_origin = origin
+        pixels = _masked(frame, joined, warnings)
+        settings = frozenset(located.part.det_spec3 & SETTING_BITS for located in joined.parts)
+        yield self._image(joined.position, time_s, pixels, warnings)._replace(
+            queued_s=max(now - self._prompt_origin - time_s, 0.0), jungfrau_settings=settings
         )
 
     def end(self) -> Iterator[End]:
         """The `End` of the latest acquisition, once."""
-        if not self._ended:
-            self._ended = True
+        if self.latest.under_way and self._last:
+            self.latest = replace(self.latest, under_way=False, last_number=self._last[1])
             yield End(self.latest.serial, self.latest.name)
 
-    def _began_anew(self, frame: Frame, stamps: dict[int, int]) -> bool:
-        """Whether its timestamps count from after the last frame's capture. Those of a backlog only seem to."""
-        if (
-            not frame.pace.seems_live
-            or not frame.pace.jumped
-            or not (ticks := self._numbering.time_of(stamps))
-        ):
-            return False
-        origin = frame.arrived_at - ticks / TICKS_HZ
-        return origin > max(self._last_origin + JUMP_S, self._earliest_origin + self._last_time_s)
-
-    def _resumes(self, firsts: set[int], began_at: float, origin: float, time_s: float) -> bool:
-        """Numbers alone do not show it, since each acquisition may begin with the same one."""
-        apart_s = abs(began_at - self.latest.began_at)
-        if self.latest.origin is not None:
-            apart_s = min(apart_s, abs(origin - self.latest.origin))
-        return self.latest.first_number in firsts and apart_s < min(
-            _SAME_START_S + TICK_DRIFT * time_s, time_s
+    def _begin(
+        self, joined: Joined, began_at: float, origin: float | None, unix_s: float
+    ) -> Iterator[Parsed]:
+        stretch = _earliest(joined)
+        yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
+        name, serial = f"jungfrau-{self._random.getrandbits(62):x}", self.latest.serial + 1
+        self.latest = Acquisition(
+            name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
+        self._last, self._last_time_s, self._prompt_origin = None, 0.0, -math.inf
+        yield Start(serial, name)
 
-    def _masked(self, frame: Frame, warnings: list[str]) -> Array | InputError:
-        """Its pixels, or why it is lost. It adds to `warnings`."""
-        if not frame.pixels.size:
-            warnings.append(_DROPPED + _NO_ROOM)
-            return InputError(_NO_ROOM)
-        n_ports, rows, columns = frame.pixels.shape
-        n_rows = 0
-        for place in range(n_ports):
-            if place not in frame.filled or place in self._numbering.doubted:
-                frame.pixels[place] = MISSING
-                warnings.append(
-                    (_MISNUMBERED if place in self._numbering.doubted else _NO_PORT).format(place)
-                )
-                continue
-            n_rows += (caught := frame.parts[place].packet_number * ROWS_A_PACKET)
-            if caught < rows:
-                warnings.append(_LOST_PACKETS)
-        enough = n_rows >= LEAST_SHARE * n_ports * rows
-        return frame.pixels.reshape(-1, columns) if enough else InputError(_TOO_LITTLE)
+    def _missed_before(self, start: Position, unix_s: float) -> Iterator[Parsed]:
+        """If the numbers have run on, the next acquisition's start bounds what was missed of the latest."""
+        latest, (round_, first_number) = self.latest, start
+        if not latest.under_way:
+            # The client skips one number when it brings the modules level after a stop.
+            if not self._last and latest.last_number and first_number > latest.last_number + 2:
+                yield InputError(troubles.NUMBERS_MISSED.format(latest.last_number + 1, first_number - 1))
+            return
+        last_round, last_number = self._last or (round_, latest.first_number)
+        most_frames = _TOP_RATE_HZ * (unix_s - latest.began_at)
+        if last_round != round_ or not last_number < first_number <= latest.first_number + most_frames:
+            return
+        # The counter believes a long step only if two images show it. Their time is unknown, but after the last one's.
+        for number in range(max(first_number - 2, last_number + 1), first_number):
+            yield self._lost((round_, number), self._last_time_s + 1 / _TOP_RATE_HZ, troubles.END_MISSED)
+        yield from self.end()
+
+    def _not_accepted(self, joined: Joined) -> Iterator[Parsed]:
+        """Such a frame is listed as missing at once only if it is known to be of the latest acquisition."""
+        if not joined.begins:
+            yield self._lost(joined.position, joined.ticks / TICKS_HZ, troubles.TOO_LITTLE)
+        elif joined.parts:
+            start = joined.position[0], _earliest(joined).first_number
+            self._unclaimed[start] = joined
+            yield InputError(troubles.NUMBERS_FELL if joined.refused else troubles.UNMATCHED)
+
+    def _passed_over(self, following: Joined, unix_s: float) -> Iterator[Parsed]:
+        """The acquisitions that too few ports sent. Until a later one began, the others could have been late."""
+        next_start = following.position[0], _earliest(following).first_number
+        # Only a port that is in the frames on both sides is known to have sent other shots between them.
+        places = _places(following) & _places(self._accepted or following)
+        for start, joined in sorted(self._unclaimed.items()):
+            is_earlier = joined.position < next_start and places & _places(joined)
+            if is_earlier and (not self._last or self._last < start):
+                yield from self._begin(joined, -math.inf, None, unix_s)
+                yield self._lost(joined.position, joined.ticks / TICKS_HZ, troubles.TOO_LITTLE)
+                yield from self.end()
+
+    def _lost(self, position: Position, time_s: float, reason: str) -> Image:
+        return self._image(position, time_s, InputError(reason), [troubles.DROPPED + reason])
+
+    def _image(
+        self, position: Position, time_s: float, pixels: Array | InputError, warnings: list[str]
+    ) -> Image:
+        if not self._last or position > self._last:
+            self._last, self._last_time_s = position, time_s
+        number = position[1] - self.latest.first_number
+        return Image(self.latest.key, number, time_s, pixels, warnings=tuple(warnings))
+
+    def _resumes(self, stretch: Stretch, began_at: float, origin: float, time_s: float) -> bool:
+        """Whether a restarted gateway's first frame is of the acquisition that it knew before.
+
+        It cannot have seen the numbers fall while it was down, so the time of the start must fit too.
+        """
+        latest = self.latest
+        apart_s = abs(began_at - latest.began_at)
+        if latest.origin is not None:
+            apart_s = min(apart_s, abs(origin - latest.origin))
+        same_id = latest.acquisition_id in (None, stretch.acquisition_id)
+        same_time = apart_s < min(_SAME_START_S + TICK_DRIFT * time_s, time_s)
+        return latest.first_number == stretch.first_number and same_id and same_time
+
+
+def _places(joined: Joined) -> set[int]:
+    return {located.part.place for located in joined.parts}
+
+
+def _earliest(joined: Joined) -> Stretch:
+    """That of the port which caught most of the acquisition's start."""
+    stretches = (located.stretch for located in joined.parts)
+    return min(stretches, key=lambda stretch: (stretch.first_number, stretch.place))
+
+
+def _masked(frame: Frame, joined: Joined, warnings: list[str]) -> Array | InputError:
+    """The frame's pixels, or why it is lost. It adds to `warnings`."""
+    if joined.refused or not frame.pixels.size:
+        reason = troubles.NUMBERS_FELL if joined.refused else troubles.NO_ROOM
+        warnings.append(troubles.DROPPED + reason)
+        return InputError(reason)
+    n_ports, rows, columns = frame.pixels.shape
+    parts = {located.part.place: located.part for located in joined.parts}
+    n_rows = 0
+    for place in range(n_ports):
+        if place not in parts or place not in frame.filled:
+            frame.pixels[place] = MISSING
+            warnings.append(
+                (troubles.MISMATCHED if place in joined.mismatched else troubles.NO_PORT).format(place)
+            )
+            continue
+        n_rows += (caught := parts[place].packet_number * ROWS_A_PACKET)
+        if caught < rows:
+            warnings.append(troubles.LOST_PACKETS)
+    enough = n_rows >= LEAST_SHARE * n_ports * rows
+    return frame.pixels.reshape(-1, columns) if enough else InputError(troubles.TOO_LITTLE)

@@ -4,13 +4,22 @@ from typing import Annotated
 
 import msgspec
 
-from beamloop.adapters.files.sls_raw import JUNGFRAU, PORT_SHAPES
+from beamloop.adapters.files.sls_ports import JUNGFRAU, PORT_SHAPES
 from beamloop.errors import InputError
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
 TICKS_HZ = 1e7
 
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+
+AcquisitionId = tuple[int, str]
+"""The file index, and the value of `rx_jsonpara acquisition`."""
+
+
+class UserFields(msgspec.Struct, frozen=True, gc=False):
+    """Other keys are ignored, since users may give them to one receiver, or change them during an acquisition."""
+
+    acquisition: str = ""
 
 
 class Part(msgspec.Struct, rename="camel", gc=False):
@@ -28,7 +37,12 @@ class Part(msgspec.Struct, rename="camel", gc=False):
     packet_number: _Count  # How many packets were caught.
     timestamp: _Count
     det_spec3: _Count  # The module's settings: gain mode, storage cell and so on.
-    file_index: int = 0  # It changes only between acquisitions, and always if slsReceiver writes files.
+    file_index: int = 0  # `acquire` raises it if slsReceiver writes files. A restarted receiver begins at 0.
+    add_json_header: UserFields = UserFields()
+
+    @property
+    def acquisition_id(self) -> AcquisitionId:
+        return self.file_index, self.add_json_header.acquisition
 
     @property
     def place(self) -> int:

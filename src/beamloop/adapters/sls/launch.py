@@ -3,7 +3,7 @@
 import os
 
 from beamloop.adapters.dectris import gateway
-from beamloop.adapters.files.sls_raw import PORT_SHAPES
+from beamloop.adapters.files.sls_ports import PORT_SHAPES
 from beamloop.adapters.sls.stream import Streams
 from beamloop.config.cluster import Cluster
 from beamloop.deploy.logs import starts_of

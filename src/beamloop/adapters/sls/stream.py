@@ -13,8 +13,8 @@ import zmq
 
 from beamloop.adapters.dectris.messages import Parsed
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
+from beamloop.adapters.sls.buffer import FrameBuffer
 from beamloop.adapters.sls.header import parse_header
-from beamloop.adapters.sls.joiner import Joiner
 from beamloop.adapters.sls.stale_packets import StalePackets
 from beamloop.errors import InputError
 from beamloop.net.host import Host
@@ -30,7 +30,7 @@ _ROUND_S = 0.1  # Every receiver gets a turn within this, or the counter would t
 
 
 class Streams:
-    """The streams of all ports as one source. The joiner and `_trouble` are used only under the lock."""
+    """The streams of all ports as one source. The buffer and `_trouble` are used only under the lock."""
 
     def __init__(
         self, host: Host, n_ports: int, calibration: Calibration, buffer_bytes: int, n_receivers: int
@@ -40,8 +40,8 @@ class Streams:
             earlier = msgspec.msgpack.decode(host.disk.read(_ACQUISITION_FILE), type=Acquisition)
         _, rows, columns = calibration.pedestal.shape
         self._host, self._n_ports, self._shape = host, n_ports, (rows, columns)
-        self._joiner = Joiner(n_ports, self._shape, buffer_bytes)
-        self._acquisitions = Acquisitions(host.random, n_ports, earlier)
+        self._buffer = FrameBuffer(n_ports, self._shape, buffer_bytes)
+        self._acquisitions = Acquisitions(host.random, earlier)
         self._stale = [StalePackets() for _ in range(n_ports)]
         self._trouble: list[InputError] = []
         self._lock, self._turn = threading.Lock(), asyncio.Lock()
@@ -97,13 +97,13 @@ class Streams:
     def _take(self, now: float) -> tuple[list[Parsed], bool]:
         unix_s = self._host.unix_time()
         with self._lock:
-            frames = self._joiner.take(
+            frames = self._buffer.take(
                 now, math.inf if self._hung_up else _BATCH_FRAMES, wait=not self._hung_up
             )
-            is_empty, has_ended = self._joiner.is_empty, self._joiner.has_ended
+            is_empty, has_ended = self._buffer.is_empty, self._buffer.has_ended
             batch, self._trouble = list[Parsed](self._trouble), []
-        for frame in frames:
-            batch += self._acquisitions.messages(frame, now, unix_s)
+        for frame, joined in frames:
+            batch += self._acquisitions.messages(frame, joined, now, unix_s)
         batch += self._acquisitions.end() if has_ended else ()
         self._next_take_at = now + self._gather_s * (len(frames) < _BATCH_FRAMES)
         return batch, is_empty
@@ -122,22 +122,22 @@ class Streams:
                 with suppress(zmq.Again):
                     self.receive(port, socket)
                 with self._lock:
-                    self._joiner.watch(self._host.now())
+                    self._buffer.watch(self._host.now())
 
     def _receive(self, port: int, socket: "zmq.Socket[bytes]") -> None:
         if (part := parse_header(socket.recv(), self._n_ports, self._shape)) is None:
             with self._lock:
-                self._joiner.end(port)
+                self._buffer.end(port)
             return
         with self._lock:
-            frame = self._joiner.open(port, part, self._host.now())
+            frame = self._buffer.open(port, part, self._host.now())
         if frame:
             pixels = frame.pixels[part.place]
             size = socket.recv_into(pixels) if socket.get(zmq.RCVMORE) else 0
             n_stale = self._stale[port].mask(pixels) if size == pixels.nbytes else 0
             with self._lock:
                 part.packet_number -= n_stale
-                self._joiner.close(frame, part, written=size == pixels.nbytes)
+                self._buffer.close(frame, part, written=size == pixels.nbytes)
             if size != pixels.nbytes:
                 raise InputError(
                     f"Port {part.place} sent {size} bytes of pixels, not {pixels.nbytes}. It is masked."

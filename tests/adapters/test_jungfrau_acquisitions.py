@@ -1,0 +1,471 @@
+"""The buffer, the joiner and the acquisitions alone, with tiny parts at 50 Hz."""
+
+import math
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.adapters.dectris.messages import Image
+from beamloop.adapters.sls import troubles
+from beamloop.adapters.sls.acquisitions import Acquisitions
+from beamloop.adapters.sls.buffer import FrameBuffer
+from beamloop.adapters.sls.header import TICKS_HZ, Part, UserFields
+from beamloop.errors import InputError
+
+PERIOD_S = 0.02
+
+
+class Bench:
+    def __init__(self, n_ports=2, buffer_frames=1000):
+        self.ports, self.now, self.images, self.fetching = range(n_ports), 0.0, [], True
+        self.buffer = FrameBuffer(n_ports, (4 * n_ports, 1), 8 * n_ports * buffer_frames)
+        self.acquisitions = Acquisitions(Random(0), None)
+        self.clock_lead_s = 0  # Of each port over the one before it.
+        self.unix_lead_s = self.file_index = 0
+        self.fields, self.alarms = {}, set()  # `fields` has what differs in the headers, by port.
+        self.wait(1)
+
+    def send(self, port, index, first=1):
+        ticks = round(((index + 1) * PERIOD_S + port * self.clock_lead_s) * TICKS_HZ)
+        part = Part(1, 3, 16, (1, len(self.ports)), (1, 4), port, 0, first + index, index, 1, ticks, 0)
+        part.file_index = self.file_index
+        part = replace(part, **self.fields.get(port, {}))
+        try:
+            if frame := self.buffer.open(port, part, self.now):
+                self.buffer.close(frame, part, written=True)
+        except InputError as error:
+            self.alarms.add(str(error))
+
+    def shots(self, indices, first=1, ports=None):
+        for index in indices:
+            for port in ports or self.ports:
+                self.send(port, index, first)
+            self.wait(PERIOD_S)
+
+    def end(self, *ports):
+        for port in ports or self.ports:
+            self.buffer.end(port)
+
+    def wait(self, seconds):
+        for _ in range(round(seconds / PERIOD_S)):
+            self.now += PERIOD_S
+            if not self.fetching:
+                self.buffer.watch(self.now)
+                continue
+            for frame, joined in self.buffer.take(self.now, math.inf):
+                messages = list(
+                    self.acquisitions.messages(frame, joined, self.now, self.now + self.unix_lead_s)
+                )
+                self.images += [it for it in messages if isinstance(it, Image)]
+                self.alarms |= {str(message) for message in messages if isinstance(message, InputError)}
+
+    def restarted(self, after_s):
+        """A gateway that has only this one's note, and adds to its images."""
+        after = Bench(len(self.ports))
+        after.acquisitions = Acquisitions(Random(1), self.acquisitions.latest)
+        after.now, after.images = self.now + after_s, self.images
+        return after
+
+    def whole(self):
+        """How many frames of each run were saved with every port."""
+        self.wait(3)
+        keys = dict.fromkeys(image.key for image in self.images)
+        return [sum(image.key == key and not image.warnings for image in self.images) for key in keys]
+
+    def saved(self):
+        return sum(not isinstance(image.pixels, InputError) for image in self.images)
+
+    def captured(self):
+        self.wait(3)
+        keys = dict.fromkeys(it.key for it in self.images)
+        return [1 + max(it.number for it in self.images if it.key == key) for key in keys]
+
+
+@pytest.mark.parametrize("fetch_comes_first", [False, True])
+def test_a_backlog_is_not_prompt_after_the_gateway_was_paused(fetch_comes_first):
+    it = Bench()
+    it.now += 5
+    it.wait(PERIOD_S * fetch_comes_first)
+    it.shots([0])
+    assert it.images[0].queued_s >= 5
+
+
+def test_an_acquisition_that_begins_while_nothing_is_fetched_is_fresh_once_caught_up():
+    it = Bench()
+    it.fetching = False
+    it.shots(range(10))
+    it.wait(1)
+    it.shots(range(100), first=11)
+    it.fetching = True
+    it.shots(range(100, 110), first=11)
+    assert it.images[-1].queued_s < 2 * PERIOD_S
+
+
+def test_shots_count_once_though_one_of_two_modules_counts_from_1_again():
+    it = Bench()
+    it.shots(range(200), first=5000)
+    for index in range(200):
+        it.send(1, index)
+        it.shots([200 + index], first=5000, ports=[0])
+    it.end()
+    assert it.captured() == [400]
+
+
+def test_the_queue_of_a_receiver_that_wakes_long_after_the_end_is_no_new_acquisition():
+    it = Bench()
+    it.shots(range(100))
+    it.shots(range(100, 200), ports=[0])
+    it.end(0)
+    it.wait(12)
+    it.shots(range(100, 200), ports=[1])
+    it.end(1)
+    assert it.captured() == [200]
+    it.shots(range(30), first=201)
+    assert it.captured() == [200, 30]
+    assert not it.images[-1].warnings
+
+
+def test_an_acquisition_goes_on_after_an_outage():
+    it = Bench()
+    it.shots(range(100))
+    it.wait(6)
+    it.shots(range(400, 450))
+    assert it.captured() == [450]
+
+
+def test_a_full_buffer_hides_no_acquisition():
+    it = Bench(buffer_frames=2)
+    for first in range(1, 2400, 600):
+        for index in range(600):
+            it.send(0, index, first)
+            it.send(1, index, first)
+        it.end()
+    assert it.captured() == [600] * 4
+
+
+def test_frames_that_only_one_port_of_four_sends_are_captured():
+    it = Bench(4)
+    it.shots(range(100))
+    it.shots(range(100, 200), ports=[0])
+    it.end(0)
+    assert it.captured() == [200]
+    assert "readnrows" in it.images[-1].warnings[0]
+
+
+@pytest.mark.parametrize("firsts", [(1, 1), (201, 261)])
+def test_an_acquisition_that_only_one_port_of_four_sends_is_captured(firsts):
+    it = Bench(4)
+    it.shots(range(100))
+    it.shots(range(101, 200), ports=[0])
+    it.end(0)
+    it.file_index += 1
+    it.shots(range(60), firsts[0], ports=[0])
+    it.end(0)
+    it.wait(1)
+    it.file_index += 1
+    it.shots(range(30), firsts[1])
+    assert it.captured() == [200, 60, 30]
+
+
+@pytest.mark.parametrize("has_id", [False, True])
+def test_ports_of_two_acquisitions_with_the_same_numbers_are_not_joined(has_id):
+    it = Bench()
+    it.shots(range(5), ports=[0])
+    it.end(0)
+    it.file_index += has_id
+    it.shots(range(5))
+    assert not it.whole()[0]
+    assert ("port 1" if has_id else troubles.NUMBERS_FELL) in " ".join(it.images[0].warnings)
+
+
+def test_a_stall_after_lost_frames_begins_no_new_acquisition():
+    it = Bench()
+    it.shots(range(50))
+    it.wait(5)
+    for index in range(52, 300):
+        it.send(0, index)
+        it.send(1, index)
+        it.wait(PERIOD_S * (index % 3 == 0))
+    assert it.captured() == [300]
+
+
+@pytest.mark.xfail(strict=True, reason="With separate clocks, a shot's difference looks like a clock's.")
+def test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked():
+    it = Bench()
+    it.shots([0], ports=[0])
+    for index in range(50):
+        it.send(1, index)
+        it.shots([index + 1], ports=[0])
+    it.wait(3)
+    assert "port 1" in " ".join(it.images[25].warnings)
+
+
+@pytest.mark.parametrize("set_back", [False, True])
+@pytest.mark.parametrize("count", [1, 3, 5])
+def test_a_backlog_of_short_acquisitions_is_joined_though_one_port_is_read_ahead(count, set_back):
+    it = Bench()
+    for turn in range(12):
+        for port, number in (0, turn), (1, turn - 2):
+            if 0 <= number < 10:
+                it.file_index = number * set_back
+                for index in range(count):
+                    it.now += 0.001
+                    it.send(port, index, 1 if set_back else 1 + number * count)
+                it.end(port)
+    assert it.captured() == [count] * 10
+    assert not any(image.warnings for image in it.images)
+
+
+@pytest.mark.parametrize("first", [51, 1])
+def test_a_module_that_lost_a_last_frame_begins_the_next_acquisition_alone(first):
+    it = Bench()
+    it.shots(range(49))
+    it.shots([49], ports=[0])
+    it.end()
+    it.wait(2)
+    it.file_index += 1
+    it.shots(range(50), first, ports=[1])
+    assert it.captured() == [50, 50]
+    assert it.saved() == 100
+
+
+@pytest.mark.parametrize("count", [50, 10, 4, 2, 1])
+@pytest.mark.parametrize("named_by", ["its file", "a JSON field", "numbers that run on"])
+def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_their_own_run(named_by, count):
+    it = Bench()
+    it.shots(range(100))
+    it.wait(6)
+    it.file_index += named_by == "its file"
+    if named_by == "a JSON field":
+        it.fields = {port: {"add_json_header": UserFields("second")} for port in it.ports}
+    it.shots(range(150, 150 + count), first=101 if named_by == "numbers that run on" else 1)
+    assert it.captured() == [100, 150 + count]
+    assert it.whole() == [100, count]
+
+
+@pytest.mark.parametrize("count", [1, 50])
+@pytest.mark.parametrize("shown_by", ["the end before", "its first number", "an earlier fall"])
+def test_a_fall_without_an_id_is_refused_though_an_outage_hid_it(shown_by, count):
+    it = Bench()
+    it.shots(range(100), first=51 if shown_by == "its first number" else 1)
+    if shown_by == "the end before":
+        it.end()
+    if shown_by == "an earlier fall":
+        it.shots(range(50))
+    it.wait(6)
+    it.shots(range(250, 250 + count))
+    assert it.captured() == [100, 250 + count]
+    assert it.saved() == 100
+    assert troubles.DROPPED + troubles.NUMBERS_FELL in it.images[-1].warnings
+
+
+@pytest.mark.parametrize("cure", ["numbers that run on", "a higher number", "a new id"])
+@pytest.mark.parametrize("n_ports", [1, 2, 4])
+def test_after_a_fall_without_an_id_the_next_sound_acquisition_is_saved(n_ports, cure):
+    it = Bench(n_ports)
+    for first in 5000, 1, 1:
+        it.shots(range(30), first)
+        it.end()
+    it.file_index += cure == "a new id"
+    it.shots(range(30), {"numbers that run on": 31, "a higher number": 9000, "a new id": 1}[cure])
+    assert it.captured() == [30] * 4
+    assert it.whole() == [30, 0, 0, 30]
+    assert it.saved() == 60
+
+
+HIDDEN_FALL = pytest.mark.xfail(
+    strict=True, reason="A stream that was only held up has the very same headers."
+)
+
+
+@HIDDEN_FALL
+def test_a_first_fall_without_an_id_is_noticed_though_an_outage_hid_every_sign_of_it():
+    it = Bench()
+    it.shots(range(100))
+    it.wait(6)
+    it.shots(range(150, 200))
+    assert it.captured() == [100, 200]
+
+
+@HIDDEN_FALL
+def test_a_port_that_lost_the_acquisition_before_a_first_fall_is_not_joined_with_it():
+    it = Bench()
+    it.shots(range(5), ports=[0])
+    it.shots(range(5), ports=[1])  # These are of the second acquisition, which port 0 is late with.
+    assert it.whole() == [0]
+
+
+def test_an_id_that_was_used_before_is_not_new():
+    it = Bench()
+    for it.file_index in 0, 1, 0, 2:
+        it.shots(range(10))
+        it.end()
+    assert it.whole() == [10, 10, 0, 10]
+
+
+@pytest.mark.parametrize("skipped", [0, 1])
+@pytest.mark.parametrize("n_ports", [2, 4])
+def test_a_restarted_module_is_masked_until_the_numbers_are_level_again(n_ports, skipped):
+    it = Bench(n_ports)
+    it.shots(range(30), first=1)
+    for first, own_first in (31, 1), (61, 31):
+        it.end()
+        for index in range(30):
+            it.send(0, index, own_first)
+            it.shots([index], first, ports=it.ports[1:])
+    assert it.images[-1].warnings == (troubles.MISMATCHED.format(0),)
+    it.end()
+    it.shots(range(30), first=91 + skipped)
+    assert it.captured() == [30] * 4
+    assert it.whole() == [30, 0, 0, 29]  # It follows the others once their first frame is out.
+
+
+def test_a_restarted_receiver_is_joined_by_numbers_that_run_on_whatever_its_file_index():
+    it = Bench()
+    for turn, own_index in enumerate([5, 0, 1]):
+        it.file_index, it.fields = 5 + turn, {1: {"file_index": own_index}}
+        it.shots(range(30), first=1 + 30 * turn)
+        it.end()
+    assert it.whole() == [30] * 3
+
+
+def test_a_receiver_with_another_file_index_is_masked_by_name_while_the_numbers_are_set_back():
+    it = Bench()
+    for it.file_index, own_index in (1, 1), (2, 12), (3, 13), (20, 20):
+        it.fields = {1: {"file_index": own_index}}
+        it.shots(range(30))
+        it.end()
+    assert it.captured() == [30] * 4
+    assert it.whole() == [30, 0, 0, 30]
+    assert it.images[70].warnings == (troubles.MISMATCHED.format(1),)
+
+
+def test_empty_frames_that_run_ahead_of_the_detector_are_no_fall():
+    it = Bench()
+    it.shots(range(30))
+    it.fields = {1: {"packet_number": 0}}
+    it.shots(range(30, 90), ports=[1])
+    it.end()
+    it.fields = {}
+    it.shots(range(30), first=31)
+    assert it.whole() == [30, 30]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(("first", "captured"), [(301, 300), (1, 100), (10**9, 100)])
+def test_the_next_acquisition_bounds_what_was_missed_if_the_numbers_ran_on(restarts, first, captured):
+    it = Bench()
+    it.shots(range(100))
+    it.wait(5)
+    it = it.restarted(1) if restarts else it
+    it.file_index += 1
+    it.shots(range(30), first)
+    assert it.captured() == [captured, 30]
+    assert it.saved() == 130
+
+
+@pytest.mark.parametrize("first", [101, 102, 301])
+def test_a_restarted_gateway_reports_the_numbers_of_acquisitions_that_it_missed_whole(first):
+    it = Bench()
+    it.shots(range(100))
+    assert list(it.acquisitions.end())
+    it = it.restarted(10)
+    it.shots(range(30), first)
+    assert it.captured() == [100, 30]
+    assert it.alarms == ({troubles.NUMBERS_MISSED.format(101, 300)} if first == 301 else set())
+
+
+def test_the_last_few_frames_of_an_acquisition_stay_in_its_run_if_they_are_held_up_after_a_gap():
+    it = Bench(1)
+    it.shots(range(100))
+    it.wait(6)
+    for index in range(150, 153):
+        it.send(0, index)
+    assert it.captured() == [153]
+
+
+def test_the_module_that_missed_a_trigger_is_the_one_that_the_next_acquisition_masks():
+    it = Bench()
+    it.shots(range(49))
+    it.shots([49], ports=[0])
+    it.end()
+    it.wait(2)
+    for index in range(50):
+        it.send(1, index, first=50)
+        it.shots([index], first=51, ports=[0])
+    it.end()
+    assert it.captured() == [50, 50]
+    assert "port 1" in " ".join(it.images[75].warnings)
+
+
+def test_a_tail_that_was_held_up_and_drains_slowly_stays_in_its_run():
+    it = Bench(1)
+    it.shots(range(100))
+    it.wait(6)
+    for index in range(140, 150):
+        it.now += PERIOD_S / 1.5
+        it.send(0, index)
+    assert it.captured() == [150]
+
+
+@pytest.mark.parametrize("n_ports", [2, 4])
+def test_a_receiver_that_restarts_in_an_acquisition_does_not_split_it(n_ports):
+    it = Bench(n_ports)
+    it.shots(range(50))
+    for index in range(50):
+        it.send(0, index, first=51)
+        it.shots([50 + index], ports=it.ports[1:])
+    assert it.captured() == [100]
+
+
+@pytest.mark.parametrize("clock_lead_s", [0, 7])
+@pytest.mark.parametrize("count", [1, 50])
+def test_a_port_that_has_seen_one_end_more_is_joined_while_it_is_in_time(count, clock_lead_s):
+    it = Bench()
+    it.clock_lead_s = clock_lead_s
+    for it.file_index in range(2):
+        it.end(1)
+        it.wait(1)
+        it.shots(range(count))
+        it.end()
+    assert it.captured() == [count] * 2
+    assert not any(image.warnings for image in it.images)
+
+
+def test_a_port_that_is_an_acquisition_ahead_in_a_backlog_gives_neither_pixels_nor_times():
+    it = Bench()
+    it.clock_lead_s = -0.01
+    it.fields = {1: {"file_index": 1}}
+    it.end(1)
+    for index in range(30):
+        it.now += 0.001
+        it.send(0, index)
+        it.send(1, index)
+    it.end()
+    assert it.captured() == [30]
+    assert all("port 1" in " ".join(image.warnings) for image in it.images)
+    assert [image.time_s for image in it.images] == pytest.approx([PERIOD_S * n for n in range(1, 31)])
+
+
+@pytest.mark.parametrize("step_s", [0, -30, 30])
+def test_a_gateway_that_restarts_after_a_step_of_the_clock_carries_on_the_run(step_s):
+    before = Bench()
+    before.shots(range(100))
+    after = before.restarted(50 * PERIOD_S)
+    after.unix_lead_s = step_s
+    after.shots(range(150, 200))
+    assert after.captured() == [200]
+
+
+def test_a_port_that_is_always_a_little_late_is_joined_though_it_has_lost_count():
+    it = Bench()
+    it.end(0)
+    for index in range(54):
+        if index < 50:
+            it.send(0, index)
+        if index >= 4:
+            it.send(1, index - 4)
+        it.wait(PERIOD_S)
+    assert it.captured() == [50]
+    assert not any(image.warnings for image in it.images)
