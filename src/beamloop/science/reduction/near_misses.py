@@ -62,7 +62,7 @@ class Allowance:
 
     def grant(self, run: int, frames: Array, wanted: int) -> int:
         """Note these frames, and return how many of the `wanted` near misses among them may be kept."""
-        newest = run, int(frames.max())
+        newest = run, int(frames[-1])
         with self._lock:
             step = max(newest[1] - self._newest[1], 0) if run == self._newest[0] else len(frames)
             self._elapsed_s += min(step / self._rate_hz, _LONGEST_GAP_S)
@@ -111,7 +111,14 @@ class NearMisses:
 
         `details` are the peaks of the hits, and `kept` the places of the frames whose pixels are stored.
         """
-        rows, parts = batch.rows, list[Table]()
+        rows, parts, follows_knob = batch.rows, list[Table](), bool((batch.stored_ev < 0).any())
+        if not follows_knob and len(batch.found) < min(
+            self._least_found, FEW_PEAKS if in_doubt else math.inf
+        ):
+            self._allowance.grant(
+                run, rows["frame"], 0
+            )  # Most calls end here, and must cost next to nothing.
+            return details, kept
         is_blank = rows["flags"] & RowFlag.HIT.value == 0
 
         def take(peaks: Table) -> None:
@@ -127,7 +134,7 @@ class NearMisses:
             rows["flags"][_peak_counts(found[~hot], len(rows)) >= DEFAULTS.min_peaks] |= (
                 RowFlag.DEFAULT_HIT.value
             )
-        if (batch.stored_ev < 0).any():
+        if follows_knob:
             take(self._at_lower_energy(batch, is_blank))
         if in_doubt:
             has_few = is_blank & (rows["n_found"] >= int(FEW_PEAKS + 5 * self._thresholds.false_peaks))
