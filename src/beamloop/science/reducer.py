@@ -1,7 +1,7 @@
 """Frames in, reduced records out: calibration, masks, peaks, the hit veto and compressed pixels.
 
 Reduction never needs the detector's distance or the epoch. Any number of threads may share one reducer. `find_peaks`
-looks at each frame alone; `reduce` also learns from earlier frames (see `reduction.history`).
+learns nothing; `reduce` learns from earlier frames (see `reduction.history` and `reduction.peaks.pedestal_tracker`).
 """
 
 import threading
@@ -137,13 +137,15 @@ class Reducer:
         return reducer
 
     def succeed(self, earlier: object) -> None:
-        """Share what the reducer that this one replaces knows of the jet, if their pixels have the same unit."""
+        """Share what the reducer that this one replaces knows of the jet and the pedestal, where that still holds."""
         if (
             isinstance(earlier, Reducer)
             and earlier.geometry.shape == self.geometry.shape
             and (earlier.calibration is None) == (self.calibration is None)
         ):
             self.solvent_ring = earlier.solvent_ring
+            if earlier.files_digest == self.files_digest:
+                self._finder.pedestal_tracker = earlier._finder.pedestal_tracker
 
     def warm_up(self) -> None:
         """Compile the kernels, or load them, so that the first frame does not wait."""
@@ -161,9 +163,12 @@ class Reducer:
         places = self._hot_pixels.places()
         listed = ", ".join(f"({column}, {row})" for column, row in places[:_HOT_PIXELS_NAMED])
         more = " and more" if len(places) > _HOT_PIXELS_NAMED else ""
-        return [
-            f"hot pixels: {len(places)} are kept out of the hit count, at (column, row) {listed}{more}."
-        ] * bool(places)
+        alarms = self._finder.pedestal_tracker.alarms()
+        if places:
+            alarms.append(
+                f"hot pixels: {len(places)} are kept out of the hit count, at (column, row) {listed}{more}."
+            )
+        return alarms
 
     def find_peaks(self, frames: npt.ArrayLike) -> list[Table]:
         """For (n, rows, columns), n arrays with `fs`, `ss` (array indices) and `intensity` (photons)."""
@@ -245,6 +250,7 @@ class Reducer:
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         found, drifts, lights = self._finder.find(raw, dtype, rows)
         details, kept, found, hot = self._judge(run, found, raw, conversion, rows)
+        self._finder.pedestal_tracker.learn(images, rows, self.rate_hz)
         if keep_pixels:
             kept = np.arange(len(rows))
         if self._near_misses and (self._near_misses.is_strict or self._in_doubt or self._knob_energies):
