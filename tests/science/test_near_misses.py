@@ -11,6 +11,7 @@ from beamloop.science.reducer import Reducer
 from beamloop.science.reduction.near_misses import ALLOWED_S, ALLOWED_SHARE, Allowance, fewest_peaks_shown
 from beamloop.science.reduction.peaks.finder import PeakFinder
 from beamloop.science.screening.screening import Finding, Screener
+from tests.science import test_pedestal_tracker as drifting
 from tests.science.frames import add_spots, are_hits, detector, numbered, scattered, water
 
 GEOMETRY = detector()
@@ -161,3 +162,14 @@ def test_the_reducer_keeps_hits_once_near_misses_have_used_up_their_allowance():
     rows = np.concatenate([reducer.reduce(1, frames, numbered(2, 10_000 * at)).rows for at in range(400)])
     assert are_near_misses(rows[::2]).all() and rows["pixel_bytes"][1::2].all()
     assert rows["pixel_bytes"][:120].all() and np.count_nonzero(rows["pixel_bytes"][-200::2]) < 10
+
+
+def test_weak_crystals_under_a_mask_are_kept_though_the_pedestal_there_has_drifted():
+    source = drifting.Detector()
+    source.reducer = Reducer(
+        drifting.MODULES, drifting.CALIBRATION, drifting.ROWS < 80, rate_hz=drifting.RATE_HZ
+    )
+    source.run(drifting.FAINT, drift := 0.9 * drifting.PART)
+    for _ in range(8):
+        pattern = add_spots(drifting.FAINT, scattered(source.rng, (48, 128), 24), 12)
+        assert source.take(source.words(source.rng.poisson(pattern), drift)).rows["n_peaks"] >= 12

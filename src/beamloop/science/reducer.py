@@ -254,6 +254,7 @@ class Reducer:
         if keep_pixels:
             kept = np.arange(len(rows))
         if self._near_misses and (self._near_misses.is_strict or self._in_doubt or self._knob_energies):
+            self._near_misses.track_pedestal(images, rows)
             batch = Searched(raw, dtype, rows, stored_ev, found, hot, drifts, lights)
             details, kept = self._near_misses.add(
                 run, batch, details, kept, in_doubt=self._in_doubt, has_room=self._has_room

@@ -93,6 +93,7 @@ class NearMisses:
         finds_the_same = not (is_masked or thresholds.lone_pixels) and (
             thresholds.false_peaks == DEFAULTS.false_peaks
         )
+        self._is_masked, self._rate_hz = is_masked, rate_hz
         self._second_search: tuple[PeakFinder, HotPixels] | None = None
         if self.is_strict and not finds_the_same:
             second_finder = (unmasked_finder() if is_masked else finder).allowing(DEFAULTS.false_peaks)
@@ -103,6 +104,15 @@ class NearMisses:
             self._least_found = 0
         elif is_masked:
             self._least_found = fewest_peaks_shown(geometry, hidden)
+
+    def track_pedestal(self, images: Any, rows: Table) -> None:
+        """Let the second search allow for a drift as the first does. Masked pixels need a tracker of their own."""
+        if self._second_search is None:
+            return
+        if self._is_masked:
+            self._second_search[0].pedestal_tracker.learn(images, rows, self._rate_hz)
+        else:
+            self._second_search[0].pedestal_tracker = self._finder.pedestal_tracker
 
     def add(
         self, run: int, batch: Searched, details: Table, kept: Array, *, in_doubt: bool, has_room: bool
