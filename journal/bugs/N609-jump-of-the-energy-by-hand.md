@@ -1,6 +1,6 @@
 # N609: a jump of the energy by hand
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model. It is a known issue of 0.5.0.
 
@@ -45,7 +45,7 @@ The second search stays for a turn that nobody tells of, as in an outage of the 
 
 **Test.** `tests/science/test_lower_energy.py`, and in `tests/edge/test_knob_energy.py`, `test_a_jump_of_the_energy_by_hand_loses_no_weak_hit`, which was expected to fail. On real processes, a jump from 18 to 6 keV at 50 Hz stored 4 weak hits as blanks in each of three runs before, and none in two runs after.
 
-**What is left.** A turn by hand while no agent can tell of it. Most weak hits then keep their pixels, but as blanks (`test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit`, expected to fail).
+**What that left.** A turn by hand while no agent can tell of it. Most weak hits then kept their pixels, but as blanks.
 Calling every frame a hit that the second search keeps was measured with no turn at all, on 300 patterns near the threshold. It gave 262 hits in place of 185 on a background of 0.003, and 237 in place of 218 on 0.1. So hit rates would be wrong in plain use, and it was not built in.
 A frame without background, as in the test, shows nothing of the energy but its spots.
 
@@ -59,3 +59,7 @@ A frame without background, as in the test, shows nothing of the energy but its 
 | 15 keV, photons blurred by half a pixel | 0.1 | 59 | 59 | 98 |
 
 A detector that shares charge would get wrong hit rates in plain use, so it was not built in.
+
+**The last fix.** A frame that only the search at a lower energy finds is now [a near miss](../near-misses.md). It keeps its peaks, its pixels are counted at that lower energy, and it can be exported.
+It counts as a blank, so the hit rate in plain use is as before. After 1 s without an agent, any frame with three peaks is kept too.
+`test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit` passes. It takes no more searches than before. This case was not run on real processes.
