@@ -129,7 +129,7 @@ def _variance_of_changes(background: Background, noise: float, past: Array) -> f
 def _moments(
     background: Background, n_samples: int, noise: float, within: float, changing: float, room: Regions
 ) -> tuple[float, float, bool]:
-    """The third moment of about so many samples, its standard error, and whether their profile is flat `within` that.
+    """Of about so many samples: the third moment, its error if there is a past, and whether the profile is flat.
 
     All is about each region's mean, without spots and hot pixels. With a past, the moment is the mean product of a
     pixel's three changes. A steady pedestal cancels in that, and the noise of the past frames averages to nothing.
@@ -163,16 +163,18 @@ def _moments(
                     continue
                 mean = sums[region, 1] / sums[region, 0]
                 value = pixel - mean
-                cube, weight = value**3, 1.0
+                cube, scaled = value**3, value
                 if has_past:
-                    cube, weight = 1.0, changing / max(sums[region, 2] / sums[region, 0] - mean**2, changing)
+                    weight = changing / max(sums[region, 2] / sums[region, 0] - mean**2, changing)
+                    cube, scaled = 1.0, value * math.sqrt(weight)
                     for frame in range(_PAST_FRAMES):
                         cube *= pixel - past[frame, slot] - sums[region, 3 + frame] / sums[region, 0]
-                count, cubes, sixths = count + 1, cubes + cube, sixths + cube**2
-                squares, weighted = squares + value**2, weighted + weight * value**2
-                steady += (1 - weight) * weight * value**2
-                shells[b * _SHELLS // n_bins, 0] += 1
-                shells[b * _SHELLS // n_bins, 1] += value * math.sqrt(weight)
+                    sixths, steady = sixths + cube**2, steady + (1 - weight) * scaled**2
+                count, cubes = count + 1, cubes + cube
+                squares, weighted = squares + value**2, weighted + scaled**2
+                shell = b * _SHELLS // n_bins
+                shells[shell, 0] += 1
+                shells[shell, 1] += scaled
     count, between = max(count, 1.0), 0.0
     for shell in range(_SHELLS):
         between += shells[shell, 1] ** 2 / max(shells[shell, 0], 1.0)

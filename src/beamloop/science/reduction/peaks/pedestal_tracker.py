@@ -33,6 +33,7 @@ _LEAST_DRIFTED_SHARE, _LEAST_DRIFTED_RUNS = 0.005, 3
 _FULL_SHARE, _NO_SHARE = 0.3, 0.15
 _SMOOTHED_PIXELS = 15
 _LEAST_RETURNS = 3  # Under the spot of a crystal that stays in the beam, the lowest value seldom recurs.
+_CACHED_PIXELS = 1 << 17
 _SLOWEST = 64  # While corrections do not help, the looks grow rarer up to this factor.
 
 
@@ -40,18 +41,26 @@ class LowestLevels:
     """For each of some pixels, the mean of its lowest values so far, and how many those are."""
 
     def __init__(self, size: int) -> None:
-        self.photons = np.full(size, np.inf, np.float32)
+        self.photons = np.full(size, 2 * MOST_DRIFT, np.float32)  # Any value that counts is lower.
         self.returns = np.zeros(size, np.uint8)
         self.n_frames = 0
 
-    def add(self, photons: Array) -> None:
-        """NaN stands for a pixel that says nothing."""
-        np.copyto(self.photons, photons, where=(lower := photons < self.photons - _SAME_PHOTONS))
-        rest = photons - self.photons
-        same = abs(rest) <= _SAME_PHOTONS
-        self.returns *= ~lower
-        self.returns += same
-        np.add(self.photons, rest / self.returns.clip(1), out=self.photons, where=same)
+    def add(self, raw: Array, conversion: Conversion, pixels: Array | slice) -> None:
+        """Take in these `pixels` of a flattened frame."""
+        raw, pedestal, scale = raw[pixels], conversion.pedestal[0, pixels], conversion.scale[0, pixels]
+        for first in range(0, len(raw), _CACHED_PIXELS):
+            part = slice(first, first + _CACHED_PIXELS)
+            photons = (raw[part].astype(np.float32) - pedestal[part]) * scale[part]
+            # Flags, later gain stages and masked pixels say nothing, nor do values that no drift explains.
+            known = (raw[part] >= conversion.lowest) & (raw[part] <= conversion.highest)
+            known &= abs(photons) < MOST_DRIFT
+            lowest, returns = self.photons[part], self.returns[part]
+            lower = known & (photons < lowest - _SAME_PHOTONS)
+            np.copyto(lowest, photons, where=lower)
+            same = known & (abs(photons - lowest) <= _SAME_PHOTONS)
+            returns *= ~lower
+            returns += same
+            lowest += np.where(same, (photons - lowest) / returns.clip(1), 0)
         self.n_frames += 1
 
 
@@ -121,7 +130,7 @@ class PedestalTracker:
         conversion = (
             correction.conversions(image.dtype)[0] if correction else self._converter.conversion(image.dtype)
         )
-        self._levels.add(_first_stage_photons(image, conversion, pixels))
+        self._levels.add(image.ravel(), conversion, pixels)
         if self._levels.n_frames < LOOKS_A_MEASUREMENT:
             return
         if self._measures_all:
@@ -135,16 +144,6 @@ class PedestalTracker:
         else:
             self._slowdown = 1
         self._levels = LowestLevels(image.size if self._measures_all else len(self._watched))
-
-
-def _first_stage_photons(image: Array, conversion: Conversion, pixels: Array | slice) -> Array:
-    """NaN for masked pixels, flags and later gain stages, and for values that no drift explains."""
-    raw = image.ravel()[pixels]
-    photons = (raw.astype(np.float32) - conversion.pedestal[0, pixels]) * conversion.scale[0, pixels]
-    photons[~((raw >= conversion.lowest) & (raw <= conversion.highest) & (abs(photons) < MOST_DRIFT))] = (
-        np.nan
-    )
-    return np.asarray(photons)
 
 
 def _is_uneven(levels: LowestLevels, modules: Array) -> bool:
@@ -169,7 +168,7 @@ def _drift_of_each_pixel(levels: LowestLevels, plan: Plan) -> Array:
     known = np.flatnonzero(weight == 1)
     known = known[:: 1 + len(known) // 65536]
     usual = _medians(levels.photons[known], modules[known], modules.max() + 1)
-    return np.asarray(weight * np.nan_to_num(levels.photons - usual[modules], posinf=0), np.float32)
+    return np.asarray(weight * np.nan_to_num(levels.photons - usual[modules]), np.float32)
 
 
 def _medians(photons: Array, modules: Array, n_modules: int) -> Array:
