@@ -13,7 +13,7 @@
 
 Stored pixels have one value for masked, dead and saturated. A second would change both stored formats and the edge's
 kernels, and do nothing for stored runs. So saturation is inferred from the peaks. A wrong guess costs nothing in
-integration, since neither flag is a trusted value.
+integration, since neither flag is a trusted value. Pixels under the epoch's mask [keep their counts](hidden-pixels.md#exports).
 
 DIALS needs a sensor, and we store none. A guess would apply a parallax that our geometry does not have, so the default is 1 µm.
 

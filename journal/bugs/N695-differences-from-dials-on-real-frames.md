@@ -1,6 +1,6 @@
 # N695: differences from DIALS on real frames
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that compared the two programs.
 
@@ -17,16 +17,21 @@ frame, all 3,090 have a neighbour of the same crystal, mostly 8 to 12 pixels awa
 that a model looked at they run into each other. A quarter of the strong ones have their top over 4.8 pixels from their place, against 2.2
 on the first frame, which has no overlap.
 
-**Fix.** A pixel that has no count in any of a file's first eight hits is dead, if it lies outside the peaks in one of them. If it lies in a
-peak in all, as when a crystal stays, it is saturated only in a bright peak. Unlike the epoch's mask, this also covers pixels that the
+**Fix.** A pixel without a count in a peak is dead if it has no count in the eight hits before, or in the eight hits after. If it lies in a
+peak in all of those, as when a crystal stays, it is saturated only in a bright peak. Unlike the epoch's mask, this also covers pixels that the
 detector flags. The intensities are unchanged.
 
-**Test.** `tests/adapters/test_dead_pixel_in_a_peak.py`, and a dead pixel in the brightest peak of
-`tests/adapters/test_export_data_sets.py`, which fails without the fix. Neither real processes nor DIALS were run again.
+**Attempts that failed.** The first fix judged by a file's first eight hits. A model that tested it showed on real processes that a pixel which
+dies later was still exported as saturated. Judging by the latest eight hits alone was not built: it is wrong for the eight hits after a pixel dies.
+A value of its own for "saturated" in the stored pixels would not be a whole cure either. A DECTRIS detector's stream and the file readers give
+one flag for both, and frames that are stored already would gain nothing.
 
-**Cost.** An export for DIALS decodes eight hits of each file once more. A pixel that dies after those hits is still taken for saturated in
-the peaks of that file.
+**Test.** `tests/adapters/test_dead_pixel_in_a_peak.py`, whose expected failure now passes, and
+`test_a_pixel_saturates_until_it_dies_however_the_hits_are_grouped` in `tests/adapters/test_export_of_masked_pixels.py`. A dead pixel also lies in the
+brightest peak of `tests/adapters/test_export_data_sets.py`.
 
-**What is left.** A model that tested this fix showed on real processes that a pixel which dies after a file's first eight hits is still exported as saturated.
-`test_a_pixel_that_dies_within_a_file_is_not_exported_as_saturated` is expected to fail. A whole cure needs stored pixels that tell dead
-from saturated, which is a new format.
+**Cost.** None that could be measured: an export for DIALS took 18.3 ms for a hit of 4 megapixels, against 19.7, on a busy machine. Each hit is
+still decoded twice. The first pass now runs ahead, and a group of hits waits for the eight that follow it.
+
+**What is left.** A pixel that dies in a peak of a file's very last hit looks like one that saturates there. So does one that fails for a
+single hit. Neither flag is a trusted value, so DIALS integrates neither.

@@ -23,7 +23,9 @@ def test_an_epoch_is_exported_and_recounted_after_all_its_files_have_gone(tmp_pa
     given.mkdir()
     spots = [(column, row) for row in range(16, 128, 32) for column in range(12, 128, 32)]
     with h5py.File(given / "in.cxi", "w") as file:
-        file["/entry_1/data_1/data"] = np.rint([add_spots(np.zeros((128, 128)), spots, 900)]).astype("u2")
+        frames = np.rint([add_spots(np.zeros((128, 128)), spots, 900)]).astype("u2")
+        frames[0, 1, :3] = 1, 300, 40_000  # These will lie under the mask.
+        file["/entry_1/data_1/data"] = frames
     (given / "a.geom").write_text(GEOMETRY)
     (given / "a.cell").write_text(CELL)
     np.save(given / "mask.npy", mask := np.arange(128 * 128).reshape(128, 128) < 300)
@@ -43,6 +45,13 @@ def test_an_epoch_is_exported_and_recounted_after_all_its_files_have_gone(tmp_pa
     assert described["min_peaks"] == 9
     assert (np.load(out / described["files"]["mask"]) == mask).all()
     assert read_calibration(out / described["files"]["calibration"]).gain == pytest.approx(flat / 9)
+    with h5py.File(out / "epoch_0000.cxi") as file:
+        assert np.array_equal(file["entry_1/data_1/data"], frames)
+        assert np.array_equal(file["entry_1/data_1/mask"][0], mask)
+    beamloop("export", tmp_path / "run/cluster.toml", "--out", out, "--format", "nxmx")
+    with h5py.File(out / "epoch_0000.nxs") as file:
+        assert np.array_equal(file["entry/data/data"], frames)
+        assert np.array_equal(file["entry/instrument/detector/pixel_mask"], 256 * mask)
 
 
 @pytest.mark.parametrize("folder", [it for it in RELEASES if "0.2.2" in it.name], indirect=True)

@@ -27,21 +27,25 @@ _LENGTH_BYTES = 4
 
 @step()
 def lay_out(hidden: Hidden, data: Array, at: int) -> int:
-    """Append what is to be compressed to `data`, and return its end. That is nothing if no pixel has a count."""
+    """Append what is to be compressed to `data`, and return its end. That is nothing if no pixel has a count.
+
+    The codes in `hidden` are used up.
+    """
     n_codes, n_large, n_counted = hidden.used[0], hidden.used[1], 0
     codes = hidden.codes[:n_codes]
-    for code in codes:
-        n_counted += code != MASKED_CODE
+    hidden.codes[n_codes], n_pairs = 0, (n_codes + 1) // 2
+    for place in range(len(codes)):  # Loops of this plain kind are the ones that the compiler vectorises.
+        n_counted += codes[place] != MASKED_CODE
     if not n_counted:
         return at
-    hidden.codes[n_codes], n_pairs = 0, (n_codes + 1) // 2
+    for place in range(len(codes)):
+        codes[place] = codes[place] << 1 ^ codes[place] >> 15
     pairs = hidden.codes[: 2 * n_pairs].view(np.uint32)
     for number in range(4):
         plane = data[at + number * n_pairs :]
         for place in range(len(pairs)):
-            pair = pairs[place]
-            folded = (pair << 1 & 0xFFFEFFFE ^ (pair >> 15 & 0x10001) * 0xFFFF) >> 4 * number
-            plane[place] = folded & 0xF | folded >> 12 & 0xF0
+            plane[place] = pairs[place] & 0xF | pairs[place] >> 12 & 0xF0
+            pairs[place] >>= 4
     for byte in range(4):
         plane = data[at + 4 * n_pairs + byte * n_large :]
         for place in range(n_large):
