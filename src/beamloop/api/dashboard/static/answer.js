@@ -118,7 +118,7 @@ export function metricTiles(result, against) {
       element("div", { className: "top" }, name, element("b", { className: "toned" }, steady && against ? `${SYMBOLS[call]} ${call}` : "")),
       element("div", { className: "value" }, interval ? text(interval.value) : "–"),
       element("p", { className: "quiet" }, interval ? `${text(interval.low)} to ${text(interval.high)}` : ""),
-      element("p", {}, withheld ? `epoch ${isOld(result, 0) ? result.epoch : against.epoch} is being indexed again` : before ? `mean of the epoch; was ${text(before.value)}` : ""),
+      element("p", {}, withheld ? `epoch ${isOld(result, 0) ? result.epoch : against.epoch} is being indexed again` : before ? `epoch mean; was ${text(before.value)}` : ""),
       ratioBar(change, span),
       element("p", { className: "quiet" }, change ? `${factorText(change)} at the move` : ""),
     );
