@@ -17,6 +17,7 @@ all frames a second time. Each thread copies its part into the frame without the
 
 **Joining knows nothing of acquisitions.** A first design, dropped on paper, matched each port's acquisitions to the others'. One repeated end, or one restarted
 receiver, would have parted a port from the rest. Parts are now joined by frame number and by how often the numbers have fallen. Acquisitions are found afterwards.
+Those rules have since been replaced: see [joining by numbers and ids](jungfrau-joining.md).
 
 **A frame with at least half of its pixels is kept, but only whole frames enter verdicts.** At first all counted, with a warning, so the gateway's own overload could
 make a move look worse. Dropping them would let one dead module cost the shift's data. Now the reducer gives such a row another reduction version, which the ledger

@@ -17,3 +17,5 @@
 **Cost.** The first frame of an acquisition waits 0.1 s for an absent port. A port that comes back is masked for 1 s.
 
 With one fault, seeds 0 to 2,999 passed. With three at once, 6 of 1,000 mixed or doubled shots: see N701.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -15,3 +15,5 @@
 **Test.** `tests/adapters/test_jungfrau_faults.py`, the seeded faults.
 
 **Cost.** None.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -12,6 +12,8 @@
 
 **Fix.** Frames after such a gap wait until they show their pace. A backlog comes faster than it was taken, and begins no acquisition.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** They wait for 0.5 s of frames, or 2 s at most. A new acquisition that comes as a backlog after an outage, with the same numbers, still joins the old run, as late frames.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

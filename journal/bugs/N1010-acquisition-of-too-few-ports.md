@@ -12,6 +12,6 @@
 
 **Fix.** Any stray of the running acquisition counts. An acquisition of strays alone gets its run when its port sends a later one with the others, since until then they may only be late.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** Until then only an alarm tells of it.

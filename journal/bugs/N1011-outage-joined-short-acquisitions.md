@@ -12,6 +12,8 @@
 
 **Fix.** Since the pace now rules out a backlog (N1006), 0.3 s is enough.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** None. Starts that are closer still, with the same numbers and an outage across them, cannot be told from jitter.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -12,6 +12,8 @@
 
 **Fix.** An acquisition that begins within 0.1 s after what may be a backlog is compared with no other until it has shown a live pace.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** None.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -14,6 +14,8 @@
 
 **Tried.** Taking the same round for shared numbers doubled shots in 3 of 1,000 stories. The port must have had a counted frame in that round.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`: the expected failure now passes, also with numbers that are set back. The tester's script passed on real processes.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`: the expected failure now passes, also with numbers that are set back. The tester's script passed on real processes.
 
 **Cost.** None.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -12,6 +12,8 @@
 
 **Fix.** It must pass the test that the joiner uses elsewhere: over 0.05 s of frames, within a tenth of their pace.
 
-**Test.** `test_a_tail_that_was_held_up_and_drains_slowly_stays_in_its_run` in `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `test_a_tail_that_was_held_up_and_drains_slowly_stays_in_its_run` in `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** N1035 is cured only for tails of over 0.05 s, no longer from two frames on.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -12,6 +12,6 @@
 
 **Fix.** It is not while another port carries on.
 
-**Test.** `test_a_receiver_that_restarts_in_an_acquisition_does_not_split_it` in `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `test_a_receiver_that_restarts_in_an_acquisition_does_not_split_it` in `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** None.

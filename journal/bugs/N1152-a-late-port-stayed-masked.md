@@ -12,6 +12,8 @@
 
 **Fix.** It does so whenever neither shows a backlog. On 6,000 seeded stories, no more shots were mixed.
 
-**Test.** `test_a_port_that_is_always_a_little_late_is_joined_though_it_has_lost_count` in `tests/adapters/test_jungfrau_joiner.py`, which failed before. The tester's script passes.
+**Test.** `test_a_port_that_is_always_a_little_late_is_joined_though_it_has_lost_count` in `tests/adapters/test_jungfrau_acquisitions.py`, which failed before. The tester's script passes.
 
 **Cost.** None.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

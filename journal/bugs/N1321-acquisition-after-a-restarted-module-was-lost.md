@@ -15,3 +15,5 @@
 **Test.** Seeds 3007 and 3973 of `test_no_frame_mixes_shots_and_no_shot_counts_twice` in `tests/adapters/test_jungfrau_faults.py`, which failed before. On real processes, 0 of 100 frames were saved before, and all after.
 
 **Cost.** None.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

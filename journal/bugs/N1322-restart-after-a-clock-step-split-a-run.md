@@ -12,6 +12,6 @@
 
 **Fix.** It notes the monotonic time too, and either may match. Unix time still serves after a reboot.
 
-**Test.** `test_a_gateway_that_restarts_after_a_step_of_the_clock_carries_on_the_run` in `tests/adapters/test_jungfrau_joiner.py`, which failed before. On real processes only a restart without a step was run, since the machine's clock is shared.
+**Test.** `test_a_gateway_that_restarts_after_a_step_of_the_clock_carries_on_the_run` in `tests/adapters/test_jungfrau_acquisitions.py`, which failed before. On real processes only a restart without a step was run, since the machine's clock is shared.
 
 **Cost.** One optional field in the gateway's note.

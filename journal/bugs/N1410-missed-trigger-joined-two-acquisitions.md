@@ -12,6 +12,6 @@
 
 **Fix.** An acquisition begins when any trusted port begins one, and none carries on (N1066). In a tie the higher first number wins.
 
-**Test.** `test_the_module_that_missed_a_trigger_is_the_one_that_the_next_acquisition_masks` in `tests/adapters/test_jungfrau_joiner.py`, seen to fail before. It was not run on real processes.
+**Test.** `test_the_module_that_missed_a_trigger_is_the_one_that_the_next_acquisition_masks` in `tests/adapters/test_jungfrau_acquisitions.py`, seen to fail before. It was not run on real processes.
 
 **Cost.** None.

@@ -15,3 +15,5 @@
 **Test.** `test_nor_after_three_faults` in `tests/adapters/test_jungfrau_faults.py` has those seeds, which failed before. None of 1,000 stories each with one, two and three faults now doubles a shot. It was not run on real processes.
 
 **Cost.** None.
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -10,8 +10,10 @@
 
 **Fix.** The numbers have fallen if an acquisition's first is not above the last that its port has sent.
 
-**Test.** `test_an_acquisition_whose_start_an_outage_hid_gets_its_own_run_if_any_header_shows_it` in `tests/adapters/test_jungfrau_joiner.py`. The seeded test of one fault now forbids two acquisitions in a run, and its seed 57 failed before. On real processes there was one run before, and there are two now.
+**Test.** `test_an_acquisition_whose_start_an_outage_hid_gets_its_own_run_if_any_header_shows_it` in `tests/adapters/test_jungfrau_acquisitions.py`. The seeded test of one fault now forbids two acquisitions in a run, and its seed 57 failed before. On real processes there was one run before, and there are two now.
 
 **Cost.** None.
 
 **Rank.** 1
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

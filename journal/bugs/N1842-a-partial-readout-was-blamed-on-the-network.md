@@ -10,7 +10,7 @@
 
 **Fix.** Both messages name `readnrows`. Fewer than 256 rows are still refused.
 
-**Test.** `test_frames_that_only_one_port_of_four_sends_are_captured` in `tests/adapters/test_jungfrau_joiner.py` checks the refusal's words.
+**Test.** `test_frames_that_only_one_port_of_four_sends_are_captured` in `tests/adapters/test_jungfrau_acquisitions.py` checks the refusal's words.
 
 **Cost.** None.
 

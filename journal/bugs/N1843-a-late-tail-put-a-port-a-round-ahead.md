@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Rank.** 2
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

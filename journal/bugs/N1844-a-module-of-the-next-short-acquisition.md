@@ -15,3 +15,5 @@
 **Cost.** A port that has lost count, and is over 50 ms late, may be masked until a longer acquisition.
 
 **Rank.** 2
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

@@ -17,3 +17,5 @@ On 1,200 seeds with one fault, such ports, and acquisitions down to two frames 0
 **Cost.** None was measured.
 
 **Rank.** 2
+
+**Since then.** The rules that used times of arrival are gone: see [joining by numbers and ids](../jungfrau-joining.md).

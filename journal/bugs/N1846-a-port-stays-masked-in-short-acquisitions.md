@@ -1,6 +1,6 @@
 # N1846: a sound port stays masked in short acquisitions
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested the fixes of N701 and N1845 on real processes.
 
@@ -16,3 +16,6 @@ So did all six runs of five shots after one receiver's file index jumped. The ep
 **Cost.** None.
 
 **Rank.** 2
+
+**The redesign.** Acquisitions are no longer counted, so no count can be lost: see [joining by numbers and ids](../jungfrau-joining.md). The expected failure passes, with ids.
+A receiver whose file index differs is masked by name while the numbers are set back, and is joined as soon as its id is the others' again (`test_a_receiver_with_another_file_index_is_masked_by_name_while_the_numbers_are_set_back`).

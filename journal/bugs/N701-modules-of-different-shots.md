@@ -1,6 +1,6 @@
 # N701: modules of different shots are joined
 
-**State.** Open.
+**State.** Fixed for ports that are out of step by whole acquisitions. Open for a module that begins one shot later with the same number.
 
 **Found by.** A model. It is a known issue of 0.5.0.
 
@@ -10,7 +10,7 @@
 
 **Tried.** A port that missed a fall is now found by its times of arrival (N1004), which ends the second kind under any one fault of the seeded test. Refusing modules whose timestamps differ was weighed and not built: slsDetectorPackage starts even synchronised slaves before their master (its issue 720), so sound detectors may differ, and there was no real one to check. Nor would it help where timestamps count from each module's first shot.
 
-**Test.** `test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked` in `tests/adapters/test_jungfrau_joiner.py`, expected to fail.
+**Test.** `test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked` in `tests/adapters/test_jungfrau_acquisitions.py`, expected to fail.
 
 **What is left.** A module that begins a shot later looks like a receiver that is one period slower. Masking every such port would stop verdicts at any high rate, where a period is less than a network's jitter.
 
@@ -27,3 +27,11 @@ Only the end of the backlog could tell, and frames cannot be held until then.
 
 **With files.** If slsReceiver writes files, its `fileIndex` rises with each acquisition, and now corrects a port's count. That cures the story above (`test_the_file_index_shows_that_a_port_in_a_backlog_has_missed_an_acquisition_and_its_end`). It was not run on real processes.
 Without files, 4 of 2,000 fresh stories with three faults mix or double shots, and none of 4,000 with one. One fault is enough if acquisitions begin within 0.4 s of each other, since the lost one's frames still wait for the port.
+
+**The redesign.** All the rules above are replaced: see [joining by numbers and ids](../jungfrau-joining.md). Parts are joined by their headers alone, and a fall of the numbers without a new id is refused.
+
+**Its tests.** The property test in `tests/adapters/test_jungfrau_joiner.py`. In `tests/adapters/test_jungfrau_faults.py`, seed 2236 and the very short acquisition now pass, with ids.
+
+**Its limit.** The numbers fall without an id, and a stream also loses the frames around that fall. `test_a_port_that_lost_the_acquisition_before_a_first_fall_is_not_joined_with_it` is expected to fail.
+
+**Its cost.** A detector that sets its numbers back without ids saves only its first acquisition, until its user does what the alarm says.

@@ -10,6 +10,6 @@
 
 **Fix.** Only a silence that the gateway has watched, with no gap over 0.15 s, counts. The tester's case then passed on real processes.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** An acquisition that begins within 0.3 s after such a gap is taken to be late.

@@ -10,6 +10,6 @@
 
 **Fix.** One is forgotten only if a later one of its acquisition implies it. The tester's case then passed on real processes.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** One small entry for each acquisition of an outage.

@@ -10,7 +10,7 @@
 
 **Fix.** It is captured and missing if a trusted port carries on the numbers. The tester's case then passed on real processes.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** If that port then skips a number, its later frames are still not counted.
 

@@ -10,6 +10,6 @@
 
 **Fix.** The ports' threads watch the silence too. The tester's case then passed on real processes.
 
-**Test.** `tests/adapters/test_jungfrau_joiner.py`.
+**Test.** `tests/adapters/test_jungfrau_acquisitions.py`.
 
 **Cost.** One more turn of a lock for each part.

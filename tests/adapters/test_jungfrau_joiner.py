@@ -123,3 +123,20 @@ def check(seed, habit):
 @pytest.mark.parametrize("habit", HABITS)
 def test_no_frame_holds_two_shots_and_no_shot_is_saved_twice(habit):
     assert sum(check(seed, habit) for seed in range(1500)) > 5000
+
+
+def test_a_late_port_is_not_joined_with_a_later_acquisition_that_was_set_to_the_same_number():
+    firsts, caller = [1, 6, 1, 6], Caller(2)
+
+    def send(port, acquisition, index):
+        part = Part(1, 3, 16, (1, 2), (1, 4), port, 0, firsts[acquisition] + index, index, 1, 0, 0)
+        caller.receive(port, (part, 2 * acquisition + index))
+
+    for shot in range(7):
+        send(0, *divmod(shot, 2))
+    caller.join_all()
+    send(0, 3, 1)
+    for shot in range(4):
+        send(1, *divmod(shot, 2))
+    caller.join_all()
+    assert caller.saved == [[0], [1], [2], [3], [6], [7]]
