@@ -104,6 +104,13 @@ def test_frames_of_which_no_packet_came_are_left_out(tmp_path):
     assert "2 frames are left out" in file.notes[0]
 
 
+def test_empty_records_beyond_the_detectors_last_frame_are_not_called_lost(tmp_path):
+    lost = {(index, port): range(64) for index in (2, 3) for port in (0, 1)}
+    file = open_frames(recorded(tmp_path, 4, lost), None)
+    assert_holds(file, [0, 1], lost)
+    assert not file.notes
+
+
 def test_a_last_file_that_is_longer_than_the_master_expects_is_read(tmp_path):
     assert_holds(open_frames(recorded(tmp_path, 5, {}, per_file=3), None), [0, 1, 2, 3, 4], {})
 

@@ -51,7 +51,10 @@ class Layout(NamedTuple):
 
 def joined_ports(path: Path, ports: list[Port], layout: Layout, has_settings: bool = True) -> FrameFile:
     """Raises `InputError` if the ports mean different shots by one number, or if no frame is half there."""
-    numbers = np.unique(np.concatenate([port.headers["number"] for port in ports]))
+    headers = np.concatenate([port.headers for port in ports])
+    # After a packet has overtaken another, the receiver may write empty records beyond the detector's last frame.
+    last = headers["number"][has_packets(headers)].max(initial=-1)
+    numbers = np.unique(headers["number"][headers["number"] <= last])
     records, n_caught = np.full((len(numbers), len(ports)), -1), np.zeros((len(numbers), len(ports)))
     settings, all_settings = np.zeros((len(numbers), 1), np.uint32), set[int]()
     for place, port in enumerate(ports):

@@ -15,7 +15,6 @@ from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.adapters.files.sls_ports import (
     HEADER,
     JUNGFRAU,
-    LEAST_SHARE,
     MODULE_ROWS,
     PORT_SHAPES,
     Layout,
@@ -28,8 +27,6 @@ from beamloop.adapters.files.sls_ports import (
 )
 from beamloop.errors import InputError
 from beamloop.science.reduction.photons import Array
-
-__all__ = ["JUNGFRAU", "LEAST_SHARE", "PORT_SHAPES", "open_sls_raw"]
 
 _NO_ROI = -1, 0xFFFFFFFF
 _Rows = Annotated[int, msgspec.Meta(ge=1, le=MODULE_ROWS)]
