@@ -15,6 +15,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Reducing frames
 
+- [Near misses: keeping frames that a wrong setting rejects](near-misses.md)
+- [Keeping the pixels that a mask hides](hidden-pixels.md)
 - [Finding peaks: a cheap scan, then an exact test](peak-finding.md)
 - [Keeping ice, streaks and stuck pixels out of the hit count](false-hits.md)
 - [Storing hits as entropy-coded photon counts](stored-pixels.md)
@@ -42,6 +44,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Detectors and counters
 
+- [Joining a JUNGFRAU's parts by numbers and ids](jungfrau-joining.md)
+- [No lag is 0 merely because it was left out](lags.md)
 - [A stream as a frame counter](dectris-gateway.md)
 - [Dating DECTRIS images by the detector's clock](detector-clock.md)
 - [Joining a JUNGFRAU's modules](jungfrau-gateway.md)
@@ -63,6 +67,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## The control store
 
+- [Noticing a restored backup](noticing-a-restored-backup.md)
 - [A store that may have forgotten](store-witness.md)
 - [Running etcd](etcd-members.md)
 - [What a minute without a quorum costs](a-minute-without-a-quorum.md)
@@ -145,6 +150,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Files
 
+- [Reading slsReceiver's files port by port](slsreceiver-files.md)
 - [Reading files as facilities write them](facility-files.md)
 - [Fields of a file that change its photons or its mask](file-fields.md)
 - [Geometry keys that were read and dropped](geometry-keys.md)
