@@ -126,6 +126,15 @@ def test_a_larger_detector_rounds_a_drift_the_right_way_on_a_brighter_background
     assert np.array_equal(decompress(reduced(rng, [photons], drifts, geometry).bulk, geometry.shape), photons)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The sample has too few pixels without a photon."
+)
+def test_a_module_s_drift_is_rounded_the_right_way_on_a_very_bright_background():
+    rng = np.random.default_rng(0)
+    photons = rng.poisson(add_spots(np.full(MODULES.shape, 6.0), scattered(rng, MODULES.shape, 30), 300))
+    assert np.array_equal(decompress(reduced(rng, [photons], (0.6, 0, 0, 0)).bulk, MODULES.shape), photons)
+
+
 @pytest.mark.parametrize("background", [3, 4, 5, 6])
 def test_a_module_that_is_a_little_low_is_never_lifted_by_a_photon(background):
     rng = np.random.default_rng(0)

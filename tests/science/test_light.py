@@ -8,6 +8,7 @@ from beamloop.ledger.counting.frame_classifier import may_be_dark
 from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.ledger.queries.live_words import diagnose
 from beamloop.model.live import DARK_PHOTONS
+from beamloop.model.records import RowFlag
 from beamloop.science.geometry.layout import tiled_geometry
 from beamloop.science.reducer import Reducer
 from tests.science.frames import PHOTON_EV, numbered, water
@@ -95,6 +96,16 @@ def test_a_closed_shutter_is_dark_though_the_pedestal_is_uneven_within_panels(of
 
 def test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel():
     assert is_dark(after_a_jet(0, lambda rng, photons: floats()(rng, photons + STEP))) == (True, True)
+
+
+@pytest.mark.parametrize(
+    "pedestal", [STEP, 0.9 * (abs(np.arange(256) - 127.5) > 96)], ids=["within tiles", "outer tiles"]
+)
+def test_a_step_of_the_pedestal_does_not_pass_for_the_jet_behind_a_closed_shutter(pedestal):
+    rng, reducer = np.random.default_rng(0), Reducer(PANELS)
+    frames = [floats()(rng, rng.poisson(mean, PANELS.shape) + pedestal) for mean in [JET] * 80 + [0] * 30]
+    has_no_jet = reducer.reduce(1, frames, numbered(110, 0)).rows["flags"] & RowFlag.NO_SOLVENT.value != 0
+    assert not has_no_jet[:80].any() and has_no_jet[90:].all()
 
 
 BEAMS = {

@@ -65,16 +65,19 @@ def tiles_of(plan: Plan, panel: Array) -> Regions:
 
 @step()
 def measure_light(background: Background, row: Any, tiles: Regions, light: Any) -> None:
-    """Fill in a LIGHT that has its variance, for a row that has its background and ring."""
+    """Fill in a LIGHT that has its variance, for a row that has its background and ring. That ring may be cut."""
     light["most_photons"] = np.inf
     if not light["variance"] < _MOST_READ_VARIANCE:
         return
     noise, small = math.sqrt(abs(light["variance"])), max(_SMALL_SHARE * abs(row["background"]), DARK_PHOTONS)
     most = _most_photons(background, noise, small, np.inf, tiles)
-    if most > DARK_PHOTONS:
-        changing = _variance_of_changes(background, noise, tiles.past)
-        if changing < light["variance"]:
+    changing = _variance_of_changes(background, noise, tiles.past)
+    if changing < light["variance"]:
+        if most > DARK_PHOTONS:
             most = min(most, _most_photons(background, noise, small, changing, tiles))
+        row["solvent"] = min(
+            row["solvent"], most
+        )  # At once, or the pattern would pass for the ring of a jet.
     light["most_photons"] = most
     oldest = tiles.past[tiles.n_seen[0] % _PAST_FRAMES]
     for slot in range(0, len(oldest), WIDTH):
