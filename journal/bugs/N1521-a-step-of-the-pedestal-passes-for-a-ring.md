@@ -1,6 +1,6 @@
 # N1521: a large step of the pedestal within a panel passes for a ring
 
-**State.** Open.
+**State.** Fixed, but for about 3% of the frames with a random step.
 
 **Rank.** 2
 
@@ -19,4 +19,12 @@ Leaving out every tile with twice the usual variance called light of up to 0.016
 But a model that tested it found lit frames stored as dark, without a warning. With photons blurred by 0.7 pixels, a ring at 0.15 photons a pixel and one panel 0.9 photons high, 225 of 639 were, against 9 of 609 before.
 By reading, blurred photons also vary less between neighbours, so the best-lit tiles were left out as steps.
 
-**Test.** The expected failure `test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel` in `tests/science/test_light.py`.
+**Fix.** A frame whose pixels differ less from their last three values than from each other is judged again, against that past, in which a step cancels.
+[The journal](../pedestal-tracking.md#light) has the numbers on lit and real frames, and the costs.
+
+**The same mistake elsewhere.** On real processes the step also passed for the jet's ring, so dark frames counted as blanks, and the verdict read "Fewer hits". Steps at the borders of tiles did so too. The ring of such a frame is now cut before it is followed.
+
+**Test.** In `tests/science/test_light.py`, `test_a_closed_shutter_is_dark_though_the_pedestal_has_a_large_step_within_a_panel` and `test_a_step_of_the_pedestal_does_not_pass_for_the_jet_behind_a_closed_shutter` failed before.
+`test_a_step_of_the_pedestal_does_not_darken_faint_light` guards against the fault of the undone fix.
+
+**What is left.** A step that runs around the beam looks like a ring without photon noise, and stays light. So does any step in a thread's first three faint frames.

@@ -1,6 +1,8 @@
 # N668: a move that stopped the jet had no verdict
 
-**State.** Open.
+**State.** Fixed.
+
+**Rank.** 1
 
 **Found by.** A model, while it worked on [drop-outs](../dropouts.md).
 
@@ -23,7 +25,14 @@ gave the verdict at 0.03 photons a pixel, after 4.8 s on real processes. It was 
 
 **Not taken.** Trusting any photons, or any counting detector. A sender that rounds an integrating detector's noise to whole photons gives even light behind a closed shutter, which would be called worse.
 
-**What is left.** There is no verdict on light under 0.15 photons a pixel. The expected failure is `test_a_move_that_stops_the_jet_is_worse_on_a_faint_background`.
+**The second fix.** The rule ignored the beam monitor. A frame whose monitor is above 0 now shows beam whatever its background, so such a move is worse in vacuum too.
+Without a monitor no rule can call it, since a closed shutter gives the same frames. So a stay that lost its jet or beam before it could be judged is told what was seen, after one second
+(`verdicts/counts/empty_end.py`): "No hits since the move: no jet, or no beam", or with one cause where the frames show it. Its calls stay undecided.
+
+**Its test.** `test_with_a_monitor_a_move_that_stops_the_jet_is_worse_on_any_background` and `test_a_stay_without_jet_is_told_what_was_seen_when_the_move_cannot_be_blamed` replace the expected failure, which asked for "worse" without a monitor.
+On real processes at 100 Hz with empty frames, the headline came 1.8 s after the command. With a monitor, "Worse: no jet" followed at 5.2 s. Both stood after the ledger was killed and restarted.
+
+**Its cost.** A monitor that reads above 0 behind a closed shutter now makes that shutter a stopped jet, so the manual asks for 0 then. The counts are a new field of a stay's evidence, since an older ledger could not read a longer `Stoppage`.
 
 **What one move cannot show.** In vacuum a missed jet may give dark frames, like a shutter, and then stays undecided. A clog that begins well into a stay withdraws "Better" and lowers
 the setting's rank, but one spell of it is not called "Worse": it gives the frames of `test_dropouts_that_come_by_chance_are_seldom_put_down_to_a_move`. A trial counts both against the setting.
