@@ -1,3 +1,4 @@
+import gc
 import os
 import signal
 from pathlib import Path
@@ -19,6 +20,11 @@ if worker := os.environ.get("PYTEST_XDIST_WORKER"):
 
 # A script's background job ignores SIGINT, and so would the commands that tests start in order to interrupt them.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_collection_finish():
+    """As in a node: a full garbage collection would walk every module, and stall the nodes in this process."""
+    gc.freeze()
 
 
 @pytest.fixture(scope="session")
