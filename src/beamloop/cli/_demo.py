@@ -5,6 +5,7 @@ import shutil
 import signal
 import sys
 import threading
+import time
 from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from rich.console import Console
 from beamloop.api.client.client import Client, connect
 from beamloop.cli._live import LiveView
 from beamloop.cli._options import cluster_folder
+from beamloop.cli._progress import showing_progress
 from beamloop.errors import InputError, Unreachable
 from beamloop.sim.demo import CORES_FOR_AN_ARCHIVE, TOUR, demo_scenario, simulated_beamline
 
@@ -37,11 +39,16 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
     scenario = demo_scenario()
     console.print(
         f"Simulating {scenario.detector.rate_hz:,.0f} frames/s for {scenario.nodes.edge} edge nodes, in {folder}.\n"
-        "The first start compiles the kernels, and takes longer than later ones."
+        "The first start compiles the kernels, which takes about two minutes on two cores. Later starts take seconds."
     )
     async with AsyncExitStack() as running:
-        with console.status("Starting") as status:
-            url = await running.enter_async_context(simulated_beamline(scenario, folder, port, status.update))
+        with showing_progress("Starting") as show:
+            began_s = time.monotonic()
+
+            def progress(words: str) -> None:
+                show(f"{time.monotonic() - began_s:3.0f} s  {words}")
+
+            url = await running.enter_async_context(simulated_beamline(scenario, folder, port, progress))
             client = running.enter_context(connect(url))
             await asyncio.to_thread(_wait_for_frames, client)
         command = shutil.which("beamloop", path=Path(sys.executable).parent) or "beamloop"

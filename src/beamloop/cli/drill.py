@@ -1,7 +1,5 @@
 """`beamloop drill`."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -40,6 +38,7 @@ def drill(
     """Run a scenario on real processes, write its record and check it. Exits 1 on any breach."""
     import uvloop
 
+    from beamloop.cli._progress import showing_progress
     from beamloop.deploy.process import run_process
     from beamloop.sim.drill.judge import judge_drill
     from beamloop.sim.drill.machines import Placement, serve_machine, write_shared_site
@@ -50,7 +49,7 @@ def drill(
     scenario = read_scenario(scenario_file)
     out = out or Path("drills", scenario_file.stem)
     kind: StoreKind = "etcd" if store is Store.ETCD else "sqlite"
-    with _progress() as progress:
+    with showing_progress("Preparing the detector") as progress:
         if on and not recheck:
             placement = Placement(on)
             machine = placement.check(here)
@@ -69,22 +68,3 @@ def drill(
     print(*report.lines(), sep="\n")
     print(f"{scenario.name} {'passed' if report.passed else 'FAILED'}. See {out / 'report.html'}")
     raise typer.Exit(0 if report.passed else 1)
-
-
-@contextmanager
-def _progress() -> Iterator[Callable[[str], None]]:
-    """A live line on a terminal. Elsewhere, a line every few seconds."""
-    import time
-
-    from rich.console import Console
-
-    console, said_at = Console(stderr=True), -10.0
-
-    def say(words: str) -> None:
-        nonlocal said_at
-        if time.monotonic() > said_at + 5:
-            said_at = time.monotonic()
-            console.print(words, soft_wrap=True)
-
-    with console.status("Preparing the detector") as status:
-        yield status.update if console.is_terminal else say
