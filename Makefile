@@ -7,9 +7,11 @@ unexport PYTHONDONTWRITEBYTECODE
 
 setup: .venv/.installed
 
+# pip would compile the packages to bytecode on one core. compileall uses all, and like pip it may pass over a file.
 .venv/.installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
-	$(BIN)/python -m pip install --quiet --constraint constraints.txt --editable '.[dev]'
+	$(BIN)/python -m pip install --quiet --no-compile --constraint constraints.txt --editable '.[dev]'
+	-$(BIN)/python -m compileall -qq -j 0 .venv/lib src
 	touch $@
 
 demo: setup

@@ -13,6 +13,8 @@ from tests.tiers.jobs import PYTEST, plan, run_all, run_pytest
 from tests.tiers.plugin import TIERS
 from tests.tiers.reports import COLLECTION, REPORTS, ROOT, Collected, Result, file_of, read
 
+FAR_TOO_SLOW_S = 10.0
+
 
 def collect():
     REPORTS.mkdir(parents=True, exist_ok=True)
@@ -30,6 +32,15 @@ def describe(job):
     return (
         f"{'FAILED' if job.exit_code else 'ok':6} {job.seconds:4.0f} s  {len(job.tests):4} tests in {files}"
     )
+
+
+def suggest_new_durations(tests, results):
+    quick = {test.id for test in tests if test.tier == "quick" and test.cores == 1}
+    too_slow_s = [
+        result.seconds for result in results if result.id in quick and result.seconds > FAR_TOO_SLOW_S
+    ]
+    if too_slow_s:
+        print(f"{len(too_slow_s)} of the quick tests took {sum(too_slow_s):.0f} s. Run `make durations`.")
 
 
 def main(tiers):
@@ -51,6 +62,7 @@ def main(tiers):
             faults.append(f"pytest @{job.path('txt').relative_to(ROOT)} ended with status {job.exit_code}.")
     results = [result for job in jobs for result in read(job.path("jsonl"), Result)]
     faults += faults_in(tests, results)
+    suggest_new_durations(tests, results)
     outcomes = Counter(result.outcome for result in results)
     counts = ", ".join(f"{count:,} {outcome}" for outcome, count in outcomes.most_common())
     print(*faults, f"{counts} in {time.monotonic() - began_s:.0f} s. The logs are in {REPORTS}.", sep="\n")

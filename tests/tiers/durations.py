@@ -8,14 +8,13 @@ import msgspec
 from tests.tiers.reports import COLLECTION, REPORTS, Collected, file_of, function_of, read, read_last_results
 
 FILE = Path(__file__).with_name("durations.json")
-LEAST_RECORDED_S = 0.3
 
 
 class Durations(msgspec.Struct):
     busy_cores: dict[
         str, float
     ] = {}  # By file: the CPU time of its system tests, divided by their wall time.
-    seconds: dict[str, float] = {}  # By test function, for all its cases together. The quickest are left out.
+    seconds: dict[str, float] = {}  # By test function, for all its cases together.
 
 
 def read_durations():
@@ -41,7 +40,7 @@ def updated(old, collection, results):
     functions = sorted({function_of(test.id) for test in collection})
     return Durations(
         {file: round(busy_cores[file], 1) for file in sorted(busy_cores.keys() & map(file_of, system))},
-        {name: round(seconds[name], 1) for name in functions if seconds.get(name, 0) >= LEAST_RECORDED_S},
+        {name: round(seconds[name], 2) for name in functions if name in seconds},
     )
 
 

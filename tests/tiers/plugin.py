@@ -11,10 +11,9 @@ from tests.tiers.durations import read_durations
 from tests.tiers.reports import Collected, Result, append, file_of, function_of
 
 TIERS = ("quick", "slow", "system")
-QUICK_LIMIT_S = (
-    1.0  # For a test function with all its cases. It is chosen so that `make test` takes five minutes.
-)
-UNRECORDED_S, UNRECORDED_SYSTEM_S = 0.1, 60.0
+QUICK_LIMIT_S = 1.0  # For a test function with all its cases. It decides how long `make test` takes.
+# The guess for a test that was never measured. It is high, so that new tests are spread over many jobs.
+GUESSED_S, GUESSED_SYSTEM_S = 5.0, 30.0
 MOST_BUSY_OF_TWO_CORES = 1.5  # A file that keeps more cores busy than this gets four.
 
 
@@ -33,23 +32,23 @@ _COLLECTED = pytest.StashKey[Collected]()
 @pytest.hookimpl(tryfirst=True)  # Before `-m` selects by the marks.
 def pytest_collection_modifyitems(items):
     durations = read_durations()
+    recorded_s = Counter(durations.seconds)
     n_cases = Counter(function_of(item.nodeid) for item in items)
     # Whichever test comes first pays for the set-up of a module's fixture, so the slowest of its users counts for all.
     slowest_sharer_s = Counter()
     for item in filter(_shares_a_fixture, items):
         file = file_of(item.nodeid)
-        slowest_sharer_s[file] = max(
-            slowest_sharer_s[file], durations.seconds.get(function_of(item.nodeid), 0)
-        )
+        slowest_sharer_s[file] = max(slowest_sharer_s[file], recorded_s[function_of(item.nodeid)])
     for item in items:
         file, function = file_of(item.nodeid), function_of(item.nodeid)
-        is_system = bool(item.get_closest_marker("system"))
-        seconds = durations.seconds.get(function, UNRECORDED_SYSTEM_S if is_system else UNRECORDED_S)
-        cost_s = max(seconds, slowest_sharer_s[file]) if _shares_a_fixture(item) else seconds
-        tier = _tier_of(item, cost_s)
+        if item.get_closest_marker("system"):
+            cores, expected_s = _cores_for(durations.busy_cores.get(file)), GUESSED_SYSTEM_S
+        else:
+            cores, expected_s = 1, GUESSED_S
+        if function in recorded_s:
+            expected_s = recorded_s[function] / n_cases[function]
+        tier = _tier_of(item, slowest_sharer_s[file] if _shares_a_fixture(item) else recorded_s[function])
         item.add_marker(tier)
-        cores = _cores_for(durations.busy_cores.get(file)) if is_system else 1
-        expected_s = seconds / n_cases[function]
         item.stash[_COLLECTED] = Collected(item.nodeid, tier, cores, expected_s, file in slowest_sharer_s)
 
 

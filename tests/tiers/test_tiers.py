@@ -112,5 +112,7 @@ def test_durations_follow_the_tests_that_passed_and_forget_those_that_are_gone()
         Result("a::new[1]", "xfailed", seconds=1),
         Result("b::cluster", "passed", seconds=20, cpu_seconds=10),
     ]
-    expected = Durations({"b": 0.5}, {"a::new": 3.0, "a::skipped": 5.0, "b::cluster": 20.0})
+    expected = Durations(
+        {"b": 0.5}, {"a::faster": 0.01, "a::new": 3.0, "a::skipped": 5.0, "b::cluster": 20.0}
+    )
     assert updated(old, collection, results) == expected
