@@ -11,7 +11,7 @@ from tests.tiers.durations import read_durations
 from tests.tiers.reports import Collected, Result, append, file_of, function_of
 
 TIERS = ("quick", "slow", "system")
-QUICK_LIMIT_S = 1.0  # For a test function with all its cases. It decides how long `make test` takes.
+QUICK_LIMIT_S = 0.7  # For a test function with all its cases. It decides how long `make test` takes.
 # The guess for a test that was never measured. It is high, so that new tests are spread over many jobs.
 GUESSED_S, GUESSED_SYSTEM_S = 5.0, 30.0
 MOST_BUSY_OF_TWO_CORES = 1.5  # A file that keeps more cores busy than this gets four.
