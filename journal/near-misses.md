@@ -92,6 +92,7 @@ On real processes, at 200 Hz, for 10 s each, with the exported frames compared w
 | Default | 379 | 379 | 0 | 0 |
 | `min_peaks=150` | 401 | 0 | 401 | 0 |
 | The central 59% masked | 411 | 408 | 3 | 0 |
+| The central 78% masked, in a second run | 338 | 178 | 160 | 0 |
 | `min_peaks=60`, `false_peaks=1e-9` | 386 | 306 | 80 | 0 |
 
 A flood, with the whole cluster on four cores: 1,000 frames of 512 x 512 a second, 5% crystals, 18 spots of noise in all the others, and `min_peaks=30`.
