@@ -33,6 +33,12 @@ These were reasoned, not measured.
 
 A node keeps saying that its folder is a copy until an agent has opened the store. Otherwise a second restart would have hidden the restore.
 
+## On real processes
+
+A hutch was copied with `cp -a`, took a second run with a move, and was replaced by the copy while the archive was stopped. It gave no result, and the agent's alarm named the copies.
+Once the archive had started, the later epochs came back with the same counts, and the new series got a higher run. A plain restart with the link down did not wait.
+`rsync` was not tried.
+
 ## Cost
 
 Each edge node replaces two small files every 5 s, on another thread. That is four syncs, beside the 200 of a node that keeps the watermark. A restore with the link down needs a new experiment to take data.

@@ -16,7 +16,9 @@ names a silent domain of one node. Always waiting for a second rack would have b
 `retire --powered-off` already worked on a sealed store, but no test showed it for this case, and nothing told the operator. The alarm now gives the command.
 
 **Test.** `control/rolled_back_machine::one_rack_cannot_vouch_for_the_store_while_the_only_other_is_silent` was an expected failure. `tests/control/test_lone_rack.py` has
-the cases in which the store must open, the one in which it must wait, and the retirement. Six cases of the two files failed without the fix.
+the cases in which the store must open, the one in which it must wait, and the retirement. Six cases of the two files failed without the fix, one of them only because its bench could not retire a node.
+On real processes, the rolled-back rack waited for the paused node, and every epoch was kept. After that node had died with the whole hutch, results were fresh 9 s after
+`retire --powered-off`, on a busy machine.
 
 **Cost.** If the whole hutch loses power, and a rack of one node that was alive until then stays dead, the store waits until that node is started or retired.
 A larger rack had that cost already. Each time that such a node falls silent or comes back, the agent saves one or two more entries in the witness.
