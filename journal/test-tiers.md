@@ -40,11 +40,11 @@ A file of system tests gets four cores if it keeps more than 1.5 busy. Nearly al
 
 ## Which tests are quick
 
-A function is judged with all its cases, since 200 cases of 0.4 s are not quick. Tests that share a module's fixture are judged by the slowest of them,
-or the cost of the set-up would move from one to the next with each measurement. A new test is quick until it has been measured, so that its author sees it run.
+A function is judged with all its cases, since 200 cases of 0.4 s are not quick. Tests that share a module's fixture or a cached function are judged by the slowest of them,
+or the cost of the set-up would move from one to the next with each measurement. One that was recorded as quick took 54 s without its neighbour. A new test is quick until it has been measured, so that its author sees it run.
 
 With a limit of 1 s, the quick tests of 0.6.0 took 653 s of one core in a fresh clone, at a load of 55 to 78. That is too near five minutes on two cores, so the limit is 0.7 s.
-The 337 new tests of one hour's work added another 580 s, so `make test` now says when `make durations` is due. We first guessed 0.1 s for an unmeasured
+About 370 tests that were newer than the measurements added over 700 s, so `make test` now says when `make durations` is due. We first guessed 0.1 s for an unmeasured
 test, which put several of a minute or more into one job. The guess is now 5 s.
 
 ## Smaller gains

@@ -34,13 +34,13 @@ class Job:
         return sum(test.expected_s for test in self.tests)
 
     def can_take(self, test, most_s):
-        """A file with a module's fixture is never divided. System tests share a process only within their file."""
+        """A file whose tests share a set-up is never divided. System tests share a process only within their file."""
         last = self.tests[-1]
         if (test.tier, test.cores) != (last.tier, last.cores):
             return False
         has_room = self.expected_s + test.expected_s <= most_s
         if file_of(test.id) == file_of(last.id):
-            return has_room or test.file_has_fixture
+            return has_room or test.file_shares_set_up
         return has_room and test.cores == 1
 
     def path(self, suffix):

@@ -34,9 +34,9 @@ def pytest_collection_modifyitems(items):
     durations = read_durations()
     recorded_s = Counter(durations.seconds)
     n_cases = Counter(function_of(item.nodeid) for item in items)
-    # Whichever test comes first pays for the set-up of a module's fixture, so the slowest of its users counts for all.
+    # Whichever test comes first pays for a shared set-up, so the slowest of its users counts for all.
     slowest_sharer_s = Counter()
-    for item in filter(_shares_a_fixture, items):
+    for item in filter(_shares_set_up, items):
         file = file_of(item.nodeid)
         slowest_sharer_s[file] = max(slowest_sharer_s[file], recorded_s[function_of(item.nodeid)])
     for item in items:
@@ -47,14 +47,18 @@ def pytest_collection_modifyitems(items):
             cores, expected_s = 1, GUESSED_S
         if function in recorded_s:
             expected_s = recorded_s[function] / n_cases[function]
-        tier = _tier_of(item, slowest_sharer_s[file] if _shares_a_fixture(item) else recorded_s[function])
+        tier = _tier_of(item, slowest_sharer_s[file] if _shares_set_up(item) else recorded_s[function])
         item.add_marker(tier)
         item.stash[_COLLECTED] = Collected(item.nodeid, tier, cores, expected_s, file in slowest_sharer_s)
 
 
-def _shares_a_fixture(item):
-    definitions = item._fixtureinfo.name2fixturedefs.values()
-    return any(overrides[-1].scope == "module" for overrides in definitions)
+def _shares_set_up(item):
+    """Whether it uses a fixture with the scope "module", or lies in a file that defines a cached function."""
+    fixtures = item._fixtureinfo.name2fixturedefs.values()
+    cached = [value for value in vars(item.module).values() if hasattr(type(value), "cache_info")]
+    return any(overrides[-1].scope == "module" for overrides in fixtures) or any(
+        function.__module__ == item.module.__name__ for function in cached
+    )
 
 
 def _tier_of(item, cost_s):

@@ -14,7 +14,7 @@ class Collected(msgspec.Struct, tag=True):
     tier: str
     cores: int
     expected_s: float
-    file_has_fixture: bool = False  # Whether tests of its file share a fixture with the scope "module".
+    file_shares_set_up: bool = False  # Such as a module's fixture.
 
 
 class Result(msgspec.Struct, tag=True):

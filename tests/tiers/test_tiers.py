@@ -58,7 +58,7 @@ def test_wide_and_long_jobs_start_first_and_a_file_with_a_fixture_stays_whole():
         *(Collected(f"small::{number}", "slow", 1, 4) for number in range(3)),
         Collected("long::0", "slow", 1, 50),
         *(Collected(f"apart::{number}", "system", 2, 30 + number) for number in range(2)),
-        *(Collected(f"whole::{number}", "system", 2, 30, file_has_fixture=True) for number in range(2)),
+        *(Collected(f"whole::{number}", "system", 2, 30, file_shares_set_up=True) for number in range(2)),
         *(Collected(f"wide{number}::0", "system", 4, 1) for number in range(2)),
     ]
     assert [" ".join(test.id for test in job.tests) for job in plan(tests, 32)] == [
