@@ -60,6 +60,9 @@ def test_advice_comes_without_the_link_outlasts_its_ledger_and_applies_once(monk
 def with_a_beam_that_jumps(monkeypatch, cpu_s=0.5):
     """The beam is right until `has_jumped` is set. With `stalls`, no analysis gets any CPU time."""
     beam, run = SimpleNamespace(has_jumped=False, stalls=False, sizes=[]), node.Ledger.run
+    monkeypatch.setattr(
+        advisor, "FULL_SAMPLE", 40
+    )  # So that the analyses are over soon, and only checks remain.
 
     async def analyse(_, question):
         while beam.stalls:

@@ -40,7 +40,7 @@ def add_metrics(app: FastAPI, services: Services) -> None:
 class _Scrape:
     nodes: Sequence[NodeReport]
     result: Result | None
-    windows: Sequence[Window]  # The newest of the result's epoch.
+    windows: Sequence[Window] = ()  # The newest of the result's epoch.
 
     def collect(self) -> Iterator[Metric]:
         # Workers that the cluster file does not list have a new name at each start, so none gets a series of its own.
