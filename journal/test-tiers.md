@@ -25,7 +25,7 @@ Those that run a simulated beamline keep 1.4 to 1.9 of two cores busy.
 | One xdist session, whose tests lock cores | Not built. A worker is given its next tests in advance, which spoils "longest first". Tests on a real clock would also share a process with the garbage of simulations, whose collection takes 0.4 s and more ([N280](bugs/N280-handshake-of-a-test-timed-out.md)) |
 | Simulations at idle priority, on the cores of system tests | Not built. The product's own advice and merging run at idle priority, and would have to share with them |
 | A network namespace for each test | Not built. CI may lack the right to make one |
-| A small scheduler that starts a pytest process for each job, with one, two or four cores | Chosen. A job takes 4 to 10 s to start and end, so there are about four jobs for each core |
+| A small scheduler that starts a pytest process for each job, with one to eight cores | Chosen. A job takes 4 to 10 s to start and end, so there are about four jobs for each core |
 
 Share I/N of the ports goes with every Nth core, so the ports need no allocator of their own. Every job has its own core, so the 225 tests need no mark.
 The files that use real sockets, threads or child processes without the mark were run on one core, which they even shared: 722 tests passed, and none failed.
@@ -34,7 +34,7 @@ A file of system tests gets four cores if it keeps more than 1.5 busy. Nearly al
 
 | File | On two cores |
 |---|---|
-| `test_manual` | Two pages failed. Indexing again did not end within its 60 s, and the page on quality failed after it |
+| `test_manual` | Two pages failed. Indexing again did not end within its 60 s, and the page on quality failed after it. On four cores, at a load of 50, one page of 20 failed because a result was stale when a scan's time ran out. A lack of CPU is the likely cause, since the test lets merging run at normal priority, but it is not proved. Its cluster now gets eight |
 | `test_quality_system` | Its second test had not ended after five minutes, beside another pytest process. The slower it merges, the more frames it has to merge |
 | `test_dashboard_commands` | One of 29 failed while a second job shared the same two cores. A stall of 0.5 s made the agent open a new epoch |
 

@@ -63,9 +63,9 @@ def shares(cores, n_wanted):
     """The sets of `n_wanted` cores that a job may take, by the value of BEAMLOOP_PORT_SHARE that goes with each.
 
     Share I/N is every Nth core, as it is every Nth port. So two jobs that have no core in common have no port in
-    common either. For that, 1, 2 and 4 must divide the number of cores, and any that are left over stay unused.
+    common either. For that, every width must divide the number of cores, and any that are left over stay unused.
     """
-    widest = max(width for width in (1, 2, 4) if width <= len(cores))
+    widest = max(width for width in (1, 2, 4, 8) if width <= len(cores))
     cores = sorted(cores)[: len(cores) - len(cores) % widest]
     n_shares = len(cores) // min(n_wanted, widest)
     return {f"{share}/{n_shares}": set(cores[share::n_shares]) for share in range(n_shares)}

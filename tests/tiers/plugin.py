@@ -15,6 +15,8 @@ QUICK_LIMIT_S = 0.7  # For a test function with all its cases. It decides how lo
 # The guess for a test that was never measured. It is high, so that new tests are spread over many jobs.
 GUESSED_S, GUESSED_SYSTEM_S = 5.0, 30.0
 MOST_BUSY_OF_TWO_CORES = 1.5  # A file that keeps more cores busy than this gets four.
+# The cluster of this fixture merges at normal priority. On four cores, such bursts have made its results stale.
+FIXTURE_FOR_EIGHT_CORES = "tests/api/test_manual.py", "shift"
 
 
 def pytest_addoption(parser):
@@ -42,7 +44,7 @@ def pytest_collection_modifyitems(items):
     for item in items:
         file, function = file_of(item.nodeid), function_of(item.nodeid)
         if item.get_closest_marker("system"):
-            cores, expected_s = _cores_for(durations.busy_cores.get(file)), GUESSED_SYSTEM_S
+            cores, expected_s = _cores_for(item, durations.busy_cores.get(file)), GUESSED_SYSTEM_S
         else:
             cores, expected_s = 1, GUESSED_S
         if function in recorded_s:
@@ -69,8 +71,11 @@ def _tier_of(item, cost_s):
     return "quick" if cost_s <= QUICK_LIMIT_S and "shared" not in item.fixturenames else "slow"
 
 
-def _cores_for(busy_cores):
-    """A file of system tests that has never been measured gets the most."""
+def _cores_for(item, busy_cores):
+    """A file of system tests that has never been measured gets four."""
+    file, fixture = FIXTURE_FOR_EIGHT_CORES
+    if file_of(item.nodeid) == file and fixture in item.fixturenames:
+        return 8
     return 4 if busy_cores is None or busy_cores > MOST_BUSY_OF_TWO_CORES else 2
 
 

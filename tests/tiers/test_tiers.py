@@ -79,7 +79,7 @@ def test_jobs_with_no_core_in_common_have_no_port_in_common(n_cores):
         share, n_shares = map(int, share_of.split("/"))
         return set(range(share, 2000, n_shares))
 
-    choices = [choice for width in (1, 2, 4) for choice in shares(range(5, 5 + n_cores), width).items()]
+    choices = [choice for width in (1, 2, 4, 8) for choice in shares(range(5, 5 + n_cores), width).items()]
     for (share, cores), (other_share, other_cores) in combinations(choices, 2):
         assert bool(cores & other_cores) == bool(ports(share) & ports(other_share))
 
