@@ -97,5 +97,5 @@ and the turns of trials all use that. Pauses of over 2 s are left out, so a rate
 | Is within about 3% of `rate_hz` | `rate_hz` stands |
 | Has `rate_hz` as its mean, over trains that lie 2 to 60 s apart | `rate_hz` stands, from the second train that an agent sees. It may misjudge their time by up to half of their gaps |
 | Is another from the start of a series | It is known after about a second, or up to 16 s if frames come unevenly. Until then, the last series' rate is used |
-| Changes within a series | It is known within 35 s. A lasting change by over a quarter begins a new epoch then. The open epoch takes a smaller one if that makes its whole duration truer, but not after its first hour or a change of agent |
+| Changes within a series | It is known within 35 s, or about 5 s by [the saved frames' timestamps](bugs/N649-times-are-inferred-from-the-counter.md). A lasting change by over a quarter begins a new epoch then. The open epoch takes a smaller one if that makes its whole duration truer, but not after its first hour or a change of agent |
 | Differs from `rate_hz` by a quarter | A `rate` warning. Windows keep their number of frames, so at under a twentieth of `rate_hz` results can turn stale: start the next experiment |

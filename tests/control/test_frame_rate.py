@@ -300,6 +300,12 @@ def test_readings_that_stall_do_not_spoil_the_rate(monkeypatch, stalls, stall_s)
     bench.check = lambda: None  # The instrument's truth knows only the declared rate.
     bench.instrument.extra = lambda it: replace(it, captured=it.captured * 4 // 5) if it.id == "1" else it
 
+    def taken():
+        run, captured, time_s = Bench.taken(bench)
+        return run, captured * 4 // 5 if run == 2 else captured, time_s
+
+    bench.taken = taken
+
     async def stalling(*arguments):
         listed = await read(*arguments)
         if due and due.pop():

@@ -29,6 +29,33 @@ def test_a_change_of_rate_within_a_series_is_measured_within_five_seconds():
     assert measured_hz == pytest.approx(100, rel=0.03)
 
 
+def run_at(count_at, for_s, clock=lambda time, count: time):
+    """The epochs of a detector that has taken `count_at(time)` frames, and stamps the last by `clock`."""
+    bench = Bench(agents=1, edges=2)
+    bench.check = lambda: None  # The instrument's truth knows only the declared rate.
+
+    def taken():
+        now = bench.world.now()
+        return bench.instrument.armings[0].run, int(count_at(now)), clock(now, int(count_at(now)))
+
+    bench.taken, bench.instrument.extra = taken, lambda series: replace(series, captured=taken()[1])
+    bench.run(lambda: asyncio.sleep(for_s))
+    return bench.map
+
+
+@pytest.mark.parametrize("factor", [1 / 4, 4])
+def test_saved_frames_show_a_change_of_rate_within_seven_seconds(factor):
+    epochs = run_at(lambda time: RATE_HZ * (min(time, 5) + factor * max(time - 5, 0)), 12)
+    assert epochs.current.rate_hz == pytest.approx(factor * RATE_HZ, rel=0.01)
+    assert epochs.epochs[-2].rate_hz is None
+
+
+@pytest.mark.parametrize("ticks_a_frame", [0, 1 / RATE_HZ, 1.08 / (2 * RATE_HZ), 1, np.nan])
+def test_timestamps_that_are_no_true_clock_change_no_rate(ticks_a_frame):
+    epochs = run_at(lambda time: 2 * RATE_HZ * time, 8, lambda _, count: count * ticks_a_frame)
+    assert epochs.current.rate_hz == pytest.approx(2 * RATE_HZ, rel=0.03)
+
+
 @pytest.mark.parametrize("saving", [True, False])
 def test_a_slow_series_does_not_misdate_the_next(saving):
     bench = Bench(agents=1, lane=False)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.catalogue import energy_source
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
+from beamloop.control.agent.counter.even_pace import EvenPace
 from beamloop.control.agent.counter.gains import Gains
 from beamloop.control.agent.counter.hidden_lag import LAGS, HiddenLag
 from beamloop.control.agent.counter.leaps import (
@@ -84,7 +85,7 @@ class Counting:
         self.times = CaptureTimes(config.counter_lag_s, now)
         self.unsaved_from = timeline.inherited_unsaved_from
         self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
-        self.hidden_lag = HiddenLag()
+        self._hidden_lag, self._even_pace = HiddenLag(), EvenPace()
         self._waits_since = now  # For a saved frame that bears out the count.
         self._first_counted_at = math.inf  # When this agent first saw the current run's count rise.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
@@ -126,6 +127,13 @@ class Counting:
 
     def on_frame_saved(self, frame: int, now: float) -> None:
         self.leaps.note_saved(frame, now)
+
+    def on_newest_saved(self, frame: int, time_s: float, now: float) -> None:
+        """No saved frame of the current run is known to be newer. `time_s` is its timestamp."""
+        self._hidden_lag.note_saved(self._timeline.run, frame, now)
+        self.gains.note_saved(frame, time_s, now)
+        if (pace := self._even_pace.note_saved(frame, time_s, now)) and self._is_live:
+            self._timeline.dating.rate.note_pace(pace)
 
     def vouched_before(self, time: float) -> int | None:
         """A steady epoch may take the frames below the answer, if nothing had moved by this time."""
@@ -364,8 +372,8 @@ class Counting:
 
     def _with_hidden_lag(self, series: Series, span: Span) -> Series:
         as_of = span.sent - self._config.counter_lag_s - series.behind_s
-        self.hidden_lag.note_count(self._timeline.run, series.captured, as_of)
-        if not (lag_s := self.hidden_lag.least_s):
+        self._hidden_lag.note_count(self._timeline.run, series.captured, as_of)
+        if not (lag_s := self._hidden_lag.least_s):
             return series
         return replace(
             series, behind_s=series.behind_s + lag_s, warnings=(*series.warnings, LAGS.format(lag_s))
@@ -403,6 +411,7 @@ class Counting:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self.leaps.begin_run()
+        self._even_pace = EvenPace()
         self.gains, self._first_counted_at = Gains(), math.inf
         if (
             epoch is not None

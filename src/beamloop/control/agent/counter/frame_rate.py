@@ -4,7 +4,7 @@ A line is fitted to the count over a stretch of time from which pauses are left 
 early, so only the least late one of each eighth of the stretch is used. The line counts only if the stretch is far
 longer than these stray from it. So pulse trains get their mean rate, and a stall of the detector, a leap of the counter
 or a change of rate within the stretch gives no figure at all. Nothing is measured while the declared rate is the mean
-of trains that lie further apart than a pause.
+of trains that lie further apart than a pause. A large change of an even rate is taken sooner, from saved frames.
 """
 
 import math
@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.control.agent.counter.even_pace import Pace
 from beamloop.control.agent.counter.train_gaps import PAUSE_S, TrainGaps
 
 _FIRST_STRETCH_S, _FULL_STRETCH_S = 1.0, 16.0  # A new series is measured each time its stretch has doubled.
@@ -22,6 +23,9 @@ _FEW_STRAY_S = 0.1  # A few readings may lie on a line by chance, so they are ta
 _MOST_UNEVEN = PAUSE_S / _FULL_STRETCH_S  # How far the count may stray, as a share of the stretch.
 _TOLERANCE = 0.02  # The declared rate stands if it is off by less. A measured one gets no such allowance.
 _CHANGED_S = _FULL_STRETCH_S / 4  # A sender that stalls and catches up gains or loses less.
+
+_EVEN_WITHIN_S = 0.5  # A count that strays further from its line comes in trains or bursts.
+_FAR = 1.25  # Timestamps that only roughly keep step with the agent's clock cannot be off by this factor.
 
 
 class _Line(NamedTuple):
@@ -102,6 +106,23 @@ class FrameRate:
             self._measure()
             self._due_s *= 2
 
+    def note_pace(self, pace: Pace) -> None:
+        """Saved frames have shown this pace. A detector that ran evenly takes it at once, if it is far from its rate.
+
+        The rate of pulse trains stays their mean.
+        """
+        if self.gaps.fitted_s or self._measured[1] > _EVEN_WITHIN_S:
+            return
+        if not 1 / _FAR < pace.hz / self.hz < _FAR:
+            self._adopt(pace.hz, doubt=0.0)
+            self._begin_stretch(_FULL_STRETCH_S)
+        if abs(pace.hz / self.hz - 1) <= _TOLERANCE:
+            self._measured = min(pace.seconds, _FULL_STRETCH_S), 0.0
+
+    def _adopt(self, hz: float, doubt: float) -> None:
+        as_declared = abs(self.declared_hz / hz - 1) <= _TOLERANCE + doubt
+        self.measured_hz = None if as_declared else float(f"{hz:.3g}")
+
     def _begin_stretch(self, due_s: float) -> None:
         self._stretch, self._resumed_at = [(0, 0.0)], 1
         self._due_s = due_s
@@ -114,7 +135,6 @@ class FrameRate:
         half = _fit(self._stretch[len(self._stretch) // 2 :])
         line = half if half and half.seconds >= PAUSE_S and half.doubt < whole.doubt else whole
         if abs(self.hz / line.hz - 1) > line.doubt:
-            as_declared = abs(self.declared_hz / line.hz - 1) <= _TOLERANCE + line.doubt
-            self.measured_hz = None if as_declared else float(f"{line.hz:.3g}")
+            self._adopt(line.hz, line.doubt)
         self._measured = line.seconds, line.uneven_s
         return True

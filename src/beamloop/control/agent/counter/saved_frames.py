@@ -84,9 +84,8 @@ async def _compare(host: Host, sequencer: Sequencer, strays: Strays, caller: Cal
     if frame < 0 and gains.newest < min(strays.highest(run), count - 1):
         frame, time_s = await _newest_frame(caller, run, gains.newest + 1, count)
         found_at = host.now()
-    if frame > gains.newest:
-        sequencer.counting.hidden_lag.note_saved(run, frame, found_at)
-        gains.note_saved(frame, time_s, found_at)
+    if frame > gains.newest and run == timeline.run:
+        sequencer.counting.on_newest_saved(frame, time_s, found_at)
 
 
 async def _newest_frame(
