@@ -15,6 +15,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Reducing frames
 
+- [Comparing a pixel with its own past](pedestal-tracking.md)
 - [Near misses: keeping frames that a wrong setting rejects](near-misses.md)
 - [Keeping the pixels that a mask hides](hidden-pixels.md)
 - [Finding peaks: a cheap scan, then an exact test](peak-finding.md)
@@ -176,6 +177,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Testing
 
+- [Tiers of tests, and cores of their own](test-tiers.md)
 - [One code for real machines and for a seeded simulation](seeded-simulation.md)
 - [Frames that are real enough, and cheaper than the pipeline](simulated-frames.md)
 - [Reading back and checking a long drill](drill-readback.md)
