@@ -30,3 +30,21 @@ The 30 s reference drill, 256 x 256 at 10 kHz, ran in turn on fc53e20 and 000eb6
 |---|---|---|
 | Processor seconds | 319; 311; 311 | 319; 337; 297 |
 | Capture to viewer, p99 in ms | 92; 88; 87 | 89; 95; 85 |
+
+## A second check
+
+After 0.6.0, a model that had not written the code called further open bugs limits. Another read each argument again beside its bug's record. The test is
+whether two situations that need opposite answers give the product the same input. Each of these now stands once in the manual, beside its promise.
+
+| Bug | The two situations | A doubt that remains |
+|---|---|---|
+| N663 | A first upset of T seconds, and a lasting change, until T has passed | None. Measuring a knob beforehand makes it rarer, and cannot end it |
+| N654 | A knob that was turned within the readback's lag, and one that was not | None |
+| N639 | A counter's glitch, and a burst that was lost | The counter's later fall tells them apart. But the watermark has been shown by then, and a boundary never moves |
+| N638 | A frame under a made-up number with no rival, and a real one | None |
+| N687 | A stopped jet behind a window, and a thin jet of buffer | None, until the jet has first run |
+| N1202 | A forgotten series that began at its arming, and one that waited | None. Only times are affected |
+| N1841 | A low count of this series, and the first count of the next | None. Believing it gave 90 of 232 stories the next series' count |
+| N678 | A still without odd indices, and a still of the halved cell | It holds for one still. The epoch's other stills could decide, but an outcome would then depend on what a worker had seen |
+| N685, N686 | Steady peaks of a crystal that stays, and hot pixels or a mottle | It holds for frames alone. A flat field from outside cures the mottle. The pixels are kept either way |
+| N700, N703, N706 | A damaged or lost image, and the sound bytes of another | N700 holds only behind ZeroMQ. A gateway that read UDP itself could count each packet |

@@ -1,6 +1,6 @@
 # N1841: `counter_pv` is not believed for a very short series
 
-**State.** Open.
+**State.** Beyond fixing, in what is left. Two models that did not write the code checked the argument: see [the limits](../limits.md#a-second-check).
 
 **Found by.** A model that tested 0.5.0, as a lead. Another showed it on real processes.
 

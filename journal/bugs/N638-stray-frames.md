@@ -1,6 +1,6 @@
 # N638: frames under made-up numbers pass for real ones
 
-**State.** Open.
+**State.** Beyond fixing, in what is left. Two models that did not write the code checked the argument: see [the limits](../limits.md#a-second-check).
 
 **Found by.** Models that tested counting with faulty senders.
 

@@ -1,6 +1,6 @@
 # N639: a counter that falls back stops results and moves
 
-**State.** Open.
+**State.** Beyond fixing, in what is left. Two models that did not write the code checked the argument: see [the limits](../limits.md#a-second-check).
 
 **Found by.** A model that listed the known bugs of release 0.5.0.
 

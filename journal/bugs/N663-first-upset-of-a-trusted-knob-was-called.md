@@ -1,6 +1,6 @@
 # N663: the first upset of a trusted knob was called
 
-**State.** Open.
+**State.** Beyond fixing, in what is left. Two models that did not write the code checked the argument: see [the limits](../limits.md#a-second-check).
 
 **Found by.** A model that measured shifts of mostly real changes: see [smooth upsets](../smooth-upsets-and-the-level-after.md).
 

@@ -1,6 +1,6 @@
 # N686: a bright, mottled background makes hits
 
-**State.** Open.
+**State.** Beyond fixing, in what is left. Two models that did not write the code checked the argument: see [the limits](../limits.md#a-second-check).
 
 **Found by.** A model that tested the reduction.
 

@@ -18,10 +18,10 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N604](N604-both-copies-in-one-rack.md) | 1 | fixed |
 | [N605](N605-nodes-wrongly-said-to-be-off.md) | L | beyond fixing |
 | [N606](N606-two-disks-that-are-one.md) | 3 | fixed |
-| [N607](N607-the-frames-of-another-past-were-in-no-epoch.md) | 2 | open |
+| [N607](N607-the-frames-of-another-past-were-in-no-epoch.md) | 2 | fixed |
 | [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | 2 | open |
-| [N609](N609-jump-of-the-energy-by-hand.md) | 1 | open |
-| [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | open |
+| [N609](N609-jump-of-the-energy-by-hand.md) | 1 | fixed |
+| [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | fixed |
 | [N611](N611-reused-buffer-outside-the-sample.md) | 2 | fixed |
 | N612 | S | open |
 | [N613](N613-overloaded-lanes-save-less.md) | 2 | open |
@@ -37,8 +37,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N623](N623-raw-frames-lost-in-rolling-restarts.md) | 2 | fixed |
 | [N624](N624-reducer-crash-ends-the-sender.md) | 3 | open |
 | [N625](N625-held-functions-owned-their-pixels.md) | 2 | fixed |
-| [N626](N626-counter-that-reads-high.md) | 1 | open |
-| [N627](N627-undeclared-lags.md) | 2 | open |
+| [N626](N626-counter-that-reads-high.md) | 1 | fixed |
+| [N627](N627-undeclared-lags.md) | 2 | fixed |
 | [N628](N628-series-got-a-second-run.md) | 1 | fixed |
 | [N629](N629-forgotten-series-was-never-counted.md) | 1 | fixed |
 | [N630](N630-no-run-in-an-outage.md) | 1 | fixed |
@@ -49,10 +49,10 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N635](N635-lost-last-images-are-not-captured.md) | L | beyond fixing |
 | [N636](N636-series-that-nothing-witnessed.md) | L | beyond fixing |
 | [N637](N637-a-running-ratio-can-fall.md) | L | beyond fixing |
-| [N638](N638-stray-frames.md) | 3 | open |
-| [N639](N639-counter-that-falls-back.md) | 2 | open |
-| [N640](N640-runs-rested-on-wall-clocks.md) | 2 | open |
-| [N641](N641-an-old-experiments-backup-lowers-versions.md) | 3 | open |
+| [N638](N638-stray-frames.md) | 3 | beyond fixing |
+| [N639](N639-counter-that-falls-back.md) | 2 | beyond fixing |
+| [N640](N640-runs-rested-on-wall-clocks.md) | 2 | fixed |
+| [N641](N641-an-old-experiments-backup-lowers-versions.md) | 3 | fixed |
 | [N642](N642-arming-during-a-load.md) | 3 | open |
 | N643 | S | open |
 | [N644](N644-client-turned-stale-late.md) | 2 | beyond fixing |
@@ -74,12 +74,12 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N660](N660-limits-just-after-a-jump.md) | 2 | open |
 | [N661](N661-hold-stayed-on-the-floor.md) | 2 | open |
 | N662 | S | open |
-| [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | open |
+| [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | beyond fixing |
 | [N664](N664-long-upsets-are-learnt-late.md) | L | beyond fixing |
 | [N665](N665-a-step-during-a-move.md) | L | beyond fixing |
 | [N666](N666-the-table-of-false-verdicts-was-old.md) | 2 | open |
 | [N667](N667-so-far-at-the-end-of-an-upset.md) | L | beyond fixing |
-| [N668](N668-a-move-that-stops-the-jet-has-no-verdict.md) | 1 | open |
+| [N668](N668-a-move-that-stops-the-jet-has-no-verdict.md) | 1 | fixed |
 | [N669](N669-a-hit-that-hangs-the-indexer.md) | 3 | fixed |
 | [N670](N670-an-overload-keeps-in-step-with-a-pattern.md) | 2 | open |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | 2 | open |
@@ -89,16 +89,16 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N675](N675-a-random-loss-hides-a-change.md) | L | beyond fixing |
 | [N676](N676-lost-frames-lengthened-the-wait.md) | 3 | fixed |
 | [N677](N677-epochs-far-apart.md) | L | beyond fixing |
-| [N678](N678-stills-without-an-odd-index-are-not-indexed.md) | 3 | open |
+| [N678](N678-stills-without-an-odd-index-are-not-indexed.md) | 3 | beyond fixing |
 | [N679](N679-no-cell-is-found-for-rough-plates.md) | 3 | open |
 | [N680](N680-a-wrong-cell-or-centre-gives-some-false-lattices.md) | L | beyond fixing |
-| [N681](N681-nearly-symmetric-cells.md) | 3 | open |
+| [N681](N681-nearly-symmetric-cells.md) | 3 | fixed |
 | [N682](N682-weak-plates-beside-salt-were-neither-hits-nor-indexed.md) | 2 | open |
 | [N683](N683-rare-salt-counted-as-hits.md) | 3 | fixed |
 | [N684](N684-ice-rings-at-a-shadow-give-false-peaks.md) | 3 | open |
-| [N685](N685-a-steady-crystal-of-single-pixels-is-taken-for-hot-pixels.md) | 3 | open |
-| [N686](N686-a-bright-mottled-background-makes-hits.md) | 3 | open |
-| [N687](N687-a-stopped-jet-behind-a-window-counts-as-blanks-after-a-start.md) | 2 | open |
+| [N685](N685-a-steady-crystal-of-single-pixels-is-taken-for-hot-pixels.md) | 3 | beyond fixing |
+| [N686](N686-a-bright-mottled-background-makes-hits.md) | 3 | beyond fixing |
+| [N687](N687-a-stopped-jet-behind-a-window-counts-as-blanks-after-a-start.md) | 2 | beyond fixing |
 | [N688](N688-hits-are-screened-only-once.md) | 3 | open |
 | [N689](N689-a-reused-indexing-version-kept-the-wrong-intensities.md) | 2 | fixed |
 | [N690](N690-a-failing-merge-stayed-working.md) | 2 | fixed |
@@ -106,7 +106,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N692](N692-a-large-mtz-file-was-refused.md) | 2 | fixed |
 | [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | open |
 | [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | fixed |
-| [N695](N695-differences-from-dials-on-real-frames.md) | 2 | open |
+| [N695](N695-differences-from-dials-on-real-frames.md) | 2 | fixed |
 | [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | open |
 | [N697](N697-an-export-without-a-node-lacks-what-only-that-node-knows-of.md) | L | beyond fixing |
 | [N698](N698-the-scripts-had-not-been-run.md) | 2 | fixed |
@@ -158,7 +158,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N825](N825-series-got-the-count-before.md) | 2 | fixed |
 | [N826](N826-frames-of-too-few-ports-were-not-missing.md) | 2 | fixed |
 | [N827](N827-acquisition-begun-in-an-outage-stayed-stale.md) | 2 | fixed |
-| [N828](N828-unseen-end-gave-no-warning.md) | 2 | beyond fixing |
+| [N828](N828-unseen-end-gave-no-warning.md) | 2 | fixed |
 | [N829](N829-lost-last-images-never-turned-missing.md) | 3 | fixed |
 | [N830](N830-partial-readout-was-refused.md) | 3 | fixed |
 | [N831](N831-placed-modules-were-refused.md) | 3 | fixed |
@@ -244,7 +244,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1032](N1032-lost-pixels-counted-as-saved-again.md) | 2 | fixed |
 | [N1033](N1033-pause-put-ports-a-round-apart.md) | 1 | fixed |
 | [N1034](N1034-pause-dropped-a-healthy-module.md) | 1 | fixed |
-| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | open |
+| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | fixed |
 | [N1036](N1036-long-backlog-lost-hits-after-a-mask.md) | 1 | fixed |
 | [N1037](N1037-lone-module-hid-an-acquisition.md) | 2 | fixed |
 | [N1038](N1038-one-stop-halted-later-moves-by-hand.md) | 2 | fixed |
@@ -276,7 +276,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1064](N1064-older-agent-told-no-doubts.md) | 1 | fixed |
 | [N1065](N1065-held-up-tail-got-a-second-run.md) | 1 | fixed |
 | [N1066](N1066-restarted-receiver-split-an-acquisition.md) | 2 | fixed |
-| [N1067](N1067-a-replaced-api-machine-took-the-last-teams-token.md) | 2 | open |
+| [N1067](N1067-a-replaced-api-machine-took-the-last-teams-token.md) | 2 | fixed |
 | [N1068](N1068-another-past-was-not-exported-from-a-stopped-hutch.md) | 3 | fixed |
 | [N1069](N1069-one-low-module-hid-hits.md) | 1 | fixed |
 | [N1070](N1070-scale-near-one-unmasked-gaps.md) | 1 | fixed |
@@ -325,7 +325,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | 3 | open |
 | [N1163](N1163-both-ledgers-stood-by-after-a-restart.md) | 2 | open |
 | [N1164](N1164-use-failed-before-the-first-result.md) | 3 | fixed |
-| [N1202](N1202-forgotten-series-is-dated-late.md) | 3 | open |
+| [N1202](N1202-forgotten-series-is-dated-late.md) | 3 | beyond fixing |
 | [N1220](N1220-an-orderly-stop-left-frames-in-no-epoch.md) | 2 | fixed |
 | [N1221](N1221-a-few-late-readings-gave-a-wrong-rate.md) | 3 | fixed |
 | [N1222](N1222-a-silent-gateways-transition-was-dated-late.md) | 3 | fixed |
@@ -334,7 +334,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1253](N1253-a-store-restart-waited-for-every-old-verdict.md) | 3 | fixed |
 | [N1301](N1301-per-photon-calibration-was-rescaled.md) | 2 | fixed |
 | [N1302](N1302-wide-compressed-frames-overflowed.md) | 2 | fixed |
-| [N1320](N1320-drift-within-a-module.md) | 2 | open |
+| [N1320](N1320-drift-within-a-module.md) | 2 | fixed |
 | [N1321](N1321-acquisition-after-a-restarted-module-was-lost.md) | 2 | fixed |
 | [N1322](N1322-restart-after-a-clock-step-split-a-run.md) | 3 | fixed |
 | [N1401](N1401-cancelled-trial-makes-its-waiting-turn.md) | 3 | fixed |
@@ -390,16 +390,16 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1823](N1823-a-backup-after-an-upgrade-used-a-run-again.md) | 1 | fixed |
 | [N1824](N1824-fresh-glimpses-of-short-series-are-called-old.md) | 3 | open |
 | [N1840](N1840-an-acquisition-joined-a-run-that-had-ended.md) | 1 | fixed |
-| [N1841](N1841-a-short-series-ignores-the-counter-pv.md) | 3 | open |
+| [N1841](N1841-a-short-series-ignores-the-counter-pv.md) | 3 | beyond fixing |
 | [N1842](N1842-a-partial-readout-was-blamed-on-the-network.md) | 3 | fixed |
 | [N1843](N1843-a-late-tail-put-a-port-a-round-ahead.md) | 2 | fixed |
 | [N1844](N1844-a-module-of-the-next-short-acquisition.md) | 2 | fixed |
 | [N1845](N1845-a-port-with-its-own-delay-stayed-masked.md) | 2 | fixed |
-| [N1846](N1846-a-port-stays-masked-in-short-acquisitions.md) | 2 | open |
+| [N1846](N1846-a-port-stays-masked-in-short-acquisitions.md) | 2 | fixed |
 | [N1860](N1860-hung-hits-made-a-gain-go-back.md) | 3 | fixed |
 | [N1861](N1861-a-cancel-in-an-outage-halted-every-motor.md) | 2 | fixed |
 | [N1862](N1862-long-upsets-that-vary-were-unlearnt.md) | 1 | fixed |
-| [N1863](N1863-half-a-move-follows-a-turn-back.md) | 2 | open |
+| [N1863](N1863-half-a-move-follows-a-turn-back.md) | 2 | fixed |
 | [N1864](N1864-a-cancel-halts-again-after-the-outage.md) | 3 | open |
 | [N1880](N1880-an-export-tried-only-one-batch-of-a-hit.md) | 2 | fixed |
 | [N1881](N1881-backfill-changed-the-indexing-of-mtz-files.md) | 1 | fixed |
@@ -413,4 +413,26 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1900](N1900-a-rolled-back-machine-opened-an-old-store.md) | 1 | fixed |
 | [N1901](N1901-the-watermarks-keepers-lay-in-too-few-racks.md) | 1 | fixed |
 | [N1902](N1902-two-full-disks-kept-the-store-sealed.md) | 2 | fixed |
-| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | 1 | open |
+| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | 1 | fixed |
+| [N2001](N2001-a-wrong-mask-erased-acknowledged-pixels.md) | 1 | fixed |
+| [N2002](N2002-wrong-threshold-discards-every-crystal.md) | 1 | fixed |
+| [N2003](N2003-advice-missed-a-jump-of-the-beam.md) | 1 | fixed |
+| [N2004](N2004-a-headline-contradicted-its-figures.md) | 1 | fixed |
+| [N2005](N2005-dials-split-the-merge-by-wavelength.md) | 1 | fixed |
+| [N2006](N2006-lost-packets-kept-an-earlier-frames-rows.md) | 1 | fixed |
+| [N2007](N2007-swissfels-factor-was-taken-for-a-photon.md) | 1 | fixed |
+| [N2008](N2008-regions-of-interest-passed-for-later-shots.md) | 1 | fixed |
+| [N2009](N2009-both-copies-lay-on-one-disk-in-silence.md) | 1 | fixed |
+| [N2010](N2010-metrics-hid-a-stopped-jet.md) | 2 | fixed |
+| [N2011](N2011-a-late-stop-looked-like-a-success.md) | 2 | fixed |
+| [N2012](N2012-three-stage-calibration-lost-per-photon.md) | 2 | fixed |
+| [N2013](N2013-enough-gave-mixed-answers.md) | 2 | fixed |
+| [N2014](N2014-version-10-renamed-the-rows-read.md) | 2 | fixed |
+| [N2015](N2015-a-lost-frame-was-called-damage.md) | 2 | fixed |
+| [N2016](N2016-empty-frames-counted-as-blanks.md) | 3 | fixed |
+| [N2017](N2017-a-sparse-file-was-blamed-on-its-mask.md) | 3 | fixed |
+| [N2100](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | open |
+| [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | open |
+| [N2180](N2180-stall-barred-moves-for-good.md) | 2 | fixed |
+| [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
+| [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |
