@@ -26,7 +26,8 @@ So an id cannot be taken for granted, and receivers can disagree on it. Empty fr
 ## What was chosen
 
 A part's position is a round and a frame number. Only a fall of a port's numbers changes its round. Ports that fall with the same new id share a round. So do ports that fall
-without one after the same acquisition: that acquisition is refused, but the next is joined if it runs on. So the gateway recovers from a power cycle of the detector without a person.
+without one after the same acquisition. That acquisition is refused if it begins with the same number as the one before, and the next is joined if it runs on.
+At first every fall without an id was refused, which lost the first acquisition after a power cycle ([N2270](bugs/N2270-power-cycle-lost-an-acquisition.md)).
 A port in another round returns only with an acquisition whose start was visibly set: a new id, or a jump of the numbers.
 
 A frame needs more than half of the ports, or half with a port of the latest acquisition. Two saved frames in a row are thus linked by a port, whose own order shows which shot came first.
@@ -40,7 +41,7 @@ Time still decides how long a frame waits, and whether a restarted gateway carri
 | Every new id begins a round | Users whose numbers run on would lose a module whenever a receiver restarted, or `findex` was set back. Not built |
 | The whole of `addJsonHeader` as the id | A value for each module, or one that changes during an acquisition, would part the ports or split the run. Only the key `acquisition` counts. Not built |
 | Always more than half of the ports | One dead module of two would lose all frames. Not built |
-| Save an acquisition that falls without an id | Taking the refusal out fails no seed of the property test, since its streams show every such fall. But a user who sets the numbers back each time would meet a hidden one sooner or later. The refusal makes them stop at the second acquisition |
+| Save every acquisition that falls without an id | Taking the refusal out fails no seed of the property test, since its streams show every such fall. But a user who sets the numbers back each time would meet a hidden one sooner or later. The refusal makes them stop at the second acquisition |
 
 ## What failed
 
@@ -55,6 +56,7 @@ The property test found each of these within seconds. Its acquisitions are short
 
 The test's own assumptions were narrowed twice, where a failing history had the headers of a sound one. It no longer restarts a module before the first acquisition, or just after the numbers were set.
 And where numbers fall without ids, each stream keeps the first and last frame of each acquisition. The joiner's docstring states both.
+A second model lifted each again. Of 20,000 histories, 93 then fail for the restarts and 269 for the losses. Those histories are far harsher than a beamline, since any port can be any number of acquisitions late.
 
 ## Results
 

@@ -1,6 +1,6 @@
 # N1035: the short tail of an acquisition joins the run before
 
-**State.** Fixed, but for a limit.
+**State.** Fixed, but for a first fall that an outage hides.
 
 **Rank.** 2
 
@@ -25,5 +25,8 @@ So what is left needs the end lost too, and no files. On real processes such a f
 
 **Its limit.** The very first such fall lies within an outage of all ports, the end before it is lost, and both acquisitions begin with one number. The headers are then those of one acquisition that was held up.
 Its frames join the earlier run. Their timestamps make them look late, so they should go to a transition. Times of arrival used to tell a tail of over 0.05 s, and no longer do. `test_a_first_fall_without_an_id_is_noticed_though_an_outage_hid_every_sign_of_it` is expected to fail.
+
+**The limit, as checked by another model.** It holds for the headers, and for a tail of a frame or two. It does not hold for a long acquisition, which 0.6.0 told by its pace.
+On real processes, with three moves, no frame counted under a wrong setting. But both acquisitions shared a run, results stayed stale until the second ended, and each move's transition grew by the apparent delay of 5 s. That is open, at rank 3.
 
 **The tester's case.** `outage_joins_two_acquisitions` sets the numbers back without an id, so both acquisitions are now refused, and it finds no run. A copy whose mock sends `fileIndex=len(self.truth)` passes on real processes: two runs, and results 0.4 s old.

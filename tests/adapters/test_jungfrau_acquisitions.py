@@ -63,7 +63,8 @@ class Bench:
     def restarted(self, after_s):
         """A gateway that has only this one's note, and adds to its images."""
         after = Bench(len(self.ports))
-        after.acquisitions = Acquisitions(Random(1), self.acquisitions.latest)
+        after.acquisitions = Acquisitions(Random(1), note := self.acquisitions.latest)
+        after.buffer = FrameBuffer(len(self.ports), (4 * len(self.ports), 1), 1 << 20, note.ids_differed_from)
         after.now, after.images = self.now + after_s, self.images
         return after
 
@@ -245,10 +246,10 @@ def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_the
 
 
 @pytest.mark.parametrize("count", [1, 50])
-@pytest.mark.parametrize("shown_by", ["the end before", "its first number", "an earlier fall"])
+@pytest.mark.parametrize("shown_by", ["the end before", "an earlier fall"])
 def test_a_fall_without_an_id_is_refused_though_an_outage_hid_it(shown_by, count):
     it = Bench()
-    it.shots(range(100), first=51 if shown_by == "its first number" else 1)
+    it.shots(range(100))
     if shown_by == "the end before":
         it.end()
     if shown_by == "an earlier fall":
@@ -258,6 +259,26 @@ def test_a_fall_without_an_id_is_refused_though_an_outage_hid_it(shown_by, count
     assert it.captured() == [100, 250 + count]
     assert it.saved() == 100
     assert troubles.DROPPED + troubles.NUMBERS_FELL in it.images[-1].warnings
+
+
+@pytest.mark.parametrize("count", [1, 50])
+def test_a_fall_to_another_first_number_gets_its_own_run_though_an_outage_hid_it(count):
+    it = Bench()
+    it.shots(range(100), first=51)
+    it.wait(6)
+    it.shots(range(250, 250 + count))
+    assert it.captured() == [100, 250 + count]
+    assert it.whole() == [100, count]
+
+
+@pytest.mark.parametrize("n_ports", [1, 2, 4])
+def test_every_acquisition_is_saved_though_the_detector_is_switched_off_and_on_twice(n_ports):
+    it = Bench(n_ports)
+    for first in 1, 31, 1, 31, 1:
+        it.shots(range(30), first)
+        it.end()
+    assert it.whole() == [30] * 5
+    assert it.alarms == {troubles.NUMBERS_RESTARTED}
 
 
 @pytest.mark.parametrize("cure", ["numbers that run on", "a higher number", "a new id"])
@@ -270,8 +291,8 @@ def test_after_a_fall_without_an_id_the_next_sound_acquisition_is_saved(n_ports,
     it.file_index += cure == "a new id"
     it.shots(range(30), {"numbers that run on": 31, "a higher number": 9000, "a new id": 1}[cure])
     assert it.captured() == [30] * 4
-    assert it.whole() == [30, 0, 0, 30]
-    assert it.saved() == 60
+    assert it.whole() == [30, 30, 0, 30]
+    assert it.saved() == 90
 
 
 HIDDEN_FALL = pytest.mark.xfail(
@@ -328,6 +349,34 @@ def test_a_restarted_receiver_is_joined_by_numbers_that_run_on_whatever_its_file
         it.shots(range(30), first=1 + 30 * turn)
         it.end()
     assert it.whole() == [30] * 3
+
+
+def with_a_restarted_receiver():
+    """Its third acquisition is under way."""
+    it = Bench()
+    for turn, own_index in enumerate([3, 0, 0]):
+        it.end()
+        it.file_index, it.fields = 3, {1: {"file_index": own_index}}
+        it.shots(range(30), first=1 + 30 * turn)
+    return it
+
+
+@pytest.mark.parametrize("ports", [(0, 1), (1, 0)])
+def test_a_restarted_gateway_still_joins_a_receiver_that_has_lost_its_file_index(ports):
+    before = with_a_restarted_receiver()
+    after = before.restarted(50 * PERIOD_S)
+    after.file_index, after.fields = before.file_index, before.fields
+    after.shots(range(80, 100), first=61, ports=ports)
+    assert after.captured() == [30, 30, 100]
+    assert after.whole() == [30, 30, 50]
+
+
+def test_but_not_if_the_numbers_have_fallen_while_it_was_down():
+    before = with_a_restarted_receiver()
+    after = before.restarted(5)
+    after.file_index, after.fields = before.file_index, before.fields
+    after.shots(range(30))
+    assert after.whole() == [30, 30, 30, 0]
 
 
 def test_a_receiver_with_another_file_index_is_masked_by_name_while_the_numbers_are_set_back():

@@ -122,13 +122,8 @@ class Story:
         assert not saved[-1].warnings, "a sound port stays masked"
         times = [self.plan[n][0] + index * PERIOD_S for n, index in self.shots]
         if len(self.faults) == 1:
-            [(kind, ports, start, end)] = self.faults
+            [(_, ports, start, end)] = self.faults
             spared = 2 * len(ports) <= self.n_ports
-            if (
-                kind == "restart" and not self.writes_files
-            ):  # The next acquisition falls without an id, and is refused.
-                start = min(began for began, _ in self.plan if began > start)
-                end = start + dict(self.plan)[start] * PERIOD_S - 3
             due = (shot for shot, at in enumerate(times) if spared or not start - 0.1 < at < end + 3)
             assert not [self.shots[shot] for shot in due if shot not in counts], "lost"
             in_runs = {(it.key, self.shots[min(own)][0]) for it, own in zip(saved, shots, strict=True)}

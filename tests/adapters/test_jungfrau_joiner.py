@@ -139,4 +139,4 @@ def test_a_late_port_is_not_joined_with_a_later_acquisition_that_was_set_to_the_
     for shot in range(4):
         send(1, *divmod(shot, 2))
     caller.join_all()
-    assert caller.saved == [[0], [1], [2], [3], [6], [7]]
+    assert caller.saved == [[shot] for shot in range(8)]

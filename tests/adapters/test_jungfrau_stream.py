@@ -144,7 +144,8 @@ async def test_each_acquisition_is_a_run_whatever_becomes_of_its_end(hutch, firs
 @in_hutch
 async def test_a_fall_without_a_new_id_is_refused_by_name_and_the_gateway_recovers(hutch):
     hutch.writes_files = False
-    await hutch.acquire(20, first=7001)
+    await hutch.acquire(20)
+    await asyncio.sleep(0.1)
     await hutch.acquire(20, how=lambda *_: {"addJsonHeader": {"sample": "thaumatin"}})
     assert await hutch.counts_when_final() == [[20, 20], [0, 20]]
     for text in hutch.warnings, await hutch.alarms():
@@ -155,6 +156,34 @@ async def test_a_fall_without_a_new_id_is_refused_by_name_and_the_gateway_recove
     assert await hutch.counts_when_final() == [[20, 20], [0, 20], [20, 20], [20, 20]]
     assert sorted(hutch.stored) == [*range(20), *range(40, 80)]
     assert not hutch.masked
+
+
+@in_hutch
+async def test_the_first_acquisition_after_a_power_cycle_is_saved(hutch):
+    hutch.writes_files = False
+    await hutch.acquire(20, first=7001)
+    await hutch.acquire(20)
+    assert await hutch.counts_when_final() == [[20, 20], [20, 20]]
+    assert not hutch.masked
+    assert "detector" not in hutch.warnings
+    assert "as after a power cycle" in await hutch.alarms()
+
+
+@in_hutch
+async def test_a_restarted_gateway_masks_no_port_whose_receiver_had_restarted_before(hutch):
+    def other_index(_, port):
+        return {"fileIndex": 3 * (port < 2)}
+
+    await hutch.acquire(20, how=lambda *_: {"fileIndex": 3})
+    acquiring = asyncio.create_task(hutch.acquire(600, first=21, how=other_index))
+    await asyncio.sleep(1.5)
+    hutch.world.kill("gateway")
+    await asyncio.sleep(0.5)
+    hutch.world.start("gateway")
+    await acquiring
+    assert await hutch.counts_when_final() == [[20, 20], [len(hutch.stored) - 20, 600]]
+    assert 619 in hutch.stored
+    assert len(hutch.masked) <= 1  # The gateway may start between the parts of a frame.
 
 
 @in_hutch

@@ -38,6 +38,8 @@ class Acquisition(msgspec.Struct, frozen=True):
     acquisition_id: AcquisitionId | None = None  # None in the note of a gateway that did not record it.
     under_way: bool = False  # Its end has not been seen.
     last_number: int | None = None  # Known once it has ended.
+    # Its first number, if it was joined from ports with different ids, as after the restart of a receiver.
+    ids_differed_from: int | None = None
 
     @property
     def key(self) -> str:
@@ -73,6 +75,10 @@ class Acquisitions:
                 yield from self.end()
             yield from self._passed_over(joined, unix_s)
             yield from self._begin(joined, began_at, origin, unix_s)
+            if _earliest(joined).fell_without_id and not joined.refused:
+                yield InputError(troubles.NUMBERS_RESTARTED)
+        if self.latest.ids_differed_from is None and _ids_differ(joined):
+            self.latest = replace(self.latest, ids_differed_from=self.latest.first_number)
         if not self.latest.under_way:
             self.latest = replace(self.latest, under_way=True, last_number=None)
         self._accepted, self._unclaimed = joined, {}
@@ -160,13 +166,17 @@ class Acquisitions:
         apart_s = abs(began_at - latest.began_at)
         if latest.origin is not None:
             apart_s = min(apart_s, abs(origin - latest.origin))
-        same_id = latest.acquisition_id in (None, stretch.acquisition_id)
+        same_id = latest.acquisition_id in (None, stretch.acquisition_id) or bool(latest.ids_differed_from)
         same_time = apart_s < min(_SAME_START_S + TICK_DRIFT * time_s, time_s)
         return latest.first_number == stretch.first_number and same_id and same_time
 
 
 def _places(joined: Joined) -> set[int]:
     return {located.part.place for located in joined.parts}
+
+
+def _ids_differ(joined: Joined) -> bool:
+    return len({located.stretch.acquisition_id for located in joined.parts}) > 1
 
 
 def _earliest(joined: Joined) -> Stretch:

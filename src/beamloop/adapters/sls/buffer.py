@@ -62,10 +62,12 @@ def _has_passed(port: Stretch, part: Located) -> bool:
 class FrameBuffer:
     """It is not safe for threads, except that the pixels of a part may be written between `open` and `close`."""
 
-    def __init__(self, n_ports: int, shape: tuple[int, int], most_bytes: int) -> None:
+    def __init__(
+        self, n_ports: int, shape: tuple[int, int], most_bytes: int, ids_differed_from: int | None = None
+    ) -> None:
         self._shape = n_ports, shape[0] // n_ports, shape[1]
         self._most_frames = max(most_bytes // (2 * math.prod(shape)), 2)
-        self._joiner, self._waits = Joiner(n_ports), [_Wait() for _ in range(n_ports)]
+        self._joiner, self._waits = Joiner(n_ports, ids_differed_from), [_Wait() for _ in range(n_ports)]
         self._waiting: dict[Position, Frame] = {}
         self._held: set[Position] = set()  # The waiting frames that have room for pixels.
         self._dropped = deque[Located]()  # The first part of each of the latest frames that have none.

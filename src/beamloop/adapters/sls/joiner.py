@@ -4,7 +4,8 @@
 caller stops waiting for them. Three rules give that:
 
 1. Parts are joined only if they have the same position (see `ports`), and their ids and timestamps do not disagree.
-2. An acquisition whose numbers fall without a new id is refused. Its frames are counted, but none is saved.
+2. An acquisition that has no new id, and begins with the same number as the one before, is refused. Its frames are
+   counted, but none is saved. Any other fall, as after a power cycle, shows in every header and is saved.
 3. Frames are accepted in each port's own order. Each needs more than half of the ports, or else exactly half, with one
    that has taken part in the latest acquisition. So some port has sent it after the frame before it, and two halves
    that number the same shots differently cannot both be saved.
@@ -63,8 +64,8 @@ class _Acquisition:
 class Joiner:
     """Give each port's parts to `locate` in the order in which it sent them, and those of one position to `join`."""
 
-    def __init__(self, n_ports: int) -> None:
-        self.ports = Ports(n_ports)
+    def __init__(self, n_ports: int, ids_differed_from: int | None = None) -> None:
+        self.ports = Ports(n_ports, ids_differed_from)
         self.front: Position = (0, -1)  # Of the latest frame that was accepted.
         self._n_ports = n_ports
         self._latest = _Acquisition(Stretch(), Numbering(n_ports))
@@ -154,9 +155,8 @@ class Joiner:
                 # One that only has another id may prove to be of a later round, and is judged again there.
                 stretch.mismatched = part.place in acquisition.numbering.doubted
         for stretch in self.ports.stretches:
-            if (
-                stretch.refused and stretch.place not in places
-            ):  # Its numbers have fallen while the others go on.
+            # Its numbers have fallen while the others go on.
+            if stretch.fell_without_id and stretch.place not in places:
                 acquisition.members.pop(stretch.place, None)
 
     def _mismatched(self, agreed: Sequence[Located]) -> Collection[int]:

@@ -27,7 +27,8 @@ class Stretch:
     first_number: int = -1
     number: int = -1  # The latest.
     unused_number: int = -1  # The first number that it would have had if the port's numbers had never fallen.
-    refused: bool = False  # Its numbers fell, and it has no new id.
+    fell_without_id: bool = False
+    refused: bool = False  # It fell without an id, to the first number of the port's acquisition before.
     is_unique: bool = False  # The port has begun no other acquisition with this id and first number.
     has_new_id: bool = False
     jumped: bool = False  # Its first number is beyond the one that was due.
@@ -49,7 +50,7 @@ class Stretch:
         A receiver that restarts loses its id. It is still joined by its numbers, if those have never fallen.
         """
         if self.acquisition_id == other.acquisition_id:
-            return self.refused == other.refused
+            return self.fell_without_id == other.fell_without_id
         ran_on = self.round == other.round == 0 and self.first_number == other.first_number
         return ran_on and (self.lacks_ids or other.lacks_ids)
 
@@ -58,7 +59,7 @@ class Stretch:
 
         An equal start alone does not show that: a restarted module reaches the others' old numbers by counting on.
         """
-        if self.start != other.start or not (self.is_unique and other.is_unique) or other.refused:
+        if self.start != other.start or not (self.is_unique and other.is_unique) or other.fell_without_id:
             return False
         if self.has_new_id and other.has_new_id:
             return True
@@ -66,10 +67,17 @@ class Stretch:
 
 
 class Ports:
-    """`stretches` has the latest of each port."""
+    """`stretches` has the latest of each port.
 
-    def __init__(self, n_ports: int) -> None:
+    Give `ids_differed_from` if an earlier gateway joined ports with different ids, from that frame number on. They are
+    then joined again, unless their numbers have fallen below it.
+    """
+
+    def __init__(self, n_ports: int, ids_differed_from: int | None = None) -> None:
         self.stretches = [Stretch() for _ in range(n_ports)]
+        if ids_differed_from is not None:
+            for stretch in self.stretches:
+                stretch.lacks_ids, stretch.number = True, ids_differed_from - 1
         self._used = [OrderedDict[Hashable, int]() for _ in range(n_ports)]  # Each port's ids and starts.
         self._rounds = OrderedDict[Hashable, int]()  # By the name of the fall that began them.
         self._last_round = 0
@@ -109,7 +117,8 @@ class Ports:
         else:
             # Ports that fall after the same acquisition stay together, so they are joined once the numbers run on.
             stretch.round = self._round_after(before, (before.round, before.first_number))
-            stretch.refused = True
+            stretch.fell_without_id = True
+            stretch.refused = stretch.first_number == before.first_number
             # Another port may have missed the first of the two, so what still waits of that cannot be trusted either.
             before.refused |= before.start == stretch.start
         return stretch

@@ -40,8 +40,10 @@ class Streams:
             earlier = msgspec.msgpack.decode(host.disk.read(_ACQUISITION_FILE), type=Acquisition)
         _, rows, columns = calibration.pedestal.shape
         self._host, self._n_ports, self._shape = host, n_ports, (rows, columns)
-        self._buffer = FrameBuffer(n_ports, self._shape, buffer_bytes)
         self._acquisitions = Acquisitions(host.random, earlier)
+        self._buffer = FrameBuffer(
+            n_ports, self._shape, buffer_bytes, self._acquisitions.latest.ids_differed_from
+        )
         self._stale = [StalePackets() for _ in range(n_ports)]
         self._trouble: list[InputError] = []
         self._lock, self._turn = threading.Lock(), asyncio.Lock()

@@ -7,6 +7,10 @@ _BRING_IN_STEP = (
     "Between acquisitions, use sls_detector_put to set nextframenumber higher than any module's, and to give all "
     "receivers the same findex."
 )
+_DO_NOT_SET_BACK = (
+    "Do not set nextframenumber back. If you must, first give each acquisition an id that none has had, with "
+    "`sls_detector_put rx_jsonpara acquisition ID` or a higher findex."
+)
 _MASKED = "detector: some frames lack {}. They enter no verdict, unless the mask hides those pixels. {}"
 
 LOST_PACKETS = _MASKED.format("packets", "Check readnrows, the network, and slsReceiver's socket buffers.")
@@ -30,9 +34,8 @@ SKIPPED = (
 # These are the reasons for which a whole frame is lost. DROPPED makes a warning of one.
 DROPPED = "detector: some frames are dropped. "
 NUMBERS_FELL = (
-    "The frame numbers were set back without a new acquisition id, so this acquisition is refused. Start another, and "
-    "do not set nextframenumber back. If you must, first give each acquisition an id that none has had, with "
-    "`sls_detector_put rx_jsonpara acquisition ID` or a higher findex."
+    "The frame numbers were set back without a new acquisition id, to the first number of the acquisition before. So "
+    f"this one is refused. Start another. {_DO_NOT_SET_BACK}"
 )
 NO_ROOM = "The gateway's buffer was full: they came faster than frames could be reduced and saved."
 TOO_LITTLE = "Less than half of a frame arrived. Check each module's link, slsReceiver and readnrows."
@@ -44,5 +47,9 @@ END_MISSED = (
 UNMATCHED = (
     "Frames were lost. Too few ports sent them with the same numbers. Check each module's link and slsReceiver. "
     f"{_BRING_IN_STEP} If the ports that sent the last frames are gone for good, restart the gateway."
+)
+NUMBERS_RESTARTED = (
+    "The frame numbers have fallen without a new acquisition id, as after a power cycle. This acquisition is saved, "
+    f"but the next is refused if it begins with the same number. {_DO_NOT_SET_BACK}"
 )
 NUMBERS_MISSED = "Frame numbers {} to {} went by while the gateway was down. Any such frames are in no run."
