@@ -116,11 +116,11 @@ def test_a_mask_beside_the_frames_is_applied_unless_the_geometry_says_what_it_me
     assert list(map(flagged_at, pixels(path, geometry=named))) == [[], [[3, 4]]]
 
 
-def write_swissfel(path, good, factor, meta="meta/"):
+def write_swissfel(path, good, factor, meta="meta/", count=1):
     with h5py.File(path, "w") as file:
         group = file.create_group("data/JF06T32V07")
         group.update({f"{meta}pixel_mask": good, f"{meta}conversion_factor": factor})
-        group["data"] = frames(1, dtype="f4")
+        group["data"] = frames(count, dtype="f4")
     return "data = /data/JF06T32V07/data\n"
 
 
@@ -148,6 +148,36 @@ def test_a_geometry_that_contradicts_swissfels_factor_is_refused(path, factor):
         prepared(path, geometry=line + COMPLETE)
     prepared(path, geometry=line + "adu_per_eV = 0.001\n" + UNSCALED)
     prepared(path, geometry=line + COMPLETE, adu_per_photon=12.4)
+
+
+def write_swissfel_with_energies(path, factor, photon_ev):
+    """Returns a geometry that takes each frame's energy from the file, and gives no scale."""
+    line = write_swissfel(path, np.ones(SHAPE, bool), factor, count=len(photon_ev))
+    with h5py.File(path, "a") as file:
+        file["energy"] = photon_ev
+    return line + UNSCALED.replace("photon_energy = 12400\n", "photon_energy = /energy\n")
+
+
+@pytest.mark.parametrize(("factor", "photon"), [(1.0, 12.4), (12.4, 1.0)])
+def test_swissfels_factor_holds_though_the_photon_energy_jitters_from_shot_to_shot(path, factor, photon):
+    photon_ev = [9000.0, *np.linspace(12200, 12600, 199), 13000.0]
+    prepared(path, geometry=write_swissfel_with_energies(path, factor, photon_ev))
+    [panel] = read_geometry(path.parent / "detector.geom").panels
+    assert panel.adu_of_a_photon(12400) == pytest.approx(photon)
+
+
+@pytest.mark.parametrize("photon_ev", [[12200.0, 12400.0, 12600.0], [6000.0, 12400.0]])
+def test_a_geometry_that_contradicts_swissfels_factor_is_refused_whatever_the_energies(path, photon_ev):
+    geometry = write_swissfel_with_energies(path, 1.0, photon_ev)
+    with pytest.raises(InputError, match="conversion_factor"):
+        prepared(path, geometry="adu_per_photon = 1\n" + geometry)
+
+
+def test_swissfels_frames_of_very_different_energies_need_a_scale_per_electronvolt(path):
+    geometry = write_swissfel_with_energies(path, 1.0, [6000.0, 12400.0])
+    with pytest.raises(InputError, match=r"adu_per_eV = 0\.001"):
+        prepared(path, geometry=geometry)
+    prepared(path, geometry="adu_per_eV = 0.001\n" + geometry)
 
 
 def test_swissfels_factor_gives_no_scale_without_a_photon_energy(path):

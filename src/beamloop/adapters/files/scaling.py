@@ -13,7 +13,7 @@ from beamloop.adapters.files.frame_file import Corrections, as_real
 from beamloop.science.reduction.photons import Array
 
 _NOT_PHOTONS = ("adu", "adus", "ev", "kev")
-_SAME_ENERGY = 0.02  # Photons whose energies differ by less than this share have one scale.
+_SAME_ENERGY = 0.02  # A factor that is within this share of the photon energy is meant to be that energy.
 
 
 class Scaling:
@@ -55,7 +55,7 @@ class Scaling:
         return any(part is not None for part in parts)
 
     def own_scale(self, photon_ev: Array) -> tuple[float, str]:
-        """The corrected value of one photon, or NaN if that is unknown, and the field that shows it, if any.
+        """The corrected value of a typical photon, or NaN if that is unknown, and the field that shows it, if any.
 
         `photon_ev` has the frames' energies, as far as they are known.
         """
@@ -134,7 +134,7 @@ def _scale_of_swissfel(factor: Any, photon_ev: Array) -> tuple[float, str]:
     kev = nexus.numbers(factor).max()
     per_ev = 0.001 / kev if kev > 0 else 0.001
     sign = f"{factor.name} means `adu_per_eV = {per_ev:.6g}`"
-    if not len(photon_ev) or np.ptp(photon_ev) > _SAME_ENERGY * photon_ev.max():
+    if not len(photon_ev):
         return np.nan, sign
     adu_per_photon = per_ev * float(np.median(photon_ev))
     return 1.0 if abs(adu_per_photon - 1) < _SAME_ENERGY else adu_per_photon, sign

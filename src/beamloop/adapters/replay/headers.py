@@ -77,13 +77,25 @@ def _own_scale(files: list[FrameFile]) -> float:
     """The value of one photon. Taken for photons, the noise of an integrating detector would make hits."""
     scale = files[0].adu_per_photon
     # NaN is not even close to itself. A scale that follows from the photon energy jitters with it.
-    if doubted := next((file for file in files if not np.isclose(file.adu_per_photon, scale, 0.02)), None):
+    unlike = (
+        file for file in files if not np.isclose(file.adu_per_photon, scale, 0.02) or _scale_varies(file)
+    )
+    if doubted := next(unlike, None):
         sign = f" ({doubted.sign_of_other_units})" if doubted.sign_of_other_units else ""
         raise InputError(
             f"The pixels of {doubted.path} are not photon counts{sign}, and the headers give no single scale. "
-            "Give --adu-per-photon, --calibration, or --geom with `adu_per_photon`."
+            "Give --adu-per-photon, --calibration, or --geom with `adu_per_photon` or `adu_per_eV`."
         )
     return scale
+
+
+def _scale_varies(file: FrameFile) -> bool:
+    """Whether its values are energies, and its frames' photon energies differ by more than the beam's jitter."""
+    known_ev = file.photon_ev[np.isfinite(file.photon_ev)]
+    if not (file.sign_of_other_units and len(known_ev)):
+        return False
+    low, high = np.quantile(known_ev, [0.01, 0.99])
+    return bool(high - low > _SAME_SCALE * high)
 
 
 def with_limits_applied(geometry: Geometry, files: list[FrameFile]) -> tuple[Geometry, list[FrameFile]]:
