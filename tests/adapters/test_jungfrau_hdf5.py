@@ -120,6 +120,13 @@ def test_the_frames_beyond_the_masters_end_are_read_if_the_first_port_discarded_
     assert_holds(open_frames(recorded(tmp_path, 4, lost, per_file=3), None), [0, 1, 2, 3], lost)
 
 
+@pytest.mark.parametrize("across", [1, 2])
+def test_the_other_ports_are_read_if_the_first_caught_nothing(tmp_path, across):
+    lost = {(index, 0): None for index in range(4)}
+    file = open_frames(recorded(tmp_path, 4, lost, across, per_file=3), None)
+    assert_holds(file, [0, 1, 2, 3], lost, across=across)
+
+
 def test_rows_that_were_not_read_out_are_not_taken_for_lost_packets(tmp_path):
     unread = {(0, 0): range(48), (0, 1): range(16, 64)}
     file = open_frames(recorded(tmp_path, 1, unread, **{"Number of Rows": 128}), None)

@@ -72,9 +72,11 @@ def open_sls_hdf5(
             f"The geometry looks for a mask or saturation map in {path}, but slsReceiver's files have none. Name a "
             "file with `mask_file` or `saturation_map_file`, or remove those lines."
         )
-    layout = _layout(path, images, types.shape[1] if types.ndim > 1 else 1, master)
-    if images.is_virtual:
-        sources = list(_files_of_ports(path, images, skip_absent))
+    n_ports = types.shape[1] if types.ndim > 1 else 1
+    layout = _layout(path, images, n_ports, master)
+    if first_files := _first_files(images, n_ports):
+        folder = Path(images.file.filename).parent
+        sources = [_files_of_port(path, folder / name, skip_absent) for name in first_files]
     else:
         sources = [[source] for source in _parts_of_images(images, layout)]
     ports = [_read_port(own, layout.port_rows) for own in sources]
@@ -110,19 +112,26 @@ def _layout(path: Path, images: Any, n_ports: int, master: Fields) -> Layout:
     return Layout(int(port_shape[0]), int(rows_read[0]), across)
 
 
-def _files_of_ports(path: Path, images: Any, skip_absent: bool) -> Iterator[list[_Source]]:
-    """A port may have more files than the virtual dataset names, since that follows the first port."""
-    folder, first_files = Path(images.file.filename).parent, dict[tuple[int, int], str]()
-    for mapping in images.virtual_sources():
+def _first_files(images: Any, n_ports: int) -> list[str]:
+    """The name of each port's first file. There are none if `images` holds the pixels itself."""
+    run, is_virtual_file, index = Path(images.file.filename).name.rpartition("_virtual_")
+    if is_virtual_file and not len(images):  # The first port caught nothing, so the dataset names no file.
+        return [f"{run}_d{port}_f0_{index}" for port in range(n_ports)]
+    first_files = dict[tuple[int, int], str]()
+    for mapping in images.virtual_sources() if images.is_virtual else ():
         _, row, column = mapping.vspace.get_select_bounds()[0]
         first_files.setdefault((column, row), Path(mapping.file_name).name)
-    for _, name in sorted(first_files.items()):
-        if not (parts := _PORT_FILE.fullmatch(name)):
-            raise InputError(f"{path} keeps frames in {name}, which is not a name that slsReceiver gives.")
-        paths = numbered_files(folder, parts["prefix"], parts["suffix"])
-        if not paths and not skip_absent:
-            raise absent_port(path, int(parts["port"]))
-        yield [_Source(own) for own in paths]
+    return [name for _, name in sorted(first_files.items())]
+
+
+def _files_of_port(path: Path, first: Path, skip_absent: bool) -> list[_Source]:
+    """A port may have more files than the virtual dataset names, since that follows the first port."""
+    if not (parts := _PORT_FILE.fullmatch(first.name)):
+        raise InputError(f"{path} keeps frames in {first.name}, which is not a name that slsReceiver gives.")
+    paths = numbered_files(first.parent, parts["prefix"], parts["suffix"])
+    if not paths and not skip_absent:
+        raise absent_port(path, int(parts["port"]))
+    return [_Source(own) for own in paths]
 
 
 def _parts_of_images(images: Any, layout: Layout) -> Iterator[_Source]:
