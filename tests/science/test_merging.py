@@ -62,6 +62,13 @@ def test_the_real_cpv_stream_is_resolved(shared):
     assert "I 2 3" in reference_from(stills, cell, "I432").symmetry_advice
 
 
+def test_a_faint_signal_in_part_of_the_real_cpv_stream_does_not_doubt_its_true_group(shared):
+    stills = stream_intensities(shared / "data/streams/cpv_cspad.stream.gz")
+    some = np.sort(np.random.default_rng(5).choice(len(stills.crystals), 200, replace=False))
+    reference = reference_from(stills.take(some), read_cell(shared / "data/cell/cpv.cell"), "I23")
+    assert "lack the symmetry" not in reference.symmetry_advice
+
+
 def test_the_merge_depends_on_neither_the_order_nor_repeats_nor_the_split_among_machines():
     sample, random = sample_of("P4"), np.random.default_rng(0)
     stills = sample.stills(300, tags=(0, 1))[0]

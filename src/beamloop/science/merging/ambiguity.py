@@ -32,6 +32,11 @@ class Settled(NamedTuple):
         return bool(self.correlations[0] > _SURE_SIGMAS * self.error)
 
     @property
+    def can_doubt(self) -> bool:
+        """Whether the signal is so strong that half of it is sure too. A fainter one can vanish by chance."""
+        return bool(_UNLIKE * self.correlations[0] > _SURE_SIGMAS * self.error)
+
+    @property
     def alike(self) -> npt.NDArray[np.bool_]:
         """Which labellings leave the intensities as they are."""
         return np.asarray(self.correlations > _ALIKE * self.correlations[0])

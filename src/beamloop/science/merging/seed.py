@@ -213,7 +213,7 @@ def _advice_if_lower(
         uniques.lookup.labellings,
         {rotation.tobytes() for rotation in given.rotations * DEN},
     )
-    if not (settled.has_signal and any(each.tobytes() in claimed for each in labellings[settled.unlike])):
+    if not (settled.can_doubt and any(each.tobytes() in claimed for each in labellings[settled.unlike])):
         return ""
     found = joined(lowest.rotations, labellings[~settled.unlike])
     return (
