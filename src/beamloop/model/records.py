@@ -72,6 +72,7 @@ class RowFlag(IntFlag):
     STREAK = 2
     NO_SOLVENT = 4  # The blanks just before showed no jet: see `science.reduction.solvent`.
     ARTEFACTS = 8  # Other recent hits, too, had nearly all their peaks on rings or on a line.
+    FINE_COUNTS = 8  # In a near miss: see `science.energies.pixel_energies`.
     KNOWN_RINGS = 16  # Nearly all its peaks lie on the very rings that those hits had.
     JET_UNKNOWN = (
         16  # In a blank with NO_SOLVENT: a jet or sample that gives no crystals would look the same.
