@@ -17,6 +17,7 @@ import numpy.typing as npt
 
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
+from beamloop.model.records import RowFlag, Table, are_near_misses
 from beamloop.science.geometry import Geometry
 from beamloop.science.geometry.layout import PHOTON_EV, possible_energies
 
@@ -25,6 +26,7 @@ Overruled = tuple[float, float]  # From the lowest to the highest, in eV.
 KnobEnergies = tuple[tuple[tuple[int, int], float], ...]
 NONE_OVERRULED, ALL_OVERRULED = (0.0, 0.0), (0.0, PHOTON_EV[1])
 SAME_GAIN = 0.01  # Relative. Gains are not known better, and a free-electron laser's jitter stays within it.
+FINE_COUNTS_A_PHOTON = 4  # A single photon then survives the rounding, even if the energy fell sevenfold.
 _ROUNDING = 0.001
 _OLD_BAND = 0.01  # Around the `replaced_ev` of an epoch without `energy_from`.
 
@@ -77,6 +79,20 @@ def counted_energies(rows_ev: npt.NDArray[np.floating], loaded_ev: float) -> npt
     """The energy in eV at which a calibration counted each frame, from its row's and from the loaded geometry's."""
     given = possible_energies(abs(rows_ev))
     return np.where(abs(loaded_ev / given - 1) > SAME_GAIN, given, loaded_ev)
+
+
+def have_fine_counts(rows: Table) -> npt.NDArray[np.bool_]:
+    return np.asarray(are_near_misses(rows) & (rows["flags"] & RowFlag.FINE_COUNTS.value != 0))
+
+
+def pixel_energies(rows: Table) -> npt.NDArray[np.floating]:
+    """Like the rows' `photon_ev`, but for their stored pixels.
+
+    The two differ for a near miss that is a hit only at a lower energy than the knob's. Its row keeps the knob's
+    energy, by which a ledger tells whether the frame was judged with the epoch's settings. Its pixels are counted at a
+    fraction of that, so that photons of the lower energy are not rounded away.
+    """
+    return np.where(have_fine_counts(rows), rows["photon_ev"] / FINE_COUNTS_A_PHOTON, rows["photon_ev"])
 
 
 def counts_per_photon(
