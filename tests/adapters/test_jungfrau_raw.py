@@ -176,7 +176,7 @@ def test_the_gateway_stores_exact_photons_from_real_sockets_across_a_restart_of_
     write_cluster(Cluster(detector, instrument, IndexingConfig("a.cell"), local_nodes({}, addresses)), path)
     cluster = read_cluster(path)
 
-    def acquire():
+    def acquire(first_number):
         with zmq.Context() as context, ExitStack() as stack:
             sockets = [stack.enter_context(context.socket(zmq.XPUB)) for _ in ports]
             for socket, address in zip(sockets, ports, strict=True):
@@ -187,7 +187,7 @@ def test_the_gateway_stores_exact_photons_from_real_sockets_across_a_restart_of_
                 for port, pixels in enumerate(np.split(frame, len(ports))):
                     if (lost := LOST.get((index, port), ())) is not None:
                         sockets[port].send_multipart(
-                            DETECTOR.message(port, 1 + index, index, 0.0, pixels, lost)
+                            DETECTOR.message(port, first_number + index, index, 0.0, pixels, lost)
                         )
 
     def counts():
@@ -202,7 +202,7 @@ def test_the_gateway_stores_exact_photons_from_real_sockets_across_a_restart_of_
             arguments = ["gateway", ",".join(ports), str(path), "--jungfrau", "4"]
             supervisor.start("gateway", [sys.executable, "-m", "beamloop", *arguments])
             for total in 4, 8:
-                await asyncio.to_thread(acquire)
+                await asyncio.to_thread(acquire, total - 3)  # The detector's numbers run on.
                 while await asyncio.to_thread(counts) != (total, total):
                     assert not supervisor.crashes
                     await asyncio.sleep(0.2)

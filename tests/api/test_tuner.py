@@ -39,8 +39,8 @@ class JetLedger(Ledger):
 class TuneBench(TrialBench):
     """Two API processes, and no client. The first begins the tune, and `trial` is what the second sees."""
 
-    def __init__(self):
-        super().__init__(agents=2, edges=2)
+    def __init__(self, **options):
+        super().__init__(agents=2, edges=2, **options)
         self.ledger = JetLedger(self)
 
     def start(self):
@@ -189,7 +189,10 @@ def test_it_outlasts_new_series_and_stays_one_line(bench):
 
 
 @pytest.mark.parametrize("why", ["no beam", "stale", "No frames"])
-def test_it_rests_without_fresh_frames_with_beam_and_then_goes_on(bench, why):
+def test_it_rests_without_fresh_frames_with_beam_and_then_goes_on(why):
+    # With a lane, the beam would go just as the hold tries a new place. It rightly takes such a move back.
+    bench = TuneBench(recorded=True)
+
     async def story():
         await bench.holding()
         ledger, positions = bench.ledger, bench.positions
