@@ -24,3 +24,23 @@ Every run is given, in order. Each [bug's record](bugs/README.md) has its own co
 
 The first pair of runs at c303b0e9 had a contended host. The drill saved every frame in all runs, but passes only with every verdict on time.
 Its third run at 6620b744 failed too: results were fresh for 98.8% of the time, against 99%. The quick drill always passed.
+
+## The fixes after 0.6.0
+
+Near misses, the pixels under masks and the tracking of pedestals all touch the frames' path. Each pair of commits took turns on a quiet machine of 32 AMD EPYC cores,
+with disks in memory. The order of the runs is kept.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| The reducer alone at 2% hits, frames/s | 11,249; 10,913; 10,903 | 10,193; 11,005; 11,080 |
+| `whole_machine --shares 0.8 --seconds 12`: saved a second | 2,944; 3,147; 2,416 | 2,835; 2,179; 2,255 |
+| `pixel_path --cores 12 --lanes-per-edge 4 --warm-up-s 12 --seconds 10`: hits/s | 214; 228; 223 | 183; 192; 215 |
+| The same: the lane's CPU ms a hit | 15.4; 15.5; 15.4 | 16.4; 16.1; 16.8 |
+| The same: seconds that the archive fell behind | 1.4; 1.3; 1.6 | 13.7; 5.2; 2.9 |
+| The quick drill: capture to viewer, p99 in ms | 120; 124; 112 | 112; 114; 102 |
+
+The second row is of 1fe4525b, and the others of e722c7b0. The quick drill passed in all six runs.
+
+A hit costs the lane about 1 ms more. That is about what storing the counts under the simulator's mask costs by itself (0.5 to 0.7 ms, in
+[hidden-pixels.md](hidden-pixels.md)), but the changes were not timed one by one here. The median rate of hits fell by 14%, which is more than 1 ms explains. The median of `whole_machine` fell
+by 23%, though the ranges overlap. Both builds are far into an overload there, and the host took up to 2.6 cores in the slower runs. Neither fall, nor the archive's lag, has been traced.

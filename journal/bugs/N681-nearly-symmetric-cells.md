@@ -30,7 +30,7 @@ other half's intensities, than the given symmetry does.
 | 11 true groups: doubted, of 319 | 0 | 29 (P 6, P 6 2 2, P 4 3 2) | 0 |
 | 11 groups taken for a higher lattice: doubted, of 319 | 55 | 292 | 291 |
 
-The misses are at 30 or 60 crystals, but for a rhombohedral cell taken for cubic, which was missed in 4 of 13 merges of 120 crystals or more.
+A later fix, N2274, made the doubt more cautious with few crystals, and its record has the newer counts. Here, the misses are at 30 or 60 crystals, but for a rhombohedral cell taken for cubic, which was missed in 4 of 13 merges of 120 crystals or more.
 `test_a_cell_that_was_taken_for_a_higher_lattice_gets_the_right_group_named` and `test_few_crystals_of_a_high_symmetry_do_not_feign_a_lower_one` hold this.
 
 **Cost.** A reference of 1,500 crystals takes 1.5 to 3 times the CPU, on a busy machine: 0.9 s in place of 0.6 for P 4 2 2, and 3.4 s in place of 1.3 for P 4 3 2. It is made

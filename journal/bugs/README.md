@@ -244,7 +244,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1032](N1032-lost-pixels-counted-as-saved-again.md) | 2 | fixed |
 | [N1033](N1033-pause-put-ports-a-round-apart.md) | 1 | fixed |
 | [N1034](N1034-pause-dropped-a-healthy-module.md) | 1 | fixed |
-| [N1035](N1035-short-tail-joined-the-run-before.md) | 2 | fixed |
+| [N1035](N1035-short-tail-joined-the-run-before.md) | 3 | open |
 | [N1036](N1036-long-backlog-lost-hits-after-a-mask.md) | 1 | fixed |
 | [N1037](N1037-lone-module-hid-an-acquisition.md) | 2 | fixed |
 | [N1038](N1038-one-stop-halted-later-moves-by-hand.md) | 2 | fixed |
@@ -436,3 +436,11 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2180](N2180-stall-barred-moves-for-good.md) | 2 | fixed |
 | [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
 | [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |
+| [N2270](N2270-power-cycle-lost-an-acquisition.md) | 1 | fixed |
+| [N2271](N2271-restarted-gateway-masked-a-restarted-receiver.md) | 2 | fixed |
+| [N2272](N2272-jitter-of-the-energy-hid-swissfels-factor.md) | 1 | fixed |
+| [N2273](N2273-dead-first-port-hid-an-hdf5-run.md) | 2 | fixed |
+| [N2274](N2274-faint-signal-doubted-a-true-group.md) | 2 | fixed |
+| [N2275](N2275-halves-that-die-in-turn.md) | 3 | open |
+| N2276 | 3 | open |
+| N2277 | 3 | open |
