@@ -1,6 +1,7 @@
 """Lanes and nodes keep near misses, but never at the cost of a hit. Real reducers, in virtual time."""
 
 import asyncio
+import itertools
 
 import numpy as np
 import pytest
@@ -107,11 +108,54 @@ def test_a_lane_that_is_cut_off_leaves_most_of_its_memory_to_hits(it):  # noqa: 
     assert len(near_misses) == 270 and 20 < np.count_nonzero(near_misses["pixel_bytes"]) < 100
 
 
-@pytest.mark.parametrize(("queue", "wait_s"), [("raw", 0.4), ("records", 1.0)])
-def test_near_misses_give_way_while_frames_queue(queue, wait_s):
-    policy = NearMissPolicy(held := Holdings(5.0, 1 << 30), 1 << 30)
-    getattr(held, queue).add(Block(0, 1, numbered(1), None, 0, offered_at=10.0, queued_at=10.0))
-    policy.hear(0, BlockAnswers(0), 10.3)
-    assert [policy.has_room(10 + wait_s + more_s) for more_s in (-0.01, 0.01)] == [True, False]
-    getattr(held, queue).discard(0)
-    assert policy.has_room(10.01 + wait_s)
+class Queue:
+    """One of a lane's two queues, with the policy that watches it."""
+
+    def __init__(self, name):
+        self.policy = NearMissPolicy(held := Holdings(5.0, 1 << 30), 1 << 30)
+        self.order, self.tickets = getattr(held, name), itertools.count()
+
+    def add(self, count, now):
+        for ticket in itertools.islice(self.tickets, count):
+            self.order.add(Block(ticket, 1, numbered(1, ticket), None, 0, offered_at=now, queued_at=now))
+
+    def finish(self, count, now):
+        for _ in range(min(count, len(self.order))):
+            self.order.discard(self.order.oldest.ticket)
+            self.order.done(now)
+
+    def has_room(self, now):
+        self.policy.hear(0, BlockAnswers(0), now)
+        return self.policy.has_room(now)
+
+
+@pytest.mark.parametrize(("name", "wait_s"), [("raw", 0.4), ("records", 1.0)])
+def test_near_misses_give_way_to_an_overload_until_it_ends(name, wait_s):
+    """Twice as many blocks come as are done, so the oldest has waited for half of the time."""
+    queue, waits_s = Queue(name), []
+    for now in np.arange(0, 4, 0.01):
+        queue.add(2, now), queue.finish(1, now)
+        if not queue.has_room(now):
+            waits_s.append(now - queue.order.oldest.queued_at)
+    assert wait_s < waits_s[0] < 1.35 * wait_s and np.diff(waits_s).max() < 0.02 and waits_s[-1] > 1.9
+    queue.finish(1000, 4.0)
+    assert queue.has_room(4.0)
+
+
+@pytest.mark.parametrize(
+    ("name", "stall_s"), [("raw", 0.6), ("raw", 2.0), ("records", 2.0), ("records", 10.0)]
+)
+def test_near_misses_are_kept_while_the_backlog_of_a_stall_is_worked_off(name, stall_s):
+    queue = Queue(name)
+    for now in np.arange(0, 3 * stall_s + 2, 0.01):
+        queue.add(1, now)
+        is_stalled = 1 <= now < 1 + stall_s
+        if name == "records" or not is_stalled:  # The lane asks before it reduces a block.
+            assert queue.has_room(now)
+        queue.finish(0 if is_stalled else 2, now)
+    assert not queue.order
+
+
+def test_near_misses_give_way_once_frames_have_used_up_half_of_their_window():
+    (queue := Queue("raw")).add(10, 0.0)
+    assert [queue.has_room(now) for now in (2.4, 2.6)] == [True, False]
