@@ -14,7 +14,7 @@ from beamloop.ledger.counting.frame_classifier import Marks, reader_for
 from beamloop.ledger.counting.rules import disputed_frames, row_rank, traits_of, winning_places
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import FRAME_KINDS, PEAK, ROW, BatchId, Kind, Records, Table
+from beamloop.model.records import FRAME_KINDS, PEAK, ROW, BatchId, Kind, Records, Table, are_near_misses
 from beamloop.model.user_metrics import Population
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
@@ -52,7 +52,8 @@ class Second:
         elif population == "blanks":
             chosen &= self.marks & Mark.STORED_HIT.value == 0
         if with_pixels:
-            chosen &= self.records.rows["pixel_bytes"] > 0
+            # Near misses keep their pixels because of their spots, so they are no fair sample of the blanks.
+            chosen &= (self.records.rows["pixel_bytes"] > 0) & ~are_near_misses(self.records.rows)
         return np.flatnonzero(chosen)
 
     def as_seen(self, with_pixels: bool) -> "Second":

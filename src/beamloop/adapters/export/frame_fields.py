@@ -5,6 +5,7 @@ import numpy as np
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import ROW, TAG_SHIFT, Table, sent_tags
 from beamloop.model.tags import MAX_NAME_CHARS
+from beamloop.science.energies import pixel_energies
 
 # The photon energy and the number of peaks have their own places in both formats. The other two describe the storage.
 _LEFT_OUT = "photon_ev", "n_peaks", "pixel_bytes", "checksum"
@@ -16,7 +17,7 @@ def frame_fields(rows: Table, epoch: Epoch) -> dict[str, Table]:
     fields["flags"] = rows["flags"] & (1 << TAG_SHIFT) - 1
     fields["sent_tag"] = (sent_tags(rows) + np.uint8(1)).astype(np.int16) - 1
     if "photon_ev" in epoch.setting:
-        fields["counted_at_ev"] = np.where(rows["photon_ev"] < 0, -rows["photon_ev"], np.float32("nan"))
+        fields["counted_at_ev"] = np.where(rows["photon_ev"] < 0, -pixel_energies(rows), np.float32("nan"))
     if labels := epoch.tagging.labels:
         fields["tag"] = np.array(labels, f"S{MAX_NAME_CHARS}")[epoch.tagging.of(rows)]
     return fields

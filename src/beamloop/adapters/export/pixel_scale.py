@@ -7,7 +7,7 @@ from beamloop.adapters.export.source import Source
 from beamloop.errors import BeamloopError
 from beamloop.model.records import Table
 from beamloop.science.calibration import read_calibration
-from beamloop.science.energies import counts_per_photon
+from beamloop.science.energies import counts_per_photon, pixel_energies
 from beamloop.science.geometry import stored_geometry
 
 
@@ -26,7 +26,7 @@ class PixelScales:
             return 1.0
         if not (loaded_ev := stored_geometry(subject.loaded or subject.geometry).photon_ev):
             return 1.0
-        counts = counts_per_photon(rows["photon_ev"], Renderer(subject).energies(rows), loaded_ev)
+        counts = counts_per_photon(pixel_energies(rows), Renderer(subject).energies(rows), loaded_ev)
         if counts != 1 and name not in self._is_per_kev:
             self._is_per_kev[name] = True  # As are all that `beamloop calibrate` writes.
             with suppress(
