@@ -46,8 +46,7 @@ The prototype had one rule for nodes (no agent for 1 s) and one for lanes (no no
 Each node now says how long its agent has been silent, and both follow one rule: no word of an agent for 1 s.
 
 The search at a lower energy still runs always, as in 0.6.0. Running it only in doubt would leave the first second of an outage open, since a lane holds frames for only 0.25 s.
-Its near misses are stored at the lower energy. The prototype's rows then passed for frames of other settings and left the hit rate's denominator, in plain use. The ledger now keeps them in.
-A ledger of 0.6.0 does leave them out, so upgrade the ledgers first where a calibration follows the knob `photon_ev`.
+Its near misses keep the knob's energy in their rows, and only their pixels are counted at a lower one. Rows with the lower energy gave wrong hit rates (`bugs/` N2102).
 
 ### The bound
 
@@ -98,3 +97,4 @@ On real processes, at 200 Hz, for 10 s each, with the exported frames compared w
 A flood, with the whole cluster on four cores: 1,000 frames of 512 x 512 a second, 5% crystals, 18 spots of noise in all the others, and `min_peaks=30`.
 In 30 s no frame was missing, and all 1,626 hits had two copies. 28,006 near misses were kept, and 973 gave way. The age of results was 0.58 s in the median and 1.25 s at worst, against 0.38 and 0.48 s
 in 0.6.0, which stored none of them. A shorter wait before near misses give way would keep results fresher, but would drop real crystals at each short stall.
+Even the first wait did so (`bugs/` N2101). The flood was measured before that fix.

@@ -60,6 +60,6 @@ A frame without background, as in the test, shows nothing of the energy but its 
 
 A detector that shares charge would get wrong hit rates in plain use, so it was not built in.
 
-**The last fix.** A frame that only the search at a lower energy finds is now [a near miss](../near-misses.md). It keeps its peaks, its pixels are counted at that lower energy, and it can be exported.
+**The last fix.** A frame that only the search at a lower energy finds is now [a near miss](../near-misses.md). It keeps its peaks, its pixels are counted at a quarter of the knob's energy (N2102), and it can be exported.
 It counts as a blank, so the hit rate in plain use is as before. After 1 s without an agent, any frame with three peaks is kept too.
 `test_a_jump_by_hand_in_an_outage_of_the_agents_loses_no_weak_hit` passes. It takes no more searches than before. This case was not run on real processes.

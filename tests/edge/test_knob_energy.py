@@ -15,7 +15,7 @@ from beamloop.ledger.counting.rules import disputed_frames, traits_of
 from beamloop.model.entries import Mark
 from beamloop.model.records import Kind
 from beamloop.science.calibration import Calibration
-from beamloop.science.energies import counts_per_photon
+from beamloop.science.energies import counts_per_photon, pixel_energies
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 from tests.control import bench
 from tests.control.test_reduction import Hutch
@@ -224,7 +224,7 @@ class Stream:
         assert (
             are_hits(rows).all() if as_hits else (rows["n_peaks"] == 16).all() and rows["pixel_bytes"].all()
         )
-        assert (-rows["photon_ev"] <= true_ev.astype(np.float32)).all()
+        assert (-pixel_energies(rows) <= true_ev.astype(np.float32)).all()
 
 
 @pytest.mark.parametrize("threads", [0, 1], ids=["raw lane", "reducing lane"])

@@ -19,12 +19,13 @@ from beamloop.ledger.queries.live_words import diagnose
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import SCREENING, Epoch
 from beamloop.model.indexing import Indexing
-from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records, RowFlag
+from beamloop.model.records import BatchId, Kind, are_near_misses
 from beamloop.model.results import NearMisses
 from beamloop.model.setups import Setup
 from beamloop.science.reducer import Reducer
 from tests.ledger.test_rechecks import CELL
 from tests.science.frames import numbered
+from tests.science.test_lower_energy import records_at, weak_hits_and_blanks
 from tests.science.test_near_misses import GEOMETRY, patterns
 
 GRID = Grid.at(20)
@@ -111,19 +112,22 @@ def test_neither_a_few_weak_crystals_nor_an_outage_give_that_warning():
     assert not near_miss_warnings(counted(reduced([5] * 30, in_doubt=True)))
 
 
-def test_a_near_miss_that_is_stored_at_a_lower_energy_stays_in_the_hit_rate():
+@pytest.mark.parametrize(("knob_ev", "usable"), [(15000.0, True), (5000.0, False)], ids=["heard", "unheard"])
+def test_a_near_miss_of_a_lower_energy_is_in_the_hit_rate_just_if_the_other_frames_are(knob_ev, usable):
+    """The lane counts at 15 keV. Without the blanks and hits beside them, near misses would give a rate of zero."""
+    records = records_at(15000, weak_hits_and_blanks(0.1, 5000))
+    records.rows["reduction"], rows = 0, records.rows
+    assert (
+        are_near_misses(rows).any() and (rows["photon_ev"] == -15000).all()
+    )  # A ledger of 0.6.0 goes by that.
     setup = Setup("", 12, 0.05, False, {"calibration.npz": "gains"})
     epoch = Epoch(
-        0, "steady", 1, 0, 2, {"photon_ev": 9500.0}, setup=setup, indexing=Indexing(energy_from="frames")
+        0, "steady", 1, 0, 20, {"photon_ev": knob_ev}, setup=setup, indexing=Indexing(energy_from="frames")
     )
-    rows = np.zeros(2, ROW)
-    rows["monitor"], rows["photon_ev"], rows["flags"] = 1, -6000, [RowFlag.NEAR_MISS, 0]
-    records, reader = (
-        Records(Kind.FRAMES, 1, rows, np.zeros(0, PEAK)),
-        FrameClassifier(GEOMETRY, "", DetectorConfig("", 20)),
-    )
+    reader = FrameClassifier(GEOMETRY, "", DetectorConfig("", 20))
     reader.geometries = {"": GEOMETRY.text()}
-    assert (reader.marks(records, epoch, np.zeros((0, 3))) & Mark.USABLE.value != 0).tolist() == [True, False]
+    marks = reader.marks(records, epoch, reader.vectors(records, epoch))
+    assert (marks & Mark.USABLE.value != 0).tolist() == [usable] * len(rows)
 
 
 def test_the_live_view_blames_a_mask_that_hides_the_crystals_and_not_the_sample():

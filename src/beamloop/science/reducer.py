@@ -35,7 +35,7 @@ from beamloop.science.reduction.history import Artefacts
 from beamloop.science.reduction.hot_pixels import HotPixels
 from beamloop.science.reduction.masks import geometry_mask, read_mask
 from beamloop.science.reduction.modules import module_map
-from beamloop.science.reduction.near_misses import DEFAULTS, NearMisses, Searched
+from beamloop.science.reduction.near_misses import DEFAULTS, NearMisses, Searched, in_units_of_pixels
 from beamloop.science.reduction.peaks.finder import PeakFinder, within_limit
 from beamloop.science.reduction.peaks.light import note_light
 from beamloop.science.reduction.peaks.measure import Shape
@@ -255,14 +255,16 @@ class Reducer:
             kept = np.arange(len(rows))
         if self._near_misses and (self._near_misses.is_strict or self._in_doubt or self._knob_energies):
             self._near_misses.track_pedestal(images, rows)
-            batch = Searched(raw, dtype, rows, stored_ev, found, hot, drifts, lights)
+            batch = Searched(raw, dtype, rows, stored_ev, found, hot, lights)
             details, kept = self._near_misses.add(
                 run, batch, details, kept, in_doubt=self._in_doubt, has_room=self._has_room
             )
         blobs = []
         if len(kept):
             stored, unmasked = self._converter.conversion(dtype), self._converter.unmasked(images, raw, dtype)
-            blobs = self._compressor().compress_each(raw, stored, rows, drifts, kept, unmasked)
+            scaled, drifts = in_units_of_pixels(rows, drifts) if self._knob_energies else (rows, drifts)
+            blobs = self._compressor().compress_each(raw, stored, scaled, drifts, kept, unmasked)
+            rows["pixel_bytes"] = scaled["pixel_bytes"]
         rows["photon_ev"] = stored_ev
         note_light(rows, lights)  # Last, since the steps above need the level of the pixels.
         _seal(rows, details)

@@ -16,7 +16,7 @@ from beamloop.errors import Corrupt, InputError
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
-from beamloop.model.records import Records, RowFlag, Table, are_near_misses
+from beamloop.model.records import Records, RowFlag, Table
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
 from beamloop.science.energies import (
@@ -134,8 +134,7 @@ class FrameClassifier:
         loaded_ev = self.geometry_of(msgspec.structs.replace(epoch, indexing=Indexing())).photon_ev or knob_ev
         right_ev = counted_energies(np.array(knob_ev, np.float32), loaded_ev)
         differs: npt.NDArray[np.bool_] = counted_energies(rows["photon_ev"], loaded_ev) != right_ev
-        # A near miss may be stored at a lower energy than it was judged at. Leaving it out would raise the hit rate.
-        return differs & ~(rows["photon_ev"] > 0) & ~are_near_misses(rows)
+        return differs & ~(rows["photon_ev"] > 0)
 
     def marks(self, records: Records, epoch: Epoch, q: Floats) -> Marks:
         """`q` holds the `vectors` of these records. Indexing an epoch again changes none of its marks."""

@@ -19,6 +19,7 @@ import numpy as np
 
 from beamloop.config.detector import Thresholds
 from beamloop.model.records import PEAK, ROW, RowFlag, Table
+from beamloop.science.energies import FINE_COUNTS_A_PHOTON, have_fine_counts, pixel_energies
 from beamloop.science.geometry import Geometry
 from beamloop.science.reduction.hot_pixels import HotPixels
 from beamloop.science.reduction.lower_energy import lowest_energies
@@ -35,7 +36,6 @@ _LONGEST_GAP_S = 10.0  # A longer step of the frame number is a pause or a leap 
 _MISSED_SHARE = 1e-4  # Of the weakest hits, at most so many may show too few peaks for a second search.
 _SMALLEST_PATTERN = 1 / 32  # As a share of the detector's area.
 _RADII = 256
-_MEASURED_IN_PHOTONS = "background", "solvent", "offset"
 
 
 class Searched(NamedTuple):
@@ -47,7 +47,6 @@ class Searched(NamedTuple):
     stored_ev: Array  # The energies that the rows will be stored with: negative where they are the knob's.
     found: Table
     hot: Array  # Which of `found` seem to be stuck pixels.
-    drifts: Array
     lights: Table
 
 
@@ -125,15 +124,15 @@ class NearMisses:
         if not follows_knob and len(batch.found) < min(
             self._least_found, FEW_PEAKS if in_doubt else math.inf
         ):
-            self._allowance.grant(
-                run, rows["frame"], 0
-            )  # Most calls end here, and must cost next to nothing.
+            # Most calls end here, and must cost next to nothing.
+            self._allowance.grant(run, rows["frame"], 0)
             return details, kept
         is_blank = rows["flags"] & RowFlag.HIT.value == 0
 
         def take(peaks: Table) -> None:
             places = np.unique(peaks["frame"])
-            rows["flags"][places] &= ~np.uint16(RowFlag.DEFAULT_HIT)  # In a blank, that bit had no use.
+            # These two bits mean something else in a hit, and may be set without meaning in a blank.
+            rows["flags"][places] &= ~np.uint16(RowFlag.DEFAULT_HIT | RowFlag.FINE_COUNTS)
             rows["flags"][places] |= RowFlag.NEAR_MISS.value
             is_blank[places] = False
             parts.append(peaks)
@@ -145,7 +144,8 @@ class NearMisses:
                 RowFlag.DEFAULT_HIT.value
             )
         if follows_knob:
-            take(self._at_lower_energy(batch, is_blank))
+            take(found := self._at_lower_energy(batch, is_blank))
+            rows["flags"][found["frame"]] |= RowFlag.FINE_COUNTS.value
         if in_doubt:
             has_few = is_blank & (rows["n_found"] >= int(FEW_PEAKS + 5 * self._thresholds.false_peaks))
             if has_few.any():
@@ -181,27 +181,18 @@ class NearMisses:
         return found[_are_peaks(found)], hot[_are_peaks(found)]
 
     def _at_lower_energy(self, batch: Searched, is_blank: Array) -> Table:
-        """The peaks of the blanks that are hits if the knob `photon_ev` was turned down unannounced.
-
-        Their rows get that lower energy, or single photons would be rounded away in the stored pixels.
-        """
+        """The peaks of the blanks that are hits if the knob `photon_ev` was turned down unannounced."""
         rows, thresholds = batch.rows, self._thresholds
         lowest_ev = lowest_energies(rows["photon_ev"], rows["background"], batch.lights["variance"])
         if not len(places := np.flatnonzero(is_blank & (batch.stored_ev < 0) & (lowest_ev > 0))):
             return batch.found[:0]
         raw, lowered = _part_of(batch, places, lowest_ev)
-        found, drifts, _ = self._finder.find(raw, batch.dtype, lowered)
+        found, *_ = self._finder.find(raw, batch.dtype, lowered)
         found["frame"] = places[found["frame"]]
-        peaks = _of_hits(
+        found["intensity"] *= (lowest_ev / rows["photon_ev"])[found["frame"]]  # In the photons of the row.
+        return _of_hits(
             found[_are_peaks(found) | thresholds.lone_pixels], min(thresholds.min_peaks, DEFAULTS.min_peaks)
         )
-        is_hit = np.isin(places, peaks["frame"])
-        places, lowered, drifted = places[is_hit], lowered[is_hit], np.uint16(RowFlag.MODULE_DRIFT)
-        for name in "photon_ev", *_MEASURED_IN_PHOTONS:
-            rows[name][places] = lowered[name]
-        rows["flags"][places] = rows["flags"][places] & ~drifted | lowered["flags"] & drifted
-        batch.stored_ev[places], batch.drifts[places] = -lowered["photon_ev"], drifts[is_hit]
-        return peaks
 
 
 def fewest_peaks_shown(geometry: Geometry, hidden: Array) -> int:
@@ -223,6 +214,16 @@ def fewest_peaks_shown(geometry: Geometry, hidden: Array) -> int:
     share, n_peaks = float((hidden_in_disc[large] / in_disc[large]).max()), DEFAULTS.min_peaks
     chances = [math.comb(n_peaks, n) * (1 - share) ** n * share ** (n_peaks - n) for n in range(n_peaks + 1)]
     return int(np.searchsorted(np.cumsum(chances), _MISSED_SHARE))
+
+
+def in_units_of_pixels(rows: Table, drifts: Array) -> tuple[Table, Array]:
+    """Copies of the rows and of their modules' drifts, in the photons that their pixels are to be stored in."""
+    scale = np.where(have_fine_counts(rows), np.float32(FINE_COUNTS_A_PHOTON), np.float32(1))
+    scaled = rows.copy()
+    scaled["photon_ev"] = pixel_energies(rows)
+    for name in "background", "solvent", "offset":
+        scaled[name] *= scale
+    return scaled, drifts * scale[:, np.newaxis]
 
 
 def _part_of(batch: Searched, places: Array, photon_ev: Array) -> tuple[Raw, Table]:
