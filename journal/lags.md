@@ -40,3 +40,20 @@ Measuring alone would leave the first move wrong: after 0.25 s at rest it was ca
 is treated like a `tentative` rest for 2 s. The watermark waits meanwhile, so a move that was really ignored costs no frames.
 
 A gateway whose motor starts late, and which reports nothing meanwhile, is taken for a late readback. That is the safe side, and `tentative` avoids it.
+
+## What the measured lag costs
+
+These are the settled frames in each of six transitions, in ms of virtual time, with a lane that saves every 50 ms. The fault is at the third move.
+
+| Gateway | Release 0.6.0 | With the measured lag |
+|---|---|---|
+| Prompt | 35 to 47 | 37 to 56 |
+| The agent is paused for 0.7 s | 475, then 45 to 48 | 469, then 41 to 49 |
+| Starts one move 0.2 s late | 245, then 45 to 47 | 241, then 246 to 248 |
+| Starts one move 1.2 s late | It is called missed; then 41 to 55 | 1,242, then about 2,150, and the watermark trails by 1.2 s |
+| Starts every move 0.1 s late | 137 to 150 | 155, then about 240 |
+
+So a stall costs nothing afterwards, but one late start costs its delay for the next 16 moves. Ignoring a lone delay was considered and not built, since the first sign of a readback that has become slow looks the same.
+
+With a readback that is polled every 0.5 s and has no declared lag, three commanded moves mislabelled frames in 3 of 3 seeds on 0.6.0, and in none now. Two turns by hand after them still did in 2 of 3 seeds,
+because the longest of three delays is shorter than the polling period. Such a readback needs its `readback_lag_s`.

@@ -24,6 +24,6 @@ has the lag 0.
 **Cost.** Where `counter_lag_s` is left out, each transition is 0.25 s longer, and results are called 0.25 s older. Declared lags cost what they did. A move that the gateway takes and never
 makes fails 2 s later, though its frames are kept. A sender that makes up the numbers of a fifth of all batches, a few seconds ahead of the counter, lengthens transitions and ages results by as much.
 
-Cluster files with `sample = {}` or a manual `sample` need `lag_s = 0` added before that knob can be steered.
+Cluster files with `sample = {}` or a manual `sample` need `lag_s = 0` added before that knob can be steered. The cases that steer it need the same change: `lag_s = 0` in the table of `sample`.
 
 **Rank.** 1

@@ -27,8 +27,8 @@ def test_a_counter_pv_gets_no_default_lag():
 
 
 def test_knobs_that_change_the_sample_or_its_flow_need_a_lag():
-    flowing = ("dilution", "sample", "Sample", "flow_ul_min", "sample_flow", "pump2", "ligand_mm")
-    others = ("jet_um", "distance_mm", "sample_x", "overflow")
+    flowing = ("dilution", "sample", "Sample", "flow_ul_min", "sample_flow", "pump_flow", "ligand_mm")
+    others = ("jet_um", "distance_mm", "sample_x", "overflow", "pump_delay_ps", "pump_energy_uj")
     assert (
         instrument_from("".join(f"knobs.{name} = {{}}\n" for name in flowing + others)).knobs_lacking_a_lag
         == flowing
@@ -67,6 +67,20 @@ def test_a_turn_by_hand_of_a_knob_that_lacks_its_lag_is_waited_for():
         await asyncio.sleep(62)
         assert (bench.map.current.kind, bench.map.current.setting["dilution"]) == ("steady", 2.0)
         assert bench.map.final_end(bench.map.current) > bench.map.current.first_frame
+
+    bench.run(story)
+
+
+def test_so_is_one_that_shows_no_motion_and_comes_while_another_knobs_lag_runs():
+    bench = without_dilutions_lag()
+
+    async def story():
+        await bench.send(set={"sample": "thaumatin"})
+        await asyncio.sleep(0.5)
+        bench.instrument.move_s = 1e-6
+        bench.instrument.turn("dilution", 2.0)
+        await asyncio.sleep(62)
+        assert (bench.map.current.kind, bench.map.current.setting["dilution"]) == ("steady", 2.0)
 
     bench.run(story)
 

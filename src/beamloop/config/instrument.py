@@ -19,8 +19,9 @@ REDUCTION_KNOBS = ("geometry", "mask", "calibration", "min_peaks", "false_peaks"
 ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignment` says otherwise.
 DEFAULT_COUNTER_LAG_S = 0.25
 # A knob with one of these words in its name changes what flows to the jet, so the beam sees its effect later.
+# "pump" is not among them, since it usually means the laser of a pump-probe experiment.
 _FLOW_WORDS = frozenset(
-    {"buffer", "concentration", "dilution", "flow", "flowrate", "ligand", "mixing", "pump", "substrate"}
+    {"buffer", "concentration", "dilution", "flow", "flowrate", "ligand", "mixing", "substrate"}
 )
 _RECORD = re.compile(r"[^\s.]+")
 

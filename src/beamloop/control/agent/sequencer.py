@@ -170,7 +170,7 @@ class Sequencer:
             if not self._departed.issuperset(away):  # A late reading must not pass for a turn back by hand.
                 self._clearance.require_reading_from(span.sent + self.readback_lag.seconds)
             self._departed.update(away)
-        self._rests.wait_for_undeclared(differing(self._config, self.head.readback, reading.values))
+        self._rests.wait_for_undeclared(self.head.readback, reading.values)
         move = self.head.move
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")

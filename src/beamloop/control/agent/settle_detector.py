@@ -49,9 +49,13 @@ class SettleDetector:
         lags_s = [knob.declared_lag_s for name, knob in self._config.knobs.items() if name in knobs]
         self._lag_due_s = max([self._lag_due_s, *lags_s])
 
-    def wait_for_undeclared(self, turned: Collection[str]) -> None:
-        """The agent moves no knob that lacks its lag, but a person may. The next rest then waits a cautious time."""
-        if self.current is None and any(name in turned for name in self._config.knobs_lacking_a_lag):
+    def wait_for_undeclared(self, before: Setting, values: Setting) -> None:
+        """The agent moves no knob that lacks its lag, but a person may. The next rest then waits a cautious time.
+
+        `before` is the readback of the last steady epoch, and `values` is the latest one.
+        """
+        turned = differing(self._config, self._last.reading.values if self._last else before, values)
+        if any(name in turned for name in self._config.knobs_lacking_a_lag):
             self._lag_due_s = max(self._lag_due_s, UNDECLARED_LAG_S)
 
     def see(
