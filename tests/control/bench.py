@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
+import pytest
 
 from beamloop.archive import node as archive
 from beamloop.config.cluster import Cluster, Node
@@ -32,7 +33,11 @@ from beamloop.storage.service import Storage
 from tests.ledger.hutch import frame_records
 
 RATE_HZ = 10_000
+LANE_PERIOD_S = 0.05
 START = {"jet_um": 0.0, "dilution": 4.0, "sample": "lysozyme"}
+
+# A live series' watermark also waits for saved frames, so a limit on its delay grows by the lane's period.
+RECORDED_AND_LIVE = pytest.mark.parametrize(("recorded", "unsaved_s"), [(True, 0.0), (False, LANE_PERIOD_S)])
 
 
 @dataclass
@@ -211,7 +216,7 @@ class Bench:
         """Twenty times a second it saves the newest frame."""
         log, saved = LogClient(host, self.cluster.nodes("edge")), None
         while True:
-            await asyncio.sleep(0.05)
+            await asyncio.sleep(LANE_PERIOD_S)
             run, captured, time_s = self.taken()
             if run and captured and saved != (run, captured):
                 records = frame_records(np.array([captured - 1]), run, hit=False)

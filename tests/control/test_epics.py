@@ -54,6 +54,7 @@ class Beamline:
         cluster = self.stores.cluster
         self.cluster = replace(cluster, instrument=instrument, node=(*cluster.node, self.agent))
         self.map, self.ioc = EpochMap(), None
+        self.recorded = False  # There is no edge node, so only a recorded series fills a steady epoch.
 
     def start_ioc(self):
         self.ioc = subprocess.Popen(
@@ -85,7 +86,7 @@ class Beamline:
     def run(self, story):
         async def with_agent(store):
             host, router = self.stores.host("test"), Router()
-            serve_counter(router, lambda: [Series("only", 0, 0, 1)], print)
+            serve_counter(router, lambda: [Series("only", 0, 0, 1, recorded=self.recorded)], print)
             async with host.listen(self.cluster.instrument.counter, router), asyncio.TaskGroup() as tasks:
                 agent = tasks.create_task(agent_node.run(self.stores.host("agent"), self.cluster, self.agent))
                 following = tasks.create_task(self.map.follow(host, store))
@@ -122,10 +123,12 @@ def beamline(tmp_path, monkeypatch):
 
 
 def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamline):
+    beamline.recorded = True
+
     async def story():
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 1.0}))
         assert (epoch.setting["distance_mm"], epoch.warnings) == (1.0, ())
-        await beamline.until(lambda epoch: beamline.map.watermark.captured > epoch.first_frame > 0)
+        await beamline.until(lambda epoch: beamline.map.final_end(epoch) > epoch.first_frame > 0)
 
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 200.0}))
         assert (epoch.setting["distance_mm"], epoch.warnings) == (

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
-from tests.control.bench import START, Bench
+from tests.control.bench import RECORDED_AND_LIVE, START, Bench
 
 LAGS = [{}, {"readback_lag_s": 0.2, "counter_lag_s": 0.1}]
 
@@ -23,14 +23,15 @@ def most_settled_ms(bench):
     return max(settled_ms)
 
 
-def test_a_detector_that_waits_for_its_run_starts_in_a_steady_epoch():
-    bench = Bench(recorded=True)
+@RECORDED_AND_LIVE
+def test_a_detector_that_waits_for_its_run_starts_in_a_steady_epoch(recorded, unsaved_s):
+    bench = Bench(recorded=recorded)
 
     async def story():
         await asyncio.sleep(1)
         [epoch] = bench.map.epochs
         assert (epoch.number, epoch.run, epoch.first_frame, epoch.setting) == (0, 1, 0, START)
-        assert bench.world.now() - bench.times(epoch)[1] < 0.04
+        assert bench.world.now() - bench.times(epoch)[1] < 0.04 + unsaved_s
 
     bench.run(story)
 
@@ -49,8 +50,11 @@ def test_frames_from_before_the_agent_started_go_to_a_transition():
 @pytest.mark.parametrize("lags", LAGS)
 @pytest.mark.parametrize("by_hand", [False, True])
 @pytest.mark.parametrize(("knob", "value"), [("jet_um", 5.0), ("dilution", 8.0), ("sample", "thaumatin")])
-def test_a_transition_takes_few_settled_frames_beyond_the_declared_lags(lags, by_hand, knob, value):
-    bench = Bench(recorded=True, **lags)
+@RECORDED_AND_LIVE
+def test_a_transition_takes_few_settled_frames_beyond_the_declared_lags(
+    lags, by_hand, knob, value, recorded, unsaved_s
+):
+    bench = Bench(recorded=recorded, **lags)
 
     async def story():
         await asyncio.sleep(1)
@@ -64,19 +68,20 @@ def test_a_transition_takes_few_settled_frames_beyond_the_declared_lags(lags, by
         first, last = bench.times(bench.map.epochs[1])
         [motion] = bench.instrument.motions
         given_away_s = motion.began - first + last - bench.instrument.effective_at(motion)
-        assert given_away_s < 0.05 + 2 * sum(lags.values())
+        assert given_away_s < 0.05 + unsaved_s + 2 * sum(lags.values())
         await asyncio.sleep(1)
 
     bench.run(story)
 
 
-def test_the_new_epoch_has_its_first_watermark_within_50_ms_of_settling():
-    bench = Bench(recorded=True)
+@RECORDED_AND_LIVE
+def test_the_new_epoch_has_its_first_watermark_within_50_ms_of_settling(recorded, unsaved_s):
+    bench = Bench(recorded=recorded)
 
     async def story():
         epoch = await bench.change(set={"jet_um": 5.0})
         await bench.until(lambda: bench.map.final_end(epoch) > epoch.first_frame)
-        assert bench.world.now() - bench.instrument.motions[0].ended < 0.05
+        assert bench.world.now() - bench.instrument.motions[0].ended < 0.05 + unsaved_s
 
     bench.run(story)
 
@@ -137,8 +142,11 @@ def test_a_motor_that_reports_done_on_the_way_opens_one_epoch():
 
 @pytest.mark.parametrize("commanded", [{}, {"jet_um": 90.0}, {"dilution": 8.0}])
 @pytest.mark.parametrize("rest_s", [0.03, 0.07, 0.12, 0.23])
-def test_a_person_who_stops_and_starts_gives_no_transition_150_ms_of_settled_frames(commanded, rest_s):
-    bench = Bench(recorded=True)
+@RECORDED_AND_LIVE
+def test_a_person_who_stops_and_starts_gives_no_transition_150_ms_of_settled_frames(
+    commanded, rest_s, recorded, unsaved_s
+):
+    bench = Bench(recorded=recorded)
     instrument = bench.instrument
 
     async def story():
@@ -151,7 +159,7 @@ def test_a_person_who_stops_and_starts_gives_no_transition_150_ms_of_settled_fra
             instrument.turn("jet_um", 10.0 * position)
             await asyncio.sleep(0.1 + rest_s)
         await asyncio.sleep(1)
-        assert most_settled_ms(bench) <= 150
+        assert most_settled_ms(bench) <= 150 + 1000 * unsaved_s
 
     bench.run(story)
 
@@ -335,8 +343,9 @@ def test_a_detectors_warning_is_added_to_each_epoch_once():
     bench.run(story)
 
 
-def test_slow_disks_delay_a_move_without_giving_settled_frames_to_its_transition():
-    bench = Bench(recorded=True)
+@RECORDED_AND_LIVE
+def test_slow_disks_delay_a_move_without_giving_settled_frames_to_its_transition(recorded, unsaved_s):
+    bench = Bench(recorded=recorded)
 
     async def story():
         for disk in bench.world.disks.values():
@@ -345,7 +354,8 @@ def test_slow_disks_delay_a_move_without_giving_settled_frames_to_its_transition
         await bench.change(set={"jet_um": 5.0})
         first, last = bench.times(bench.map.epochs[1])
         [motion] = bench.instrument.motions
-        assert motion.began - first + last - motion.ended < 0.05
+        saving_s = 0.0 if recorded else unsaved_s + 0.1
+        assert motion.began - first + last - motion.ended < 0.05 + saving_s
 
     bench.run(story)
 
