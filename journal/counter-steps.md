@@ -59,7 +59,7 @@ The sections above describe the rules up to release 0.6.0. By then a steady epoc
 |---|---|
 | After 1.5 s they go to a transition that lasts until a frame is saved, as after an unproven step | No move is accepted in a transition, so a beamline without a lane could not move its motors. Lanes that start 2 s late would cost the first frames their setting |
 | A transition every few seconds, each followed by a steady epoch | Not built: thousands of empty epochs in a shift of commissioning, each of which outdates commands |
-| **The steady epoch stays open, and takes them once a frame is saved** | Moves work, and late lanes lose nothing. Until then the frames are not in `captured`, so an alarm says what is wrong |
+| **The steady epoch stays open, and takes them once a frame is saved** | Moves work, and late lanes lose nothing. Until then the frames are not in `captured`, so an alarm says what is wrong. After a minute they go to a transition ([N2181](bugs/N2181-unsaved-frames-were-never-captured.md)) |
 
 A steady epoch now protects itself in every case, which made these rules needless: the pace of the run before, the bound on a run's first reading, a new agent's first look at the edge nodes, the transition
 for a rising counter that is ahead of the saved frames, and the wait for a saved frame after an unproven step. The last one had barred moves for good ([N2180](bugs/N2180-stall-barred-moves-for-good.md)).
@@ -68,7 +68,7 @@ for a rising counter that is ahead of the saved frames, and the wait for a saved
 The latest reading now stays available until a newer one replaces it.
 
 **What the tests had hidden.** The test bench had no lane, so six tests of the watermark's delay, or of the settled frames in a transition, had left out the wait for saved frames. With a lane that saves every 50 ms,
-limits of 40 or 50 ms gave 40 to 145 ms (the last with syncs of 0.1 s), and one of 150 ms gave 157, for a person who stops and starts. They now use a `recorded` series, which waits for no frame, and keep their limits. Every other test has a lane unless it says otherwise.
+limits of 40 or 50 ms gave 40 to 145 ms (the last with syncs of 0.1 s), and one of 150 ms gave 157, for a person who stops and starts. They now use a `recorded` series, which waits for no frame, and keep their limits. Five of them also run with a lane, and then allow for its period. The sixth loses an edge node, and gave 96 ms with a lane, against 40 without. Every other test has a lane unless it says otherwise.
 
 ## The thresholds for steps and leaps
 

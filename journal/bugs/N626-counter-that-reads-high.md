@@ -23,7 +23,7 @@ The gain without a saved frame, the moves and the trains were seen failing on 0.
 
 **Cost.** A steady epoch's watermark trails by one more beat (25 ms) and the quickest save. Those frames go to the next transition. The agent reads
 each edge node's newest rows twice a second, and twenty times while the watermark waits for them. While nothing of a series is saved, its frames are not yet
-in `captured` or `missing`. They get there at the first saved frame, the next move or the end of the series. A move at that time puts them all in its transition.
+in `captured` or `missing`. They get there at the first saved frame, the next move, the end of the series, or after a minute. A move at that time puts them all in its transition.
 
 **Attempts that failed.** Bounding every epoch by the saved frames alone gave a backlog to the next transition. Acting only on a lead of 0.25 s that
 lasted 1 s missed smaller ones. Going on until the reading of the last rise arrived let 25 ms of frames through. Timestamps in other units gave a pace

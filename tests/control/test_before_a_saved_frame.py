@@ -52,6 +52,63 @@ def test_a_series_that_ends_with_nothing_saved_has_all_its_frames_in_its_epoch()
     bench.run(story)
 
 
+async def replace_the_agent(bench):
+    bench.world.kill("agent0")
+    bench.world.start("agent0")
+    await asyncio.sleep(10)
+
+
+@pytest.mark.parametrize(("rests", "new_agent"), [(False, False), (True, False), (True, True)])
+def test_frames_of_a_series_that_never_ends_raise_an_alarm_and_get_a_transition_after_a_minute(
+    rests, new_agent
+):
+    bench = Bench(agents=1, edges=2, lane=False)
+
+    async def story():
+        await asyncio.sleep(4)
+        captured = bench.instrument.series()[0].captured
+        if rests:
+            bench.instrument.extra = lambda series: replace(series, captured=captured)
+            await asyncio.sleep(0.5)
+        if new_agent:
+            await replace_the_agent(bench)
+        assert "Check the lanes" in str(await alarms_of(bench, "agent0"))
+        await bench.until(lambda: bench.map.watermark.frame >= captured, within_s=60)
+        await bench.settled(1)
+        assert [epoch.kind for epoch in bench.map.epochs] == ["steady", "transition", "steady"]
+        assert bench.map.epochs[1].first_frame == 0
+
+    bench.run(story)
+
+
+def test_a_new_agent_goes_on_counting_although_the_last_saved_frame_is_old():
+    bench = Bench(agents=1, edges=2)
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.kill("lane")
+        await asyncio.sleep(70)
+        assert (bench.map.current.number, await alarms_of(bench, "agent0")) == (0, ())
+        await replace_the_agent(bench)
+        assert "Check the lanes" in str(await alarms_of(bench, "agent0"))
+        await bench.until(lambda: bench.map.watermark.frame > 120 * RATE_HZ, within_s=60)
+
+    bench.run(story)
+
+
+def test_frames_that_a_gateway_holds_keep_their_epoch_for_over_a_minute():
+    bench = Bench(agents=1, edges=2, lane=False)
+    bench.instrument.extra = lambda series: replace(series, unsaved_from=0)
+
+    async def story():
+        await asyncio.sleep(65)
+        bench.start_lane()
+        await bench.until(lambda: bench.map.watermark.frame > 65 * RATE_HZ, within_s=1)
+        assert bench.map.current.number == 0
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("period_s", [1, 5])
 def test_pulse_trains_keep_their_epoch_until_one_is_saved(period_s):
     bench, train = Bench(lane=False), period_s * RATE_HZ

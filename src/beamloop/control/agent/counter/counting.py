@@ -38,10 +38,11 @@ VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
 SAVED_WITHIN_S = 1.5  # After the counter's last rise, the watermark waits so long for a saved frame.
-NOTHING_SAVED_S = 3.0  # The agent raises an alarm if a run's first saved frame takes longer than this.
+NOTHING_SAVED_S = 3.0  # The agent raises an alarm once counted frames have waited so long for a saved one.
+LONGEST_WAIT_S = 60.0  # Then they go to a transition. Lanes that come back sooner cost no frame its setting.
 NOTHING_SAVED = (
-    "The detector has taken frames, but none of this series has been saved. Results will include them, or list "
-    "them as missing, once one is saved or the series ends. Check the lanes."
+    "The detector has taken frames that results do not show yet, because none is being saved. Unless one is saved "
+    "within a minute, they will be listed as missing. Check the lanes."
 )
 FORGOTTEN = "forgotten/"  # With its run, the id of a series that only saved frames tell of.
 
@@ -87,7 +88,6 @@ class Counting:
         self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
         self._hidden_lag, self._even_pace = HiddenLag(), EvenPace()
         self._waits_since = now  # For a saved frame that bears out the count.
-        self._first_counted_at = math.inf  # When this agent first saw the current run's count rise.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
 
     @property
@@ -103,13 +103,7 @@ class Counting:
 
     @property
     def counter_trouble(self) -> str | None:
-        if (
-            self._is_live
-            and self.gains.newest < 0
-            and self._counted_at > self._first_counted_at + NOTHING_SAVED_S
-        ):
-            return NOTHING_SAVED
-        return self.leaps.trouble
+        return NOTHING_SAVED if self._stuck_s(self._counted_at) > NOTHING_SAVED_S else self.leaps.trouble
 
     def bars_moves(self, epochs: Sequence[Epoch], now: float) -> bool:
         """Whether the counter has fallen back to numbers that have a setting, or may yet."""
@@ -265,13 +259,28 @@ class Counting:
             self._epochs.write(now)
 
     def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
-        """If the counter rests beyond what the saved frames bear out, a transition reports the rest as missing."""
+        """Give a transition to counted frames that no saved one will bear out, so that they are listed as missing."""
         gains = self.gains
-        if is_after_gap or gains.newest < 0 or self.unvouched_s(now) <= 0:
+        if is_after_gap or self.unvouched_s(now) <= 0:
             self._waits_since = now
-        elif now > max(self._waits_since, gains.found_at, gains.counter_rose_at) + SAVED_WITHIN_S:
+            return
+        quiet_s = now - max(self._waits_since, gains.found_at, gains.counter_rose_at)
+        has_lost_its_tail = gains.newest >= 0 and quiet_s > SAVED_WITHIN_S
+        watermark = self._timeline.run, self._timeline.frame
+        gateway_holds_them = self.unsaved_from is not None and self.unsaved_from <= watermark
+        if has_lost_its_tail or (self._stuck_s(now) > LONGEST_WAIT_S and not gateway_holds_them):
             self._epochs.interrupt("leap")
             self._epochs.write(now)
+
+    def _stuck_s(self, now: float) -> float:
+        """For how long the steady epoch has waited in vain for a saved frame.
+
+        It is 0 while the pace of earlier saved frames keeps the epoch close behind the counter.
+        """
+        usual_trail_s = 0.0 if self.gains.newest < 0 else self._config.counter_lag_s + NOTHING_SAVED_S
+        if self.unvouched_s(now) <= usual_trail_s:
+            return 0.0
+        return now - max(self._waits_since, self.gains.found_at)
 
     def _reopen_if_grown(self, now: float) -> None:
         """Frames that turn up after their run's last epoch has closed get a transition."""
@@ -345,7 +354,6 @@ class Counting:
             series = self._with_hidden_lag(series, span)
         if series.captured > counts.captured:
             self.gains.note_rise(self.times.uncounted_after, span.received)
-            self._first_counted_at = min(self._first_counted_at, span.received)
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
@@ -411,8 +419,7 @@ class Counting:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self.leaps.begin_run()
-        self._even_pace = EvenPace()
-        self.gains, self._first_counted_at = Gains(), math.inf
+        self.gains, self._even_pace = Gains(), EvenPace()
         if (
             epoch is not None
             and (series.remembered or not count_final)
