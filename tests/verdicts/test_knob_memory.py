@@ -185,11 +185,12 @@ def test_a_gain_that_shows_only_after_a_declared_upset_is_called(upset):
     assert {it.hit_rate for it in verdicts[:10]} == {"undecided"}
     assert (verdicts[-1].hit_rate, verdicts[-1].yield_) == ("better", "better")
     assert verdicts[-1].change["yield"].value == pytest.approx(2, rel=0.1)
-    held, means, reason = verdicts[-1].detail.split(". ")
-    assert held == "The change has held for 20 s"
-    assert means.startswith("The means over the two whole epochs compare differently: yield x")
-    assert float(means.rpartition("x")[2]) == pytest.approx((8 * upset + 20 * 2) / 28, abs=0.03)
-    assert reason.startswith("The verdict rests on other frames")
+    means = {0.0: ("1.44", "1.45"), 0.5: ("1.58", "1.59"), 1.0: ("1.73", "1.74")}[upset]
+    assert verdicts[-1].detail == (
+        "The change has held for 20 s. The means over the two whole epochs compare differently: "
+        f"yield x{means[0]}, hit rate x{means[1]}. "
+        "The verdict rests on other frames: the end of the earlier epoch and the start of the later."
+    )
 
 
 def test_each_change_behind_an_upset_is_called_for_the_level_that_it_leaves():
