@@ -1,5 +1,6 @@
 """Whose tokens a machine keeps."""
 
+import errno
 import hmac
 import shutil
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from beamloop.api.node import _tokens
 from beamloop.cli.up import up
 from beamloop.net.tokens import renew_tokens
 from beamloop.net.trust.credentials import make_credentials
@@ -74,6 +76,21 @@ def test_credentials_that_were_never_used_do_not_bring_back_the_first_teams_toke
     for keys, data in ("used", "first"), ("used", "next"), ("unused", "next"):
         renew_tokens(replace(cluster_of([]), credentials=str(tmp_path / keys), data=data))
     assert (tmp_path / "unused/steer.token").read_text() == (tmp_path / "used/steer.token").read_text()
+
+
+def test_an_api_with_read_only_credentials_serves_this_experiments_tokens(tmp_path, monkeypatch, caplog):
+    def fail_to_write(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    keys = make_credentials(tmp_path / "keys").folder
+    (keys / "steer.token").write_text("drawn by release 0.6")
+    cluster = replace(cluster_of([]), credentials=str(keys))
+    with monkeypatch.context() as read_only:
+        read_only.setattr("beamloop.net.tokens.replace_file", fail_to_write)
+        served = _tokens(cluster, loopback=False)
+    assert "cannot be replaced: Read-only file system" in caplog.text
+    assert renew_tokens(cluster)
+    assert served == tuple((keys / name).read_text().strip() for name in ("view.token", "steer.token"))
 
 
 def test_the_shipped_service_may_write_the_tokens_beside_its_cluster_file():

@@ -15,7 +15,7 @@ from beamloop.net.access import credentials_of
 from beamloop.net.calls import Router
 from beamloop.net.health import answer_health
 from beamloop.net.host import Host
-from beamloop.net.tokens import RENEWED, renew_tokens
+from beamloop.net.tokens import keep_token_files_current, tokens_of
 from beamloop.net.transport.sockets import is_loopback, listening_socket
 from beamloop.net.trust.credentials import Credentials
 from beamloop.net.trust.local_user import kernel_tells_users
@@ -59,6 +59,7 @@ def _tokens(cluster: Cluster, loopback: bool) -> Tokens | None:
         return None
     if loopback and not (credentials.folder / "steer.token").exists():
         return None
-    if renew_tokens(cluster):  # On a machine to which the next experiment's cluster file was only copied.
-        log.warning(RENEWED)
-    return Tokens(credentials.view_token, credentials.steer_token)
+    if news := keep_token_files_current(cluster):
+        log.warning("%s", news)
+    files = tokens_of(cluster, credentials)
+    return Tokens(view=files["view.token"].decode().strip(), steer=files["steer.token"].decode().strip())

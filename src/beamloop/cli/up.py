@@ -37,7 +37,7 @@ def up(
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
     from beamloop.errors import InputError
     from beamloop.net.access import members_here
-    from beamloop.net.tokens import RENEWED, renew_tokens
+    from beamloop.net.tokens import keep_token_files_current
 
     if made := make_credentials_if_needed(read_cluster(cluster_file)):
         print(
@@ -54,13 +54,8 @@ def up(
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
     check_edge_disks(members.known.applied_to(cluster), nodes)
-    try:
-        if renew_tokens(cluster):
-            print(RENEWED, flush=True)
-    except (
-        InputError
-    ) as error:  # Only an API node needs them, and it will not start. Frames can still be saved.
-        print(f"! {error}", flush=True)
+    if news := keep_token_files_current(cluster):
+        print(news, flush=True)
 
     def learn_of_retirements() -> str:
         """Nodes may have been retired while this machine was off. Returns which are still lacking."""

@@ -1,20 +1,38 @@
 """Each experiment's own tokens, so that the last team can neither watch nor steer the next.
 
 They follow from the hutch's secret and the cluster file alone. So every machine arrives at the same ones by itself,
-whatever its token files held before.
+whatever its token files held before. The files only tell people what the tokens are, so no node stops if they cannot
+be written.
 """
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.file import replace_file
 from beamloop.errors import InputError
 from beamloop.net.access import credentials_of
-from beamloop.net.trust.credentials import token_files
+from beamloop.net.trust.credentials import Credentials, token_files
 from beamloop.net.trust.ranks import Trust
 
-RENEWED = (
+_RENEWED = (
     "view.token and steer.token were not this experiment's, and are new. Hand them out again. To replace tokens "
     "that have leaked, raise token_generation in the cluster file, since a token that is edited is put back."
 )
+
+
+def tokens_of(cluster: Cluster, credentials: Credentials) -> dict[str, bytes]:
+    """What this experiment's token files should hold, by their names. Raises `InputError` outside the hutch."""
+    if credentials.rank < Trust.HUTCH:
+        raise InputError(
+            f"The API's tokens follow from {credentials.folder / 'node.secret'}, which cannot be read."
+        )
+    return token_files(credentials.secrets[Trust.HUTCH], cluster.experiment_path, cluster.token_generation)
+
+
+def keep_token_files_current(cluster: Cluster) -> str:
+    """Renew the token files where that is needed and possible. Returns what to tell the operator, if anything."""
+    try:
+        return _RENEWED if renew_tokens(cluster) else ""
+    except InputError as error:
+        return str(error)
 
 
 def renew_tokens(cluster: Cluster) -> bool:
@@ -29,10 +47,9 @@ def renew_tokens(cluster: Cluster) -> bool:
         or not (credentials.folder / "steer.token").exists()
     ):
         return False
-    files = token_files(credentials.secrets[Trust.HUTCH], cluster.experiment_path, cluster.token_generation)
     renewed = False
     try:
-        for name, content in files.items():
+        for name, content in tokens_of(cluster, credentials).items():
             path = credentials.folder / name
             if path.exists() and path.read_bytes().strip() != content.strip():
                 replace_file(path, content)
@@ -40,6 +57,7 @@ def renew_tokens(cluster: Cluster) -> bool:
     except OSError as error:
         raise InputError(
             f"The tokens in {credentials.folder} are not this experiment's, and cannot be replaced: "
-            f"{error.strerror}. Let this user write there, or copy the folder from a machine that has the new ones."
+            f"{error.strerror}. The API refuses them. To get the right ones, let this user write there and restart "
+            "`beamloop up`, or take them from another machine of the hutch."
         ) from None
     return renewed
