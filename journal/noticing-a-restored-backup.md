@@ -46,4 +46,4 @@ Each edge node replaces two small files every 5 s, on another thread. That is fo
 ## What is left
 
 A snapshot of a block device or a virtual machine brings the stamps back too. So the rules for another past stay, and their tests now stand for that case.
-A backup that is less than 5 s older than the stop, and is put back with `rsync`, may pass for the original. A cluster without an archive has nothing to wait for.
+A backup that is less than 10 s older than the stop, and is put back with `rsync`, may pass for the original, since each of the two markers lasts that long. A cluster without an archive has nothing to wait for.

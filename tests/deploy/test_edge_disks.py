@@ -1,16 +1,25 @@
 """`init` and `up` with edge nodes whose folders lie on one disk."""
 
+import asyncio
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
 from beamloop.cli.init import init
 from beamloop.cli.up import up
+from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.deploy import edge_disks
+from beamloop.deploy.layout import free_addresses
 from beamloop.errors import InputError
+from beamloop.net.access import host_in
+from beamloop.net.calls import Router
 from beamloop.net.disk import FolderDisk
+from beamloop.net.health import Health, answer_health
 from beamloop.net.stamps import STAMP_SUFFIX
 from beamloop.science.geometry import tiled_geometry
+from tests.storage.site import cluster_of
 
 HERE, ELSEWHERE = "127.0.0.1", "192.0.2.1"  # Nothing is sent to either.
 
@@ -19,6 +28,7 @@ HERE, ELSEWHERE = "127.0.0.1", "192.0.2.1"  # Nothing is sent to either.
 def start(tmp_path, monkeypatch):
     """Runs `init` with these machines, and returns what runs `up` as far as the start of the nodes."""
     monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: None)
+    monkeypatch.setattr("beamloop.deploy.members.ask_health", lambda *_: asyncio.sleep(0))  # Nobody answers.
 
     def start(**machines):
         init(tmp_path, **machines)
@@ -54,6 +64,28 @@ def test_an_experiment_that_has_begun_on_one_disk_starts_again_but_the_next_does
     write_cluster(replace(read_cluster(path := tmp_path / "cluster.toml"), experiment="next"), path)
     with pytest.raises(InputError, match="experiments/next/edge1"):
         run_up()
+
+
+@pytest.mark.parametrize(("store_runs", "starts"), [("default", True), ("earlier", False)])
+def test_an_edge_machine_with_a_new_disk_rejoins_only_an_experiment_that_has_begun(
+    tmp_path, monkeypatch, store_runs, starts
+):
+    monkeypatch.setattr(edge_disks, "is_own", lambda _: False)
+    addresses = free_addresses()
+    edges = [Node(name, "edge", next(addresses), machine="e") for name in ("edge0", "edge1")]
+    store = Node("store0", "store", next(addresses), machine="c")
+    cluster = replace(cluster_of([]), node=(*edges, store), folder=str(tmp_path / "e"))
+    on_the_other_machine = replace(cluster, folder=str(tmp_path / "c"), experiment=store_runs)
+
+    async def check_beside_a_running_store():
+        host, router = host_in(on_the_other_machine, store.name), Router()
+        host.membership.enter(f"{store_runs}-1")
+        answer_health(router, Health)
+        async with host.listen(store.health_address, router):
+            await asyncio.to_thread(edge_disks.check_edge_disks, cluster, edges)
+
+    with nullcontext() if starts else pytest.raises(InputError, match="one disk"):
+        asyncio.run(check_beside_a_running_store())
 
 
 @pytest.mark.parametrize(

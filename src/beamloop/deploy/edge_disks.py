@@ -1,11 +1,13 @@
 """What `init` and `up` do about edge nodes whose folders lie on one disk of this machine."""
 
+import asyncio
 from pathlib import Path
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.deploy.members import experiment_has_begun
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
-from beamloop.net.access import experiments_here, folder_of
+from beamloop.net.access import folder_of
 from beamloop.net.devices import device_of, without_guesses
 from beamloop.net.one_disk import share_one_disk
 from beamloop.net.transport.sockets import is_own
@@ -23,12 +25,12 @@ def one_disk_advice(cluster: Cluster) -> str:
 def check_edge_disks(cluster: Cluster, nodes_here: list[Node]) -> None:
     """Raises `InputError` if a cluster of several machines would begin an experiment with both copies on one disk.
 
-    An experiment that has begun may always start again, since frames on one disk are better than none. So may a
-    cluster of one machine, which is often a trial. Both have an alarm instead.
+    An experiment that has begun may start again, even on a new and empty disk, since frames on one disk are better
+    than none. So may a cluster of one machine, which is often a trial. Both have an alarm instead.
     """
     edges = cluster.nodes("edge")
     folders = {node.name: folder_of(cluster, node.name) for node in edges}
-    if not set(edges) <= set(nodes_here) or experiments_here(cluster).keys() & set(folders.values()):
+    if not set(edges) <= set(nodes_here):
         return
     devices = {
         name: without_guesses(device_of(_nearest_existing(folder))) for name, folder in folders.items()
@@ -36,7 +38,9 @@ def check_edge_disks(cluster: Cluster, nodes_here: list[Node]) -> None:
     hosts = {
         split_address(node.address)[0] for node in cluster.node if node.address and node not in nodes_here
     }
-    if share_one_disk(edges, devices) and not all(map(is_own, hosts)):
+    if not share_one_disk(edges, devices) or all(map(is_own, hosts)):
+        return
+    if not asyncio.run(experiment_has_begun(cluster)):
         raise InputError(
             f"The edge nodes {', '.join(folders)} would keep both copies of every frame on one disk, and its loss "
             f"would take both. {one_disk_advice(cluster)}"

@@ -1,20 +1,37 @@
 """How a machine finds out which nodes were added or retired since its cluster file was written."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
 from beamloop.control.earlier.folders import folders_of_earlier, has_batches
-from beamloop.control.members.client import discover
+from beamloop.control.members.client import ask_health, discover
 from beamloop.net.access import folder_of, host_in
+from beamloop.net.host import Host
 
 
 async def present_members(cluster: Cluster) -> MemberList:
     """From the folders on this machine, and from the edge nodes that answer."""
-    host = host_in(cluster, "survey")
-    host.membership.badge = replace(host.membership.badge, looking=True)
+    host = _surveyor(cluster)
     await discover(host, cluster)
     return host.membership.members.known
+
+
+async def experiment_has_begun(cluster: Cluster) -> bool:
+    """Whether the hutch's folders on this machine, or a store node that answers, know the experiment's identity."""
+    host = _surveyor(cluster)
+    if not host.membership.experiment:  # The host learns it from the first node that knows it.
+        await asyncio.gather(*(ask_health(host, node.health_address) for node in cluster.nodes("store")))
+    return bool(host.membership.experiment)
+
+
+def _surveyor(cluster: Cluster) -> Host:
+    """A host whose questions raise no alarm on the nodes of another experiment."""
+    host = host_in(cluster, "survey")
+    host.membership.badge = replace(host.membership.badge, looking=True)
+    return host
 
 
 def nodes_in_service(cluster: Cluster, known: MemberList) -> list[Node]:
