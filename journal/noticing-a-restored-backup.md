@@ -37,7 +37,7 @@ A node keeps saying that its folder is a copy until an agent has opened the stor
 
 A hutch was copied with `cp -a`, took a second run with a move, and was replaced by the copy while the archive was stopped. It gave no result, and the agent's alarm named the copies.
 Once the archive had started, the later epochs came back with the same counts, and the new series got a higher run. A plain restart with the link down did not wait.
-`rsync` was not tried.
+A second model got the same with `rsync -a --inplace --delete`. It also copied an ext4 image while that was mounted, as a power cut leaves it, and the folder passed for the original 6 times of 6.
 
 ## Cost
 

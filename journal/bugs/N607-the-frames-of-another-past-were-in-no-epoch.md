@@ -26,3 +26,5 @@ the link up. On real processes, 278 of 284 unplaced hits came out under their tw
 What is said to be left above now holds only for a rolled-back snapshot of a block device, a backup from before 0.7, or a cluster without an archive. The expected failure stands for that.
 
 **Test of that.** `control/copied_folders::a_backup_waits_for_the_archive_and_gets_the_later_epochs`, which fails without the fix.
+
+**Shared case.** `upkeep/export_succeeds_without_the_archive_after_a_backup` waits for a restored hutch to go on with the link down. It passes in a copy that deletes each edge folder's `origin` after the restore.
