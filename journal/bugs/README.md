@@ -432,8 +432,26 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2016](N2016-empty-frames-counted-as-blanks.md) | 3 | fixed |
 | [N2017](N2017-a-sparse-file-was-blamed-on-its-mask.md) | 3 | fixed |
 | [N2100](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | open |
+| [N2101](N2101-a-short-stall-dropped-near-misses.md) | 2 | open |
+| [N2102](N2102-near-misses-of-a-lower-energy-spoilt-hit-rates.md) | 2 | fixed |
+| [N2103](N2103-near-misses-in-the-sample-of-blanks.md) | 2 | fixed |
+| [N2104](N2104-cut-off-lane-lost-two-raw-blocks.md) | 2 | open |
+| [N2121](N2121-a-late-halt-in-an-upgrade.md) | 3 | open |
+| N2122 | 3 | open |
+| N2123 | 3 | open |
 | [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | open |
+| [N2161](N2161-read-only-credentials-stopped-a-machine.md) | 1 | fixed |
+| [N2162](N2162-an-edge-machine-with-a-new-disk-was-refused.md) | 2 | fixed |
+| [N2163](N2163-a-hard-link-makes-a-folder-look-copied.md) | 3 | open |
 | [N2180](N2180-stall-barred-moves-for-good.md) | 2 | fixed |
+| [N2181](N2181-unsaved-frames-were-never-captured.md) | 2 | fixed |
+| [N2182](N2182-turn-during-a-rest-skipped-its-wait.md) | 2 | fixed |
+| [N2183](N2183-laser-knobs-were-refused.md) | 2 | fixed |
+| N2184 | 3 | open |
+| [N2220](N2220-advice-misses-a-jump-where-few-hits-index.md) | 1 | open |
+| [N2221](N2221-trouble-that-goes-on-is-said-to-have-passed.md) | 2 | open |
+| N2222 | 3 | open |
+| N2223 | 3 | open |
 | [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
 | [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |
 | [N2270](N2270-power-cycle-lost-an-acquisition.md) | 1 | fixed |
