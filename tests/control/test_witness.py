@@ -281,7 +281,7 @@ def test_a_store_that_has_lost_nothing_opens_without_one_edge_node():
 
 @pytest.mark.parametrize("after_s", [1.0, 3.013, 110.0])
 def test_a_power_cut_everywhere_that_costs_the_store_takes_back_no_frame(after_s):
-    bench = Bench()
+    bench = Bench(recorded=True)  # Otherwise the watermark would wait for the lane's next save.
     world = bench.world
 
     async def story():
