@@ -169,6 +169,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 ## Operating
 
 - [Keeping experiments apart](experiments.md)
+- [One vocabulary in the code](one-vocabulary.md)
 - [Nodes join and leave by a list that only moves forwards](membership.md)
 - [Installing a build one machine at a time](rolling-upgrades.md)
 - [Making "all is well" true](health.md)

@@ -29,7 +29,7 @@ The last row changes two things at once. 128 KiB was not adopted, because it wou
 ## What did not
 
 **Lending pages to the socket** (`vmsplice`) removes the sender's copy. With a process for each end it wins:
-`experiments/frame_transport.py` gave 2,620 to 2,640 frames/s, against 1,880 to 2,100 for small buffers and 1,310 to
+`journal/experiments/frame_transport.py` gave 2,620 to 2,640 frames/s, against 1,880 to 2,100 for small buffers and 1,310 to
 1,400 under BBR. In the real edge, on the busy machine, it gave 690 and 830 frames/s against 880 and 880. It takes 16
 calls a frame, each of which gives up the GIL, and it needs buffers kept alive after they are sent. It was taken out, but
 would be worth another try in a sender that holds no GIL.

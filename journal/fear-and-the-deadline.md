@@ -7,7 +7,7 @@ The first move that left the jet rough and slow got a false verdict 18% of the t
 
 ## What is possible
 
-`python -m experiments.roughening_observer` is an observer who knows that one of two things has happened: exactly that
+`python -m journal.experiments.roughening_observer` is an observer who knows that one of two things has happened: exactly that
 roughening, or a change of exactly twofold on exactly the old jet. It looks once, and calls 99% of the changes. No rule with that
 deadline can have fewer false verdicts. 30,000 changes a cell:
 

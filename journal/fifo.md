@@ -2,7 +2,7 @@
 
 ## What was built
 
-`experiments/fifo` swaps three parts of a running cluster, and leaves the rest as it is:
+`journal/experiments/fifo` swaps three parts of a running cluster, and leaves the rest as it is:
 
 - one first-in-first-out queue of hits, in place of the scheduler;
 - whole hits: each takes as many bytes across the link as its compressed pixels (the bytes are padding, and the archive is
@@ -13,7 +13,7 @@ Its verdicts are timed even when they come after their setting has ended. `--our
 
 ## The figures
 
-`python -m experiments.fifo three-failures.toml OUT`, on real processes at 10 kHz, each design once on a virtual machine of
+`python -m journal.experiments.fifo three-failures.toml OUT`, on real processes at 10 kHz, each design once on a virtual machine of
 8 AMD EPYC cores with its disks in memory. Times are seconds from settling to the verdict on yield.
 
 | Change | Usual design | Ours |

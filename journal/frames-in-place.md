@@ -5,7 +5,7 @@ the reducer's own rate. All whole-machine figures here are from 32 Zen 3 cores, 
 
 ## Two designs
 
-`python -m experiments.shared_ring` runs real edge nodes and lanes on 2048 x 2048 frames with 2% hits. It keeps a fixed number of blocks
+`python -m journal.experiments.shared_ring` runs real edge nodes and lanes on 2048 x 2048 frames with 2% hits. It keeps a fixed number of blocks
 in flight, so the CPU time says more than the rate. One run of 4 s each, with 4 nodes of 8 threads:
 
 | Design | ms of CPU a frame | Frames/s |

@@ -18,7 +18,7 @@ The price is that every ledger indexes, and that each keeps a second set of tall
 
 ## Where the indexer runs
 
-Both were built: `python -m experiments.hutch_designs`. An event loop does about 4 ms of work every 25 ms, while hits of 45
+Both were built: `python -m journal.experiments.hutch_designs`. An event loop does about 4 ms of work every 25 ms, while hits of 45
 peaks are indexed for half of the time. The figures are how long after it was due that work ended. One run of 10 s each, on three cores of a busy
 AMD EPYC machine.
 

@@ -50,7 +50,7 @@ loaded. An entry remembers that it once had one, so coverage stays a function of
 during a re-indexing, the old figures are gone, and the new version is shown while it grows.
 
 An old epoch rests, with its old evidence, until backfill comes near. Only the two epochs of the current verdict start again at once.
-`python -m experiments.reindex_stall` gives 1,400 epochs a new version. The ledger is busy for 51 ms with the map, 39 ms with the next fold and 95 ms with copying
+`python -m journal.experiments.reindex_stall` gives 1,400 epochs a new version. The ledger is busy for 51 ms with the map, 39 ms with the next fold and 95 ms with copying
 the next checkpoint, in CPU time on a busy AMD EPYC, one run. The fold took 399 ms while it still worked out each old epoch's verdict.
 
 ## Geometry or move

@@ -9,13 +9,13 @@ change in five was never called. The mean of a minute holds all that the jet did
 
 ## The options
 
-`python -m experiments.verdict_designs --seed 20270105 --trace euxfel_r30.npz` plays 1,000 changes a cell, for the hit rate
+`python -m journal.experiments.verdict_designs --seed 20270105 --trace euxfel_r30.npz` plays 1,000 changes a cell, for the hit rate
 alone. A speed cell has the median in seconds and the share called by that jet's deadline. The other cells are moves without
 effect that ever got a direction. This run had a deadline risk of 0.018: see below.
 
 - **Filters.** A grid of Kalman filters learns the drift and the wander. From that it chooses how fast a slice's weight fades with
   its distance from the move, and works out the error of that weighted ratio of counts under every jet on the grid.
-- **Contrasts** (`experiments/verdict_contrasts.py`). No model: the first seconds after the move are set against the last 2 or 4 s before
+- **Contrasts** (`journal/experiments/verdict_contrasts.py`). No model: the first seconds after the move are set against the last 2 or 4 s before
   it, and the noise is read from the same contrast at earlier moments.
 - **The observer** is a bound. It knows the noise, looks once, at the deadline, and spends all 5% there.
 

@@ -47,7 +47,7 @@ That lane then saved 15.5%, in calls of one block (one run each). At 940 frames/
 
 ## Peaks first lost
 
-`experiments/peaks_first.py` compresses nothing of a block that has waited 0.25 s. A lane with one thread was offered 480 frames/s from a ring, which is 1.4 to 2.2 times what it could do:
+`journal/experiments/peaks_first.py` compresses nothing of a block that has waited 0.25 s. A lane with one thread was offered 480 frames/s from a ring, which is 1.4 to 2.2 times what it could do:
 
 | | Frames reduced, % | Pixels kept, % |
 |---|---|---|
@@ -65,7 +65,7 @@ Four edge machines on 32 cores and one disk, 1024 x 1024 at 2,500 Hz, and links 
 | 6d037b4a, the first 45 of 60 s | 100, 100 | 96.7, 99.4 | 93.8, 99.0 | 71, 56 |
 | Now, in turn with those | 100, 100 | 100, 100 | 100, 100 | 79, 84 |
 | Now, with disks in memory | 100 | 100 | 100 | 86 |
-| All 60 s on another machine, with `experiments/patient_while_deferring.patch` | 98.3, 94.1, 100 | 100 | 100 | 42, 74, 77 |
+| All 60 s on another machine, with `journal/experiments/patient_while_deferring.patch` | 98.3, 94.1, 100 | 100 | 100 | 42, 74, 77 |
 
 In the run with 79%, nodes took a partner for stopped seven times, after 0.08 s without an answer. With the patch none did, but it showed no gain and is slower to leave a dead partner, so it was not kept.
 Its two stale runs are the only ones in which nodes blamed a partner's disk, and the first also lost 119 s of processor time to its host. Whether the disk or the patch made them stale was not separated.

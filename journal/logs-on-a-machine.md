@@ -7,7 +7,7 @@ process. It commits, copies and encrypts on threads, but its event loop takes 1.
 machine to 600 to 900 hits a second. There are two ways to more processes.
 
 - **Several logs.** Each is an ordinary node. Listing several for one `machine` gives this today.
-- **Blocking servers** beside one node, one for each lane: `experiments/pixel_servers.py`. It has real batches, checksums,
+- **Blocking servers** beside one node, one for each lane: `journal/experiments/pixel_servers.py`. It has real batches, checksums,
   parity, two synced copies and TLS, but no index, failover, repair or scrub. So its figures are an upper bound.
 
 ## Measured
@@ -18,7 +18,7 @@ in turn, three times, for 4 s after 3 s of warm-up. Every run passed its checks.
 parallel committers, and the pixels had the older format.
 
     python -m benchmarks.storage.pixel_path --data /dev/shm --cores 12 --lanes-per-edge 4 [--logs 4 --archive-logs 2] [--beforehand]
-    python -m experiments.pixel_servers --data /dev/shm --cores 12 --lanes-per-edge 4 [--beforehand]
+    python -m journal.experiments.pixel_servers --data /dev/shm --cores 12 --lanes-per-edge 4 [--beforehand]
 
 | | Hits a second, a machine | Acknowledged, p99 in s | CPU ms a hit at the edge, without lanes | Archive behind, s |
 |---|---|---|---|---|

@@ -69,7 +69,7 @@ its wait was not told from the scheduler's. It favours pixel processes that bloc
 **The compiled TLS loop was taken out**, and later put back (see the last section). It gave the GIL up once a packet and not once in 16 KiB, but it read OpenSSL's
 pointer from a private struct of CPython, and no gain was measured. The whole node's figures above still had the loop.
 
-**Reusing files was taken out** (`experiments/reused_files.py`). The page with each old header was erased and synced, so that a scan found nothing.
+**Reusing files was taken out** (`journal/experiments/reused_files.py`). The page with each old header was erased and synced, so that a scan found nothing.
 That withstood power losses, but a program that copied the folder, and had a segment open while it was trimmed, got 0 of its 8 batches. A killed node's
 open segment ended in stale bytes, so it could not be told from a damaged one. Reuse saved some CPU and did not raise the rate: 0.83 GB/s without it,
 and 0.61 to 0.88 with it. The figures for "All" and "After" above still had it.
@@ -122,7 +122,7 @@ At first it crashed 3.13.16 on a socket that had dropped its TLS state. It has s
 | Batches of 16 MB | 444 to 515. But each would cross the link in one piece, and be read whole for one frame |
 | Reno; `SCHED_BATCH`; a pool that reuses its warmest thread | Within the noise |
 | With real lanes: time slices of 0.3 ms; 35 ms between batches | 390 to 498; 370 to 504. Runs without either gave 305 to 448 |
-| Four connections for second copies (`experiments/several_copy_connections.patch`) | 162, 117, 254, against 194, 111, 259 with one |
+| Four connections for second copies (`journal/experiments/several_copy_connections.patch`) | 162, 117, 254, against 194, 111, 259 with one |
 | A window that aims at 0.3 s in place of 0.15 | 444 against 390 once, but 162, 117, 254 against 194, 147, 258 |
 
 **With real lanes**, on eight cores and without an archive, 375 hits/s were held for 10 s with p99 0.21 s, in one run. Offered 460, it saved 390.

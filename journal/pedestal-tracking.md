@@ -21,7 +21,7 @@ No long real series was to be had, and none with a real drift. So a series was m
 ## Tracking the pedestal
 
 **Following the fraction** moves each pixel's drift a tenth of the way to the nearest whole photon. The table is what it does to frames that have no drift, after 600 frames
-(`python -m experiments.pedestal_designs`).
+(`python -m journal.experiments.pedestal_designs`).
 
 | Frames | Photons a pixel | False drift | Stored pixels that change |
 |---|---|---|---|

@@ -117,7 +117,7 @@ would be unknown to the other, if that was only cut off.
 
 ## Two cures for a second run that failed
 
-Both are in `experiments/second_run.py`. The agent is away, and the gateway is replaced with an empty disk. Figures are frames included / captured, in virtual time.
+Both are in `journal/experiments/second_run.py`. The agent is away, and the gateway is replaced with an empty disk. Figures are frames included / captured, in virtual time.
 
 | The new gateway gets | Truth | No cure | Count from the first image seen | Look the run up by the series' key |
 |---|---|---|---|---|

@@ -29,7 +29,7 @@ A lower limit is held back by slow successes and an upper one by slow failures, 
 
 ## The options, measured
 
-`python -m experiments.sample_designs` plays 308 changes of each kind through the real fold and scheduler, with 1,024 slots.
+`python -m journal.experiments.sample_designs` plays 308 changes of each kind through the real fold and scheduler, with 1,024 slots.
 Times are median / p99 in seconds to the verdict on yield. The last columns are no-effect changes that ever got a direction,
 when one outcome takes ten times as long as the other.
 

@@ -8,7 +8,7 @@ included, and a median of 20 s for a 20% change on the 16% jet.
 
 ## Designs
 
-All of them bet on a coin with an odd, bounded function of the data, and stop by Ville's inequality. `python -m experiments.trial_designs --seed 20270105`,
+All of them bet on a coin with an odd, bounded function of the data, and stop by Ville's inequality. `python -m journal.experiments.trial_designs --seed 20270105`,
 1,000 trials a row in virtual time:
 
 | | Pairs (kept) | A coin for every stay | Pairs, no allowance for roughness | Pairs, no wait without a move |

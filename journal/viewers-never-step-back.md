@@ -25,7 +25,7 @@ For age, add to the result's own age the time since:
 
 ## Measurements
 
-`python -m experiments.viewer_rules`: virtual time, 40 seeds of 60 s, two API processes. About two thirds of the
+`python -m journal.experiments.viewer_rules`: virtual time, 40 seeds of 60 s, two API processes. About two thirds of the
 time one of them, the store or the ledger is paused or cut off, for up to 2 s. A viewer asks a random process every
 20 ms. "Falsely fresh" is an answer truly over 1 s old and not marked stale.
 

@@ -7,13 +7,13 @@ second. We need at most 5% false verdicts, and a twofold change called within 1.
 own noise.
 
 [judging-the-move.md](judging-the-move.md) has what came of real jets: estimates near the move, in place of the whole means below.
-The figures here are of release 0.2.2, and of `experiments/verdict_designs.py` as it was then.
+The figures here are of release 0.2.2, and of `journal/experiments/verdict_designs.py` as it was then.
 
 [fear-and-the-deadline.md](fear-and-the-deadline.md) has the rule that replaced the fading fear.
 
 ## The options
 
-`python -m experiments.verdict_designs` plays 1,000 changes of each kind at 10 kHz and 2% to 60% hits, for the hit rate
+`python -m journal.experiments.verdict_designs` plays 1,000 changes of each kind at 10 kHz and 2% to 60% hits, for the hit rate
 alone. Times are median / p99 in seconds to call a twofold change; percentages are no-effect changes that ever got a
 direction. The rows for the grid are from 2,000 changes.
 
@@ -69,7 +69,7 @@ information was there, and most false verdicts came from *calling early*: a fixe
   little weight there.
 - **A shift that has had a rough, slow jet stays wary** for about seven epochs.
 
-`python -m experiments.verdict_designs --changes 2000 --seed 2`, for the hit rate alone; we tuned on other seeds. "In turn"
+`python -m journal.experiments.verdict_designs --changes 2000 --seed 2`, for the hit rate alone; we tuned on other seeds. "In turn"
 roughens the jet at every other move. "First" is the first such move of a shift, which no wariness can help.
 
 | Design | 10% over 0.5 s (limit 1.5) | over 3 s (limit 2) | False in turn: fast, slow | First: fast, slow | First, and the jet also turns slow |

@@ -58,7 +58,7 @@ def real_batches(cluster):
     }
     winners = Winners()
     for name, records in stored.items():
-        if records.kind != Kind.WITNESS:
+        if records.kind != Kind.CONTROL_LOG:
             hits = (
                 records.rows["n_peaks"] > 0
                 if records.kind == Kind.FRAMES

@@ -141,7 +141,7 @@ def serve_log(cluster, node, options, saved):
 
     async def save(*_):
         """A ledger shows no result as final before it is saved. It is forgotten here."""
-        return BatchSaved(BatchId(int(Kind.WITNESS), 0))
+        return BatchSaved(BatchId(int(Kind.CONTROL_LOG), 0))
 
     async def serve():
         router = Router()

@@ -28,7 +28,7 @@ _INDEXED, _FAILED = Status.INDEXED.value, Status.FAILED.value
 
 
 class Stay:
-    """One epoch, as both the book and the sample that the review asks for."""
+    """One epoch, as both the epoch and the sample that the review asks for."""
 
     sparse, is_current, sent, pending = False, True, np.zeros(0, SENT), np.zeros(0)
     tag_tallies = ()

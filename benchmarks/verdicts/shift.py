@@ -102,14 +102,16 @@ class Shift(WatchedShift):
         self.tally.apply_map([], Watermark(1, self._captured, self._captured, 0.0, 0))
         self.tally.expire(Place(1, self._captured - round(RESEND_S * self.grid.rate_hz)))
         for number, changed in (changes := self.tally.fold()).items():
-            book = self.tally.books[number]
+            epoch_entries = self.tally.entries_by_epoch[number]
             if not changed and number <= self.review.newest and number not in self.review.samples:
                 continue
-            self.review.update(book, changed)
-            if book.epoch.end_frame is not None and _is_answered(book.totals):
+            self.review.update(epoch_entries, changed)
+            if epoch_entries.epoch.end_frame is not None and _is_answered(epoch_entries.totals):
                 self.review.retire(number)
         if self.hutch:
-            self.hutch.update((self.tally.books[number], changed) for number, changed in changes.items())
+            self.hutch.update(
+                (self.tally.entries_by_epoch[number], changed) for number, changed in changes.items()
+            )
             self._index_at_hutch(ticks)
         if self.now_s >= self._leaderless_until_s and linked:
             self.dispatch(ticks)
@@ -138,12 +140,12 @@ class Shift(WatchedShift):
         for number in range(old.newest + 1):
             self.review.restore(number, old.checkpoint(number))
         for sample in old.samples.values():
-            self.review.update(sample.book, [])
+            self.review.update(sample.epoch_entries, [])
         if old_hutch := self.hutch:
             self.hutch = HutchReview(self.review)
             for number in range(old.newest + 1):
                 self.hutch.restore(number, old_hutch.checkpoint(number))
-            self.hutch.update((book, []) for book in self.tally.books)
+            self.hutch.update((epoch_entries, []) for epoch_entries in self.tally.entries_by_epoch)
         self.scheduler, self._answers = Scheduler(self.review), self._answers[:0]
         self.centre.forget()
         self._leaderless_until_s = self.now_s + FAILOVER_S

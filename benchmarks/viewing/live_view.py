@@ -58,7 +58,7 @@ def ledger(rate_hz: int) -> None:
     stand_in: Any = SimpleNamespace(
         now=time.monotonic,
         detector=detector,
-        tally=SimpleNamespace(reader=reader),
+        join=SimpleNamespace(reader=reader),
         clock=SimpleNamespace(age_s=lambda *_: 0.1),
     )
     live, rows = live_frames.LiveFrames(stand_in, stand_in, stand_in, list), np.zeros(4 * rate_hz, ROW)

@@ -1,4 +1,4 @@
-"""The dates of images, from the detector's clock. No cluster: a book of series is told of arrivals."""
+"""The dates of images, from the detector's clock. No cluster: a register of series is told of arrivals."""
 
 import asyncio
 import math
@@ -10,7 +10,7 @@ from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.adapters.dectris.counter import Counter
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.adapters.dectris.series import SeriesRegister
 from beamloop.adapters.dectris.simplon import clock_at
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
@@ -26,7 +26,7 @@ class Gateway:
 
     def __init__(self, lag_s=0.25, began=0.0, clock=lambda time: 1e9 + time):
         self.stream, self.clock, self._read_at = Lateness(lag_s), clock, began - 1
-        self.book, self.origin = SeriesBook(self.stream, Random(0), None, began), None
+        self.register, self.origin = SeriesRegister(self.stream, Random(0), None, began), None
 
     def tell(self, lane, number, time_s, now, began=0.0):
         """The counter's reading after an image of the series that began then."""
@@ -34,8 +34,8 @@ class Gateway:
         sighting = Sighting(
             "a/1", images=1, numbers=(number,) * 2, times_s=(time_s,) * 2, series_date_s=self.clock(began)
         )
-        self.book.note(ReportSightings(lane, [sighting], drained=False), now)
-        return next(iter(self.book.read(now)), None)
+        self.register.note(ReportSightings(lane, [sighting], drained=False), now)
+        return next(iter(self.register.read(now)), None)
 
     def error_s(self, began, time_s, now):
         """The earliest that an image is believed to have been taken, less the truth."""
@@ -101,15 +101,15 @@ def test_a_backlog_that_wanders_or_drains_is_dated_exactly(stalls, most_hz, brea
 
 def test_triggers_are_punctual_though_a_receiver_is_gone_and_their_second_image_comes_first():
     gateway = Gateway()
-    gateway.book.note(ReportSightings(9, [], drained=True), 0.0)
+    gateway.register.note(ReportSightings(9, [], drained=True), 0.0)
     for second in range(10, 20):
         for lane, within in (0, 1), (1, 0):
             gateway.tell(
                 lane, 2 * (second - 10) + within, second + within / 1000, second + 0.005 + lane / 500
             )
         for lane in 0, 1:
-            gateway.book.note(ReportSightings(lane, [], drained=True), second + 0.9)
-        (series,) = gateway.book.read(second + 0.9)
+            gateway.register.note(ReportSightings(lane, [], drained=True), second + 0.9)
+        (series,) = gateway.register.read(second + 0.9)
     assert (series.captured, series.late_below) == (20, 0)
 
 
@@ -237,7 +237,7 @@ def test_a_gateway_that_joins_a_long_series_takes_no_drift_for_a_delay(tick_pace
     first, second = Gateway(), Gateway(began=3000.0)
     for number in range(3000):
         first.tell(0, number, tick_pace * number, number + 0.002)
-    second.book = SeriesBook(second.stream, Random(0), first.book.copy(), 3000.0)
+    second.register = SeriesRegister(second.stream, Random(0), first.register.copy(), 3000.0)
     for number in range(3000, 3010):
         series = second.tell(0, number, tick_pace * number, number + 0.002 + delay_s)
     assert series.captured == 3010 and bool(series.behind_s) == bool(delay_s)

@@ -7,7 +7,7 @@ import pytest
 
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.adapters.dectris.series import SeriesRegister
 from tests.adapters.stream2 import end, start
 from tests.adapters.test_dectris import Beamline, frames
 from tests.adapters.test_dectris_series import Dealt
@@ -137,17 +137,17 @@ def test_lost_images_are_soon_missing_after_a_gateway_starts_again_with_other_re
 
 
 def held_after(silence_s):
-    book = SeriesBook(Lateness(0.1), Random(0), None, 0.0)
-    book.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)
-    return book.read(silence_s)[0].unsaved_from
+    register = SeriesRegister(Lateness(0.1), Random(0), None, 0.0)
+    register.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)
+    return register.read(silence_s)[0].unsaved_from
 
 
 def test_a_gateway_whose_machine_is_gone_is_named_and_holds_results_up_until_it_is_replaced():
-    book = SeriesBook(Lateness(0.1), Random(0), None, 0.0)
-    book.note(ReportSightings(3, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)
-    assert (book.read(3600)[0].unsaved_from, book.silent_holders(3600)) == (0, [3])
-    book.note(ReportSightings(3, [], drained=False, joins=True), 3600)
-    assert (book.read(3600)[0].unsaved_from, book.silent_holders(3600)) == (None, [])
+    register = SeriesRegister(Lateness(0.1), Random(0), None, 0.0)
+    register.note(ReportSightings(3, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)
+    assert (register.read(3600)[0].unsaved_from, register.silent_holders(3600)) == (0, [3])
+    register.note(ReportSightings(3, [], drained=False, joins=True), 3600)
+    assert (register.read(3600)[0].unsaved_from, register.silent_holders(3600)) == (None, [])
 
 
 def test_held_images_are_not_missing_after_a_silence_of_over_ten_minutes():
@@ -156,10 +156,12 @@ def test_held_images_are_not_missing_after_a_silence_of_over_ten_minutes():
 
 @pytest.mark.parametrize("ended", [False, True])
 def test_an_idle_receiver_expects_no_more_images_of_a_series_that_ended_a_while_ago(ended):
-    book = SeriesBook(Lateness(0.1), Random(0), None, 0.0)
-    book.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8), end=ended)], drained=False), 0.0)
-    book.note(ReportSightings(0, [], drained=True), 11.0)
-    assert (book.read(11.0)[0].unsaved_from > 9) == ended
+    register = SeriesRegister(Lateness(0.1), Random(0), None, 0.0)
+    register.note(
+        ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8), end=ended)], drained=False), 0.0
+    )
+    register.note(ReportSightings(0, [], drained=True), 11.0)
+    assert (register.read(11.0)[0].unsaved_from > 9) == ended
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stream V2 cannot send an image again.")

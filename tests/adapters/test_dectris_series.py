@@ -11,7 +11,7 @@ from beamloop.adapters.dectris import gateway
 from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.adapters.dectris.series import SeriesRegister
 from beamloop.control.series_ids import series_id
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import BLANK, Beamline, frames
@@ -169,7 +169,7 @@ def test_series_that_only_a_paused_gateway_got_never_count_under_a_later_setting
 
 @pytest.mark.parametrize("restarts", [True, False], ids=["the leader restarts", "`end` is lost"])
 @pytest.mark.parametrize("stream_delay_s", [None, 0.05])
-def test_series_of_a_paused_gateway_are_saved_in_transitions_though_no_book_has_seen_the_last_end(
+def test_series_of_a_paused_gateway_are_saved_in_transitions_though_no_register_has_seen_the_last_end(
     restarts, stream_delay_s
 ):
     beamline = Dealt(stream_delay_s=stream_delay_s)
@@ -247,30 +247,32 @@ def test_a_standby_that_takes_over_with_an_old_series_on_its_disk_carries_on_the
 
 
 def test_a_series_that_is_told_again_after_a_later_one_is_not_taken_for_a_reboot():
-    book = SeriesBook(Lateness(0.25), Random(0), None, 0.0)
+    register = SeriesRegister(Lateness(0.25), Random(0), None, 0.0)
     for now, sighting in enumerate([Sighting("a/7", start=1), Sighting("a/6", images=1, retold=True)]):
-        book.note(ReportSightings(0, [sighting], drained=True), now)
-        assert [it.id for it in book.read(now)] == [series_id("a/7", 1)]
+        register.note(ReportSightings(0, [sighting], drained=True), now)
+        assert [it.id for it in register.read(now)] == [series_id("a/7", 1)]
 
 
 def test_a_series_that_was_noted_on_disk_before_it_was_listed_gets_the_id_that_another_gateway_gives_it():
     copy = BookCopy([Noted(Arming("a/7", "a/7", start=5, listed_as=""), 0)], 1, [])
-    assert [it.id for it in SeriesBook(Lateness(0.25), Random(0), copy, 0.0).read(0.0)] == [
+    assert [it.id for it in SeriesRegister(Lateness(0.25), Random(0), copy, 0.0).read(0.0)] == [
         series_id("a/7", 5)
     ]
 
 
 def test_a_series_after_a_reboot_becomes_punctual_though_a_new_socket_has_its_first_image():
-    book = SeriesBook(stream := Lateness(0.25), Random(0), None, 0.0)
-    book.note(ReportSightings(0, [Sighting("a/7", start=1), Sighting("a/7", end=True)], drained=True), 0.0)
-    book.read(0.0)
+    register = SeriesRegister(stream := Lateness(0.25), Random(0), None, 0.0)
+    register.note(
+        ReportSightings(0, [Sighting("a/7", start=1), Sighting("a/7", end=True)], drained=True), 0.0
+    )
+    register.read(0.0)
     for number in range(300):
         stream.clock.note(ClockReading(1e9 + number / 100, 0.001), 1 + number / 100, 1 + number / 100)
         sighting = Sighting(
             "b/1", images=1, numbers=(number, number), times_s=(number / 100,) * 2, series_date_s=1e9
         )
-        book.note(ReportSightings(1 - number % 2, [sighting], drained=True), now := 1 + number / 100)
-        newest = book.read(now)[-1]
+        register.note(ReportSightings(1 - number % 2, [sighting], drained=True), now := 1 + number / 100)
+        newest = register.read(now)[-1]
     assert (newest.captured, newest.behind_s, newest.misjudged) == (300, 0, False)
 
 
@@ -304,11 +306,11 @@ def test_the_count_goes_on_while_only_the_gateway_that_serves_it_is_full():
 
 
 def test_a_series_after_a_reboot_is_listed_though_a_waking_receiver_tells_of_it_first():
-    book = SeriesBook(Lateness(0.25), Random(0), None, 0.0)
+    register = SeriesRegister(Lateness(0.25), Random(0), None, 0.0)
 
     def tell(lane, now, *sightings):
-        book.note(ReportSightings(lane, list(sightings), drained=True), now)
-        return [it.id.partition("/start")[0] for it in book.read(now)]
+        register.note(ReportSightings(lane, list(sightings), drained=True), now)
+        return [it.id.partition("/start")[0] for it in register.read(now)]
 
     tell(1, 0.0)
     assert tell(0, 6.0, Sighting("a/7", start=1)) == ["a/7"]

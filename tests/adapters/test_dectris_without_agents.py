@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.adapters.dectris.series import SeriesRegister
 from beamloop.adapters.unplaced import find_unplaced
 from beamloop.config.cluster import Node
 from beamloop.control import epoch_map
@@ -296,11 +296,13 @@ def test_a_series_is_counted_under_its_gateways_run_though_an_agent_without_a_st
 
 
 def test_an_empty_series_that_was_passed_over_holds_up_no_later_one(monkeypatch):
-    beamline, read = Marked(), SeriesBook.read
+    beamline, read = Marked(), SeriesRegister.read
 
     async def story():
         await beamline.send([1], "gateway")
-        monkeypatch.setattr(SeriesBook, "read", lambda *it: [Series("empty", 0, 0, ended=True), *read(*it)])
+        monkeypatch.setattr(
+            SeriesRegister, "read", lambda *it: [Series("empty", 0, 0, ended=True), *read(*it)]
+        )
         await beamline.send([2], "gateway")
         await beamline.until_included(2)
 

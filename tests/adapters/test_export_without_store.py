@@ -19,7 +19,7 @@ pytestmark = [
 
 
 @pytest.mark.parametrize("reading", [nullcontext, served])
-def test_the_epochs_come_from_the_witness(folder, expected, reading):
+def test_the_epochs_come_from_the_control_log(folder, expected, reading):
     shutil.rmtree(folder / "data/store0")
     with reading(folder):
         run(folder, "export")

@@ -1,4 +1,4 @@
-"""A stopped cluster's store is an old copy, and what the edge nodes can give of the witness may not fit it."""
+"""A stopped cluster's store is an old copy, and what the edge nodes can give of the control log may not fit it."""
 
 import asyncio
 import itertools

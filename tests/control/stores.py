@@ -30,11 +30,11 @@ async def patiently(attempt):
 
 
 class RealStores:
-    def __init__(self, kind, folder, *, witnessed=False, credentials=False, **store):
+    def __init__(self, kind, folder, *, logged=False, credentials=False, **store):
         addresses = itertools.islice(free_addresses(), 1 if kind == "sqlite" else 3)
         nodes = tuple(Node(f"store{n}", "store", address) for n, address in enumerate(addresses))
         self.names = [node.name for node in nodes]
-        if witnessed:
+        if logged:
             nodes += (Node("agent", "agent", "127.0.0.1:2"), Node("edge", "edge", "127.0.0.1:4"))
         if credentials:
             make_credentials(folder / "credentials")

@@ -48,7 +48,7 @@ def test_a_reset_that_falls_into_a_gap_in_the_readings_adds_nothing_to_the_last_
     assert readings(story, 5)[-1][-1].captured == 50
 
 
-def test_series_are_listed_but_not_vouched_for_while_the_pv_is_silent():
+def test_series_are_listed_but_not_confirmed_current_while_the_pv_is_silent():
     [series] = readings(lambda t: (None, (Series("a", 0, 7),)), 1)[0]
     assert series.captured == 7 and series.behind_s > 1
 

@@ -509,7 +509,7 @@ def test_the_last_transition_of_a_run_is_open_ended_unless_the_counter_saw_the_e
 
     async def story():
         await asyncio.sleep(1)
-        if moving := counter == "says that it ended":  # Otherwise a readback vouches for the last frames.
+        if moving := counter == "says that it ended":  # Otherwise a readback confirms the last frames.
             await bench.send(set={"jet_um": 5.0})
         instrument.restart(gap_s=0.1)
         if counter == "lists the next":

@@ -56,7 +56,7 @@ async def opened(stores):
 
 
 def test_each_member_in_turn_comes_back_old_or_empty_and_the_store_stays_open_and_whole(tmp_path):
-    stores = RealStores("etcd", tmp_path, witnessed=True, credentials=True)
+    stores = RealStores("etcd", tmp_path, logged=True, credentials=True)
 
     async def story(store):
         await opened(stores)
@@ -77,7 +77,7 @@ def test_each_member_in_turn_comes_back_old_or_empty_and_the_store_stays_open_an
 
 def test_an_old_disk_that_makes_a_majority_is_served_to_nobody(tmp_path):
     """Plain etcd loses the write here without an error."""
-    stores = RealStores("etcd", tmp_path, witnessed=True)
+    stores = RealStores("etcd", tmp_path, logged=True)
 
     async def story(store):
         await opened(stores)
@@ -136,7 +136,7 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
     The test stands in for the agent. It writes past the seal that any long stall brings, and fills the store again if
     the old member wins an election, which leaves no quorum until the cluster is founded anew.
     """
-    stores = RealStores("etcd", tmp_path, witnessed=True)
+    stores = RealStores("etcd", tmp_path, logged=True)
 
     async def story(_):
         store = stores.client(restoring=True)
@@ -189,7 +189,7 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
 
 def test_a_leader_that_wakes_after_the_rollback_of_both_others_is_not_obeyed(tmp_path):
     """Its term is later than any on their disks, so plain etcd follows it, and loses what they have committed since."""
-    stores = RealStores("etcd", tmp_path, witnessed=True)
+    stores = RealStores("etcd", tmp_path, logged=True)
 
     async def story(_):
         await opened(stores)
@@ -238,9 +238,11 @@ def test_one_disk_of_three_is_enough_to_found_the_cluster_again(tmp_path, monkey
     stores.run(story)
 
 
-def test_with_a_witness_a_cluster_is_founded_again_empty_and_sealed_on_every_member(tmp_path, monkeypatch):
+def test_with_a_control_log_a_cluster_is_founded_again_empty_and_sealed_on_every_member(
+    tmp_path, monkeypatch
+):
     monkeypatch.setattr("beamloop.control.store.etcd.membership.FOUND_AFTER_S", 3.0)
-    stores = RealStores("etcd", tmp_path, witnessed=True)
+    stores = RealStores("etcd", tmp_path, logged=True)
 
     async def story(store):
         await opened(stores)
@@ -289,7 +291,7 @@ def test_an_existing_cluster_is_used_over_tls_and_sealed_when_it_comes_back_empt
     url, peer = f"https://{next(addresses)}", f"http://{next(addresses)}"
     files = {"authority": "authority.pem", "certificate": "node.pem", "key": "node.key"}
     files = {key: f"credentials/{name}" for key, name in files.items()}
-    stores = RealStores("etcd", tmp_path, witnessed=True, credentials=True, endpoints=(url,), **files)
+    stores = RealStores("etcd", tmp_path, logged=True, credentials=True, endpoints=(url,), **files)
     options = (
         f"--listen-client-urls {url} --advertise-client-urls {url} --listen-peer-urls {peer} "
         f"--initial-advertise-peer-urls {peer} --initial-cluster default={peer} --client-cert-auth "

@@ -107,14 +107,14 @@ def test_an_etcd_whose_keys_are_deleted_between_two_commits_is_sealed(tmp_path):
             writer.cancel()
 
     with etcd(tmp_path) as url:
-        stores = RealStores("etcd", tmp_path, witnessed=True, endpoints=(url,))
+        stores = RealStores("etcd", tmp_path, logged=True, endpoints=(url,))
         stores.run(story)
 
 
 @pytest.mark.system
 @needs_etcd
-def test_a_restarted_node_has_itself_vouched_for_before_any_client_needs_it(tmp_path):
-    stores = RealStores("etcd", tmp_path, witnessed=True)
+def test_a_restarted_node_has_itself_confirmed_current_before_any_client_needs_it(tmp_path):
+    stores = RealStores("etcd", tmp_path, logged=True)
 
     async def story(_):
         await opened(stores)

@@ -55,7 +55,7 @@ def test_a_member_that_applies_no_write_has_no_quorum_even_if_no_peer_vouches_fo
         host.spawn(database.run())
         await database.confirm()
         with suppress(Unreachable):
-            await database.vouched_for()
+            await database.confirmed_current()
         await asyncio.sleep(2 * DOUBT_S)
         assert database.without_quorum_s > DOUBT_S
 
@@ -63,7 +63,7 @@ def test_a_member_that_applies_no_write_has_no_quorum_even_if_no_peer_vouches_fo
 
 
 @pytest.mark.parametrize("own", ["the same", "another key", "fewer commits"])
-def test_a_node_is_vouched_for_only_if_its_member_has_the_same_history(own):
+def test_a_node_is_confirmed_current_only_if_its_member_has_the_same_history(own):
     class Member(FlawedEtcd):
         def __init__(self, history):
             super().__init__([])
@@ -85,10 +85,10 @@ def test_a_node_is_vouched_for_only_if_its_member_has_the_same_history(own):
     database = EtcdDatabase(world.host("store"), Member(own), "p", peer.digest)
 
     async def story():
-        vouched = False
+        confirmed = False
         with suppress(Refused):
-            vouched = await database.vouched_for()
-        assert vouched == (own == "the same") == ("another history" not in database.damage)
+            confirmed = await database.confirmed_current()
+        assert confirmed == (own == "the same") == ("another history" not in database.damage)
 
     world.run(story())
 
@@ -97,7 +97,7 @@ def test_a_node_is_vouched_for_only_if_its_member_has_the_same_history(own):
 def test_the_table_is_whole_and_undoubted_whatever_the_watch_delivers(delivered):
     world = World()
     host = world.host("store")
-    database = EtcdDatabase(host, FlawedEtcd(delivered), "p", vouched_for=None)
+    database = EtcdDatabase(host, FlawedEtcd(delivered), "p", confirmed_current=None)
 
     async def story():
         host.spawn(database.run())

@@ -17,7 +17,7 @@ from beamloop.storage.client import LogClient
 from beamloop.storage.hits import FetchHits
 from beamloop.storage.protocol import CopyFromArchive, Fetched
 from beamloop.storage.signatures import marked, short_signature
-from tests.control.test_signed_witness import EDGES, HUTCH, SigningBench
+from tests.control.test_signed_control_log import EDGES, HUTCH, SigningBench
 from tests.storage.site import Site
 
 

@@ -21,7 +21,7 @@ from beamloop.net.health import Health, HealthRequest
 from beamloop.sim.store import run_store
 from tests.control.bench import Bench
 from tests.control.stores import patiently
-from tests.control.test_witness import chain
+from tests.control.test_control_log import chain
 
 HUTCH = "store0", "agent0", "agent1", "edge0", "edge1", "edge2"
 CENTRE = "archive0", "archive1"
@@ -43,7 +43,7 @@ def start_afresh(bench, *names):
         bench.world.start(name)
 
 
-def test_an_agent_that_hears_late_of_its_lease_witnesses_nothing(monkeypatch):
+def test_an_agent_that_hears_late_of_its_lease_control_logs_nothing(monkeypatch):
     bench, acquire, stalled = Bench(), lease.acquire, []
 
     async def slowly(host, *arguments):
@@ -74,7 +74,7 @@ def test_an_agent_that_hears_late_of_its_lease_witnesses_nothing(monkeypatch):
     bench.run(story)
 
 
-def test_a_witness_that_holds_a_late_agents_entry_keeps_its_successors_term():
+def test_a_control_log_that_holds_a_late_agents_entry_keeps_its_successors_term():
     entries = (1, 1, 1), (1, 1, 2), (2, 4, 4), (3, 3, 3), (3, 3, 4), (3, 3, 5)
     assert chain(*entries) == [(1, 1), (1, 2), (3, 3), (3, 4), (3, 5)]
 
@@ -133,7 +133,7 @@ def test_a_late_entry_does_not_replace_one_whose_agent_ended_just_after_applying
     bench.run(story)
 
 
-def test_a_witness_that_two_stores_have_written_follows_the_later_one():
+def test_a_control_log_that_two_stores_have_written_follows_the_later_one():
     entries = (1, 1, 1), (1, 1, 2), (1, 1, 3), (1, 1, 4), (10_001, 2, 2)
     assert chain(*entries) == [(1, 1), (10_001, 2)]
 

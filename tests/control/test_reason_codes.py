@@ -144,4 +144,4 @@ def test_what_earlier_releases_stored_is_read_with_codes():
 def test_the_head_of_an_earlier_release_is_read_with_codes():
     move = old_decision("started", failure="It took more than 120 s, and was stopped.")
     head = decode_head(msgspec.json.encode({"move": move, "permit": {"interruption": "Ana sent Stop."}}))
-    assert (head.move.failure_code, head.permit.stopped) == ("timed_out", True)
+    assert (head.move.failure_code, head.trial_lock.stopped) == ("timed_out", True)

@@ -15,9 +15,9 @@ from tests.control.bench import RATE_HZ, Bench
 def test_a_commit_that_is_sent_again_does_not_take_the_watermark_back(monkeypatch):
     bench, commit, save, frames, lost = Bench(), Lease.commit, ControlLog.save, [], []
 
-    async def slow_witness(witness, entry):
+    async def slow_control_log(control_log, entry):
         await asyncio.sleep(0.5 * (command_key("odd") in entry.writes))
-        await save(witness, entry)
+        await save(control_log, entry)
 
     async def lose_an_answer(lease, writes):
         await commit(lease, writes)
@@ -31,7 +31,7 @@ def test_a_commit_that_is_sent_again_does_not_take_the_watermark_back(monkeypatc
 
     async def story():
         await asyncio.sleep(1)
-        monkeypatch.setattr(ControlLog, "save", slow_witness)
+        monkeypatch.setattr(ControlLog, "save", slow_control_log)
         monkeypatch.setattr(Lease, "commit", lose_an_answer)
         await bench.send(id="odd", set={"no such knob": 1.0})
         await asyncio.sleep(2)

@@ -34,8 +34,8 @@ def tell(story, seed=0, counted_run=lambda: 0):
     world.run(whole())
 
 
-async def runs_of(register, names, floor=0):
-    return [await register.run_for(Series(name, 0, 0), 0, floor) for name in names]
+async def runs_of(register, names, used_up_to=0):
+    return [await register.run_for(Series(name, 0, 0), 0, used_up_to) for name in names]
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -56,28 +56,28 @@ def test_racks_that_are_cut_apart_both_give_runs_and_never_the_same():
     tell(story)
 
 
-def test_nodes_that_may_be_from_a_backup_give_no_run_until_they_have_a_floor():
+def test_nodes_that_may_be_from_a_backup_give_no_run_until_they_have_a_used_up_to():
     async def story(_, a, b):
         with pytest.raises(Unreachable, match="no agent has said"):
-            await runs_of(a, "p", floor=None)
-        await b.tell_floor(500, {})
-        assert await runs_of(a, "p", floor=None) == [501]
+            await runs_of(a, "p", used_up_to=None)
+        await b.tell_used_runs(500, {})
+        assert await runs_of(a, "p", used_up_to=None) == [501]
 
     tell(story)
 
 
-def test_the_floor_lapses_once_an_older_agent_has_counted_a_run_of_its_own():
+def test_the_used_up_to_lapses_once_an_older_agent_has_counted_a_run_of_its_own():
     counted = [1]
 
     async def story(_, a, b):
-        await b.tell_floor(1, {})
-        counted.extend(await runs_of(a, "p", floor=None))
-        assert await runs_of(a, "q", floor=None) == [3]
+        await b.tell_used_runs(1, {})
+        counted.extend(await runs_of(a, "p", used_up_to=None))
+        assert await runs_of(a, "q", used_up_to=None) == [3]
         counted.append(132)  # Its counter may have gone on to 133 by permit, and have restarted since.
         with pytest.raises(Unreachable, match="no agent has said"):
-            await runs_of(a, "r", floor=None)
-        await b.tell_floor(500, {})
-        assert await runs_of(a, "r", floor=None) == [501]
+            await runs_of(a, "r", used_up_to=None)
+        await b.tell_used_runs(500, {})
+        assert await runs_of(a, "r", used_up_to=None) == [501]
 
     tell(story, counted_run=lambda: counted[-1])
 
@@ -131,7 +131,7 @@ def test_series_get_runs_with_one_node_dead_and_one_that_cannot_write():
         world.disks["edge3"].failing = True
         runs = set()
         for name in "pqrstu":
-            await a.tell_floor(0, {})
+            await a.tell_used_runs(0, {})
             await asyncio.sleep(1)
             runs.update(await runs_of(a, name))
         assert len(runs) == 6

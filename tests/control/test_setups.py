@@ -136,7 +136,7 @@ def test_all_of_it_is_archived_and_outlasts_its_files_the_store_and_the_edge_nod
             assert mask[:32].all() and not mask[32:].any()
             assert (calibration["pedestal"] == 3).all() and (calibration["gain"] == 2).all()
         pieces = 0
-        async for delivery in follow(host, archive, BatchSet(), [Kind.WITNESS]):
+        async for delivery in follow(host, archive, BatchSet(), [Kind.CONTROL_LOG]):
             pieces += sum(records.run == Author.EDGE for _, records in delivery.batches)
             if delivery.caught_up:
                 break

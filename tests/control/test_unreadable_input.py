@@ -183,7 +183,7 @@ def test_a_counters_own_run_that_is_out_of_range_is_not_taken(run):
     bench.run(story)
 
 
-def test_a_change_that_the_store_would_not_take_never_reaches_the_witness(monkeypatch):
+def test_a_change_that_the_store_would_not_take_never_reaches_the_control_log(monkeypatch):
     bench = Bench()
 
     async def story():
@@ -196,7 +196,7 @@ def test_a_change_that_the_store_would_not_take_never_reaches_the_witness(monkey
     bench.run(story)
 
 
-def test_a_witness_that_holds_a_change_too_large_for_the_store_still_rebuilds_it(monkeypatch):
+def test_a_control_log_that_holds_a_change_too_large_for_the_store_still_rebuilds_it(monkeypatch):
     bench = Bench()
 
     def all_as_one(waiting):

@@ -88,7 +88,7 @@ def test_each_site_works_with_its_own_secrets_and_a_standby_gateway_carries_on_t
             while not await sites["HUTCH"].health(second):
                 await asyncio.sleep(0.1)
             serving = (await sites["HUTCH"].health(second)).active
-            await asyncio.sleep(1)  # For the other to have copied the book.
+            await asyncio.sleep(1)  # For the other to have copied the epoch.
             await sites["HUTCH"].stop("second" if serving else "first", kill=True)
             await asyncio.sleep(
                 1

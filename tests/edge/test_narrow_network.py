@@ -22,7 +22,10 @@ from tests.storage.test_two_copies import narrow_way
 HIT_BYTES, SURGE_S, END_S = 10_000, 18, 22
 PEAKS = 15
 OUTCOME = Records(
-    Kind.WITNESS, Author.AGENT, np.zeros(8, ROW_TYPE[Kind.WITNESS]), np.empty(0, DETAIL_TYPE[Kind.WITNESS])
+    Kind.CONTROL_LOG,
+    Author.AGENT,
+    np.zeros(8, ROW_TYPE[Kind.CONTROL_LOG]),
+    np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]),
 )
 
 

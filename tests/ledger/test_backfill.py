@@ -34,19 +34,19 @@ def calls(monkeypatch):
 
 
 async def shed_hits(hutch):
-    """Batches of three, each on two neighbouring nodes, in the books of a ledger that has none of their vectors."""
-    tally, hutch.beam_on = EpochJoin(Grid.at(RATE_HZ), READER), False
-    tally.apply_map([Epoch(0, "steady", 9, 0, HITS, {})], None)
+    """Batches of three, each on two neighbouring nodes, in the epochs of a ledger that has none of their vectors."""
+    join, hutch.beam_on = EpochJoin(Grid.at(RATE_HZ), READER), False
+    join.apply_map([Epoch(0, "steady", 9, 0, HITS, {})], None)
     callers = [Caller(hutch.host, f"edge{n}:1") for n in range(EDGES)]
     for number, frames in enumerate(np.arange(HITS).reshape(-1, 3)):
         sequence, place = divmod(number, EDGES)
         name, records = BatchId(1 + 4 * place, sequence), frame_records(frames, run=9, hit=True)
         for holder in (place, (place + 1) % EDGES):
             await callers[holder].call(CopyBatches(), Done, *Batch.of(name, [records]).parts(), timeout_s=1)
-        tally.take(name, records)
-    tally.fold()
-    tally.vectors = vectors.RecentVectors()
-    return StoredHits(tally, hutch.log)
+        join.take(name, records)
+    join.fold()
+    join.vectors = vectors.RecentVectors()
+    return StoredHits(join, hutch.log)
 
 
 @pytest.mark.parametrize("silent", [[], ["edge0"]])

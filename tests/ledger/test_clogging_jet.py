@@ -23,11 +23,13 @@ def clogging():
 
 
 def test_the_timelines_points_agree_with_the_epochs_figure():
-    book, _, judge = clogging()
-    hit_rate, _ = rates(Publisher._windows(None, book, 0), book.rate_hz)
-    assert (hit_rate, judge.show(book).hit_rate.value) == pytest.approx((0.12, 0.12), rel=0.05)
+    epoch_entries, _, judge = clogging()
+    hit_rate, _ = rates(Publisher._windows(None, epoch_entries, 0), epoch_entries.rate_hz)
+    assert (hit_rate, judge.show(epoch_entries).hit_rate.value) == pytest.approx((0.12, 0.12), rel=0.05)
 
 
 def test_the_beam_time_needed_counts_the_dropouts_once():
-    book, _, judge = clogging()
-    assert beam_time_needed_s(book, judge, book.totals["indexed"]).value == pytest.approx(20, rel=0.05)
+    epoch_entries, _, judge = clogging()
+    assert beam_time_needed_s(epoch_entries, judge, epoch_entries.totals["indexed"]).value == pytest.approx(
+        20, rel=0.05
+    )

@@ -203,9 +203,11 @@ def test_a_knob_that_is_not_mere_alignment_separates_data_sets(monkeypatch):
 @pytest.mark.parametrize("change", [{"min_peaks": 20.0}, {"mask": "new.h5"}])
 def test_a_change_of_the_reduction_starts_no_new_data_set(change):
     settings = {"delay_ps": 1.0}, {"delay_ps": 1.0} | change
-    books = [SimpleNamespace(epoch=Epoch(0, "steady", 0, 0, None, setting)) for setting in settings]
-    found = data_set_of(books[1], books, InstrumentConfig("counter:1"))
-    assert (found.books, found.knobs) == (books, {"delay_ps": 1.0})
+    entries_by_epoch = [
+        SimpleNamespace(epoch=Epoch(0, "steady", 0, 0, None, setting)) for setting in settings
+    ]
+    found = data_set_of(entries_by_epoch[1], entries_by_epoch, InstrumentConfig("counter:1"))
+    assert (found.entries_by_epoch, found.knobs) == (entries_by_epoch, {"delay_ps": 1.0})
 
 
 def test_no_beam_time_is_given_from_a_prediction_for_another_distance(monkeypatch):
@@ -232,8 +234,8 @@ def test_naming_the_space_group_makes_no_new_sample():
     cells = dataclasses.replace(CELL, space_group="").text(), CELL.text()
     before, after = (Epoch(0, "steady", 0, 0, None, {}, cell=cell) for cell in cells)
     assert before.cell != after.cell and not Indexed.of(before).differences(Indexed.of(after))
-    books = [SimpleNamespace(epoch=before), SimpleNamespace(epoch=after)]
-    assert sample_of(books[0]) == sample_of(books[1])
+    entries_by_epoch = [SimpleNamespace(epoch=before), SimpleNamespace(epoch=after)]
+    assert sample_of(entries_by_epoch[0]) == sample_of(entries_by_epoch[1])
 
 
 def test_a_cell_that_is_corrected_while_crystals_are_read_neither_joins_them_nor_ends_the_ledger(
@@ -281,10 +283,15 @@ def test_steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export(dela
         "", knobs={"delay": KnobConfig(limits=(0, 10), tolerance=1.0, manual=True, start=0)}
     )
     epochs = [Epoch(n, "steady", 0, n, n + 1, {"delay": float(it)}) for n, it in enumerate(delays)]
-    books = [SimpleNamespace(epoch=it) for it in epochs]
+    entries_by_epoch = [SimpleNamespace(epoch=it) for it in epochs]
     for exported in divided_into_data_sets(epochs, instrument):
         for epoch in exported:
-            assert [it.epoch for it in data_set_of(books[epoch.number], books, instrument).books] == exported
+            assert [
+                it.epoch
+                for it in data_set_of(
+                    entries_by_epoch[epoch.number], entries_by_epoch, instrument
+                ).entries_by_epoch
+            ] == exported
 
 
 def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monkeypatch):
@@ -303,23 +310,23 @@ def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monk
 def test_a_transition_back_to_a_sample_is_in_that_samples_data_set():
     other = Cell.from_space_group((64, 64, 45, 90, 90, 90), "P43").text()
     story = ("steady", "a", ""), ("steady", "b", other), ("transition", "a", other)
-    books = [
+    entries_by_epoch = [
         SimpleNamespace(epoch=Epoch(n, kind, 1, n, n + 1, {"sample": sample}, cell=cell))
         for n, (kind, sample, cell) in enumerate(story)
     ]
-    first, _, back = (data_set_of(it, books, InstrumentConfig("")) for it in books)
+    first, _, back = (data_set_of(it, entries_by_epoch, InstrumentConfig("")) for it in entries_by_epoch)
     assert back == first
 
 
 def test_a_failure_does_not_outlast_its_cell_file():
-    (tally := EpochJoin(Grid.at(100), READER)).apply_map([Epoch(0, "steady", 1, 0, 10, {})], None)
-    accounts = SimpleNamespace(tally=tally, instrument=InstrumentConfig(""))
+    (join := EpochJoin(Grid.at(100), READER)).apply_map([Epoch(0, "steady", 1, 0, 10, {})], None)
+    ledger_state = SimpleNamespace(join=join, instrument=InstrumentConfig(""))
     host, cluster = SimpleNamespace(now=lambda: 0.0), SimpleNamespace(nodes=lambda _: [])
-    ledger = CompletenessService(host, cluster, accounts, None, lambda: True, bool)
+    ledger = CompletenessService(host, cluster, ledger_state, None, lambda: True, bool)
     ask = partial(ledger._answer, CompletenessQuery(0, Aim()), None)
     asyncio.run(ask())
     [question] = ledger._questions.values()
-    question.cell, question.reason = READER.cell_of(tally.books[0].epoch), "It does not fit."
+    question.cell, question.reason = READER.cell_of(join.entries_by_epoch[0].epoch), "It does not fit."
     assert "does not fit" in str(asyncio.run(ask()))
     question.cell = "an earlier file"
     assert "does not fit" not in str(asyncio.run(ask()))

@@ -30,23 +30,23 @@ def history():
     return results
 
 
-def hear(floor, result, whole):
-    floor.hear(Update({result_key(0): msgspec.msgpack.encode(result)}, whole=whole))
+def hear(high_water, result, whole):
+    high_water.hear(Update({result_key(0): msgspec.msgpack.encode(result)}, whole=whole))
 
 
 @pytest.mark.parametrize("whole", [False, True])
 def test_what_a_successor_has_published_outranks_less_under_a_higher_version(history, whole):
     final = history[-1]
     for unpublished in (history[0], replace(final, state="closed")):
-        floor = PublishedHighWater()
-        floor.raise_result(replace(unpublished, version=final.version + 3))
-        hear(floor, final, whole)
-        assert floor.result(0) == final and floor.version == final.version + 3
+        high_water = PublishedHighWater()
+        high_water.raise_result(replace(unpublished, version=final.version + 3))
+        hear(high_water, final, whole)
+        assert high_water.result(0) == final and high_water.version == final.version + 3
 
 
 def test_a_store_that_has_stepped_back_takes_nothing_back(history):
     for count, newest in enumerate(history):
-        hear(floor := PublishedHighWater(), newest, whole=False)
+        hear(high_water := PublishedHighWater(), newest, whole=False)
         for older in history[:count]:
-            hear(floor, older, whole=True)
-            assert floor.result(0) == newest and result_key(0) in floor.unwritten
+            hear(high_water, older, whole=True)
+            assert high_water.result(0) == newest and result_key(0) in high_water.unwritten

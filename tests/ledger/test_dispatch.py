@@ -18,7 +18,7 @@ from beamloop.model.records import CRYSTAL, Reason
 from beamloop.net.calls import Router, session
 from beamloop.refine import broker_node, protocol, worker_node
 from beamloop.sim.virtual import World
-from tests.ledger.books import GRID, Hand, finished, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, finished, flags
 
 CREDIT = 40
 
@@ -91,7 +91,7 @@ class Scene:
             await asyncio.sleep(20)
 
         self.world.run(whole())
-        assert self.hand.book.totals["refined"] == len(self.hits)
+        assert self.hand.epoch_entries.totals["refined"] == len(self.hits)
         assert self.hand.report().pending == 0
 
 

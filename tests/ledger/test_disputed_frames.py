@@ -23,7 +23,7 @@ from beamloop.user_metrics.frames import Frames
 from tests.ledger.hutch import READER, Hutch, frame_records, is_hit, is_indexable
 from tests.ledger.test_audit import audit, map_of
 from tests.ledger.test_history import run_epochs, slow_reading, until_read, wipe_ledger  # noqa: F401
-from tests.ledger.test_tally import epoch, take, tally_of
+from tests.ledger.test_join import epoch, join_of, take
 
 
 def strays(frames):
@@ -35,24 +35,26 @@ def strays(frames):
 def test_a_hit_that_another_reducer_has_reduced_again_is_the_same_frame():
     again = frame_records([3], hit=True)
     again.rows["n_hot"], again.rows["checksum"] = 1, 77
-    book = tally_of([epoch(0, 0, 5)], None, frame_records([3], hit=True), again).books[0]
-    assert (book.findings.conflicts, book.totals["usable_hits"]) == (0, 1)
+    epoch_entries = join_of([epoch(0, 0, 5)], None, frame_records([3], hit=True), again).entries_by_epoch[0]
+    assert (epoch_entries.findings.conflicts, epoch_entries.totals["usable_hits"]) == (0, 1)
 
 
 def test_stray_hits_under_the_numbers_of_real_blanks_enter_no_verdict_in_any_order():
     resent = strays(np.arange(20))
     resent.rows["checksum"] = 5
     for batches in permutations([frame_records(np.arange(50), hit=False), strays(np.arange(20)), resent]):
-        tally = tally_of([epoch(0, 0, 50)], None)
+        join = join_of([epoch(0, 0, 50)], None)
         for batch in batches:
-            take(tally, batch)
-        totals = tally.books[0].totals
+            take(join, batch)
+        totals = join.entries_by_epoch[0].totals
         assert (totals["included"], totals["usable"], totals["usable_hits"]) == (50, 30, 0)
 
 
 def test_stray_hits_are_not_among_an_epochs_hits():
     real = frame_records(np.arange(50), hit=False)
-    assert tally_of([epoch(0, 0, 50)], None, strays(np.arange(20)), real).books[0].totals["hits"] == 0
+    assert (
+        join_of([epoch(0, 0, 50)], None, strays(np.arange(20)), real).entries_by_epoch[0].totals["hits"] == 0
+    )
 
 
 def with_a_peak_less(frame):
@@ -64,7 +66,7 @@ def with_a_peak_less(frame):
 def test_a_resent_hit_from_which_another_reducer_has_taken_a_hot_pixel_stays_a_hit():
     again = with_a_peak_less(3)
     again.rows["n_hot"] = 1
-    totals = tally_of([epoch(0, 0, 5)], None, frame_records([3], hit=True), again).books[0].totals
+    totals = join_of([epoch(0, 0, 5)], None, frame_records([3], hit=True), again).entries_by_epoch[0].totals
     assert (totals["disputed"], totals["hits"], totals["usable_hits"]) == (0, 1, 1)
 
 
@@ -97,7 +99,7 @@ def test_the_ledger_the_recount_and_exports_find_the_same_disputes_in_any_order(
         if len({it[2] for it in its}) > 1 or {it[1] for it in its if not it[3]} >= {"hit", "other peaks"}
     }
     hits = {frame for frame, kind, *_ in drawn if kind != "blank"} - disputed
-    totals = tally_of([whole], None, *batches).books[0].totals
+    totals = join_of([whole], None, *batches).entries_by_epoch[0].totals
     assert (totals["included"], totals["hits"], totals["disputed"]) == (
         len(by_frame),
         len(hits),
@@ -160,20 +162,20 @@ def test_stray_hits_that_were_published_and_indexed_are_taken_back(monkeypatch, 
 
 
 def test_frames_that_are_scattered_over_a_leap_are_counted_within_bounded_memory():
-    tally = EpochJoin(Grid.at(10_000), READER)
-    tally.apply_map([Epoch(0, "transition", 1, 0, 10**12, {}, leap=True)], None)
-    take(tally, frame_records(np.arange(400) * 10**7, hit=False))
+    join = EpochJoin(Grid.at(10_000), READER)
+    join.apply_map([Epoch(0, "transition", 1, 0, 10**12, {}, leap=True)], None)
+    take(join, frame_records(np.arange(400) * 10**7, hit=False))
     for _ in range(10):
-        assert tally.pages.resident_bytes < 3 * page_cache.SAVE_AT_BYTES
-        tally.pages.begin_saving()
-        tally.pages.end_saving(saved=True)
-        tally.pages.evict()
-        tally.pages.stored.discard(
+        assert join.pages.resident_bytes < 3 * page_cache.SAVE_AT_BYTES
+        join.pages.begin_saving()
+        join.pages.end_saving(saved=True)
+        join.pages.evict()
+        join.pages.stored.discard(
             page_cache.BatchId(0, page_cache.PLOTS_PAGE)
         )  # No keeper is here to load it.
-        tally.pages.evict()
-        tally.fold()
-    assert tally.books[0].included == 400
+        join.pages.evict()
+        join.fold()
+    assert join.entries_by_epoch[0].included == 400
 
 
 def test_a_stray_that_was_drawn_leaves_the_plots_once_it_is_disputed():
@@ -197,4 +199,4 @@ def test_a_stray_that_was_drawn_leaves_the_plots_once_it_is_disputed():
 def test_a_stray_hit_with_the_time_of_a_real_blank_is_no_hit():
     stray, real = (frame_records([3], hit=it) for it in (True, False))
     stray.rows["background"] *= 3
-    assert tally_of([epoch(0, 0, 5)], None, stray, real).books[0].totals["hits"] == 0
+    assert join_of([epoch(0, 0, 5)], None, stray, real).entries_by_epoch[0].totals["hits"] == 0

@@ -17,32 +17,32 @@ FRAMES = {0: np.arange(SIZE), 2: np.arange(SIZE, 2 * SIZE)}
 
 def judged():
     """Two epochs whose hits are all shed, with an empty one between them."""
-    tally = EpochJoin(Grid.at(RATE_HZ), READER)
+    join = EpochJoin(Grid.at(RATE_HZ), READER)
     bounds = (0, SIZE), (SIZE, SIZE), (SIZE, None)
-    tally.apply_map(
+    join.apply_map(
         [Epoch(n, "steady", 1, *ends, {}) for n, ends in enumerate(bounds)],
         Watermark(1, 2 * SIZE, 2 * SIZE, 0.0, 0),
     )
-    return tally, Judge(tally, VerdictConfig(), at_hutch=True)
+    return join, Judge(join, VerdictConfig(), at_hutch=True)
 
 
-def count(tally, judge):
+def count(join, judge):
     for number, frames in FRAMES.items():
-        tally.take(BatchId(1, number), frame_records(frames))
-    judge.note(tally.fold())
+        join.take(BatchId(1, number), frame_records(frames))
+    judge.note(join.fold())
 
 
 def test_new_outcomes_of_the_reference_have_the_verdict_worked_out_again():
-    tally, judge = judged()
-    count(tally, judge)
-    tally.take(BatchId(2, 0), outcome_records(FRAMES[0][is_hit(FRAMES[0])]))
-    assert judge.note(tally.fold()).keys() == {0, 1, 2}
-    assert judge.show(tally.books[2]).verdict.against == 0
+    join, judge = judged()
+    count(join, judge)
+    join.take(BatchId(2, 0), outcome_records(FRAMES[0][is_hit(FRAMES[0])]))
+    assert judge.note(join.fold()).keys() == {0, 1, 2}
+    assert judge.show(join.entries_by_epoch[2]).verdict.against == 0
 
 
 def test_the_reference_is_sampled_at_the_hutch_and_at_the_centre():
-    (tally, judge), sampled = judged(), set()
-    count(tally, judge)
+    (join, judge), sampled = judged(), set()
+    count(join, judge)
     assert Scheduler(judge.review).urgent_epochs() == [0, 2]
     while chosen := judge.hutch.choose(100):
         sampled.add(chosen[0])
@@ -50,7 +50,7 @@ def test_the_reference_is_sampled_at_the_hutch_and_at_the_centre():
 
 
 def test_a_ledger_that_starts_reads_the_reference_with_the_current_epoch():
-    tally, judge = judged()
-    tally.fold()
+    join, judge = judged()
+    join.fold()
     judge.withhold()
     assert (judge.first_recent, judge.withheld) == (0, set())

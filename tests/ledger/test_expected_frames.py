@@ -13,12 +13,12 @@ HITS = {number: frames[is_hit(frames)] for number, frames in FRAMES.items()}
 
 @pytest.mark.parametrize(("at_hutch", "index_rate"), [(True, 1.0), (False, 2 / 3)])
 def test_they_count_at_the_rate_of_the_hutch_or_else_of_the_other_epochs(at_hutch, index_rate):
-    tally, judge = judged()
-    count(tally, judge)
-    tally.take(BatchId(2, 0), outcome_records(HITS[0]))
+    join, judge = judged()
+    count(join, judge)
+    join.take(BatchId(2, 0), outcome_records(HITS[0]))
     while at_hutch and (chosen := judge.hutch.choose(100)):
         judge.hutch.note(*chosen, np.full(len(chosen[1]), 2.0).tolist())
-    judge.note(tally.fold())
-    indexed, expected = indexed_and_expected(tally.books, judge)
+    judge.note(join.fold())
+    indexed, expected = indexed_and_expected(join.entries_by_epoch, judge)
     assert indexed == is_indexable(HITS[0]).sum()
     assert expected - indexed == pytest.approx(index_rate * len(HITS[2]), rel=0.03)

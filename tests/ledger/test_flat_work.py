@@ -26,31 +26,33 @@ def calls_of(work):
 
 
 def charted(epochs):
-    tally = EpochJoin(Grid.at(RATE_HZ), READER)
-    tally.apply_map([Epoch(n, "steady", 1, n * RATE_HZ, (n + 1) * RATE_HZ, {}) for n in range(epochs)], None)
-    return tally, Judge(tally, VerdictConfig())
+    join = EpochJoin(Grid.at(RATE_HZ), READER)
+    join.apply_map([Epoch(n, "steady", 1, n * RATE_HZ, (n + 1) * RATE_HZ, {}) for n in range(epochs)], None)
+    return join, Judge(join, VerdictConfig())
 
 
 def summary(epochs):
-    tally, judge = charted(epochs)
+    join, judge = charted(epochs)
     frames = np.arange((epochs - 2) * RATE_HZ, epochs * RATE_HZ)
-    tally.take(BatchId(1, 0), frame_records(frames))
-    tally.take(BatchId(2, 0), outcome_records(frames[is_hit(frames)]))
-    judge.note(tally.fold())
-    book = tally.books[-1]
-    return lambda: summary_of(book, book.page(PLOTS_PAGE), tally, judge, InstrumentConfig("counter:1"), 10**6)
+    join.take(BatchId(1, 0), frame_records(frames))
+    join.take(BatchId(2, 0), outcome_records(frames[is_hit(frames)]))
+    judge.note(join.fold())
+    epoch_entries = join.entries_by_epoch[-1]
+    return lambda: summary_of(
+        epoch_entries, epoch_entries.page(PLOTS_PAGE), join, judge, InstrumentConfig("counter:1"), 10**6
+    )
 
 
 def reference_across_unread_epochs(epochs):
-    tally, judge = charted(epochs)
-    judge.note(tally.fold())
+    join, judge = charted(epochs)
+    judge.note(join.fold())
     return lambda: judge.review.reference_of(epochs - 1)
 
 
 def expiry_behind_an_unread_epoch(epochs):
-    tally, _ = charted(epochs)
-    tally.unread = {0}
-    return lambda: tally.expire(Place(2, 0))
+    join, _ = charted(epochs)
+    join.unread = {0}
+    return lambda: join.expire(Place(2, 0))
 
 
 @pytest.mark.parametrize("task", [summary, reference_across_unread_epochs, expiry_behind_an_unread_epoch])

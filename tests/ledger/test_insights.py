@@ -28,16 +28,16 @@ INSTRUMENT = InstrumentConfig("counter:1")
 
 
 def counted(*batches, frames=4000, closed=True):
-    tally = EpochJoin(Grid.at(1000), READER)
-    judge = Judge(tally, VerdictConfig())
-    tally.apply_map(
+    join = EpochJoin(Grid.at(1000), READER)
+    judge = Judge(join, VerdictConfig())
+    join.apply_map(
         [Epoch(0, "steady", 1, 0, frames if closed else None, {})], Watermark(1, frames, frames, 0, 0)
     )
     for sequence, records in enumerate(batches):
-        tally.take(BatchId(1, sequence), records)
-    tally.expire(Place(1, frames))
-    judge.note(tally.fold())
-    return tally.books[0], tally, judge
+        join.take(BatchId(1, sequence), records)
+    join.expire(Place(1, frames))
+    judge.note(join.fold())
+    return join.entries_by_epoch[0], join, judge
 
 
 def warnings(*batches, **options):
@@ -45,8 +45,8 @@ def warnings(*batches, **options):
 
 
 def summary(*batches, target=10_000):
-    book, tally, judge = counted(*batches)
-    return summary_of(book, book.page(PLOTS_PAGE), tally, judge, INSTRUMENT, target)
+    epoch_entries, join, judge = counted(*batches)
+    return summary_of(epoch_entries, epoch_entries.page(PLOTS_PAGE), join, judge, INSTRUMENT, target)
 
 
 def crystals(frames, spread=0.003, second_share=0.0, seed=0):
@@ -64,8 +64,11 @@ def test_a_clean_epoch_has_no_warnings():
 @pytest.mark.parametrize("clients", [2, 5])
 def test_a_second_client_that_takes_its_turn_of_the_images_is_named(clients):
     records = frame_records(FRAMES[FRAMES % clients != 0])
-    book = counted(records)[0]
-    assert (book.totals["included"], book.missing) == (4000 - 4000 // clients, 4000 // clients)
+    epoch_entries = counted(records)[0]
+    assert (epoch_entries.totals["included"], epoch_entries.missing) == (
+        4000 - 4000 // clients,
+        4000 // clients,
+    )
     assert f"one frame in {clients} " in warnings(records)["coverage"]
     assert "second client" in warnings(records)["coverage"]
 
@@ -167,8 +170,8 @@ def test_a_second_form_shows_in_the_cell_or_among_the_failures():
 @pytest.mark.parametrize("spread", [0.0005, 0.003, 0.015])
 def test_one_form_is_never_taken_for_two(spread):
     for seed, count in enumerate([10, 30, 100, 300, 1000] * 2):
-        book = counted(frame_records(FRAMES), crystals(HITS[:count], spread, seed=seed))[0]
-        assert plots.second_form_share(book.page(PLOTS_PAGE)) == 0
+        epoch_entries = counted(frame_records(FRAMES), crystals(HITS[:count], spread, seed=seed))[0]
+        assert plots.second_form_share(epoch_entries.page(PLOTS_PAGE)) == 0
 
 
 def test_the_summary_gives_the_cell_and_the_beam_time_still_needed():
@@ -193,8 +196,13 @@ def test_the_beam_time_needed_follows_the_latest_rate_and_not_the_mean(what, bef
     spoilt = np.resize(failures.rows, np.count_nonzero(lost := hit & is_indexable(frames) & ~good))
     spoilt["frame"] = frames[lost]
     batches = frame_records(frames[hit], hit=True), frame_records(frames[~hit], hit=False), outcomes, failures
-    book, _, judge = counted(*batches, *[replace(failures, rows=spoilt)] * bool(len(spoilt)), frames=60_000)
-    needed, rate_hz = beam_time_needed_s(book, judge, 1000), (outcomes.rows["frame"] >= 45_000).sum() / 15
+    epoch_entries, _, judge = counted(
+        *batches, *[replace(failures, rows=spoilt)] * bool(len(spoilt)), frames=60_000
+    )
+    needed, rate_hz = (
+        beam_time_needed_s(epoch_entries, judge, 1000),
+        (outcomes.rows["frame"] >= 45_000).sum() / 15,
+    )
     if after:
         assert needed.low < 1000 / rate_hz < needed.high
         assert needed.value == pytest.approx(1000 / rate_hz, rel=0.15)

@@ -11,22 +11,22 @@ from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, Frame
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId
 from tests.ledger.hutch import READER, Hutch, frame_records, is_hit, is_indexable, outcome_records
-from tests.ledger.test_tally import epoch, mark, take, tally_of
+from tests.ledger.test_join import epoch, join_of, mark, take
 
 SIZES = [10**9, 2**32, 2**60]
 
 
 @pytest.mark.parametrize("size", SIZES)
 def test_an_unmarked_leap_in_the_map_of_an_older_release_takes_no_room(size):
-    tally = tally_of([epoch(0, 0)], mark(130), frame_records(np.arange(150)))
-    tally.apply_map([], mark(size + 30))
-    take(tally, frame_records(np.arange(size, size + 50)))
-    tally.apply_map([], mark(size + 50))
-    tally.fold()
-    (book,) = tally.books
-    assert (book.included, book.totals["captured"]) == (200, size + 50)
-    assert len(book.slices) <= 4 * book.grid.window_slices
-    assert (book.slices["included"] <= book.slices["captured"]).all()
+    join = join_of([epoch(0, 0)], mark(130), frame_records(np.arange(150)))
+    join.apply_map([], mark(size + 30))
+    take(join, frame_records(np.arange(size, size + 50)))
+    join.apply_map([], mark(size + 50))
+    join.fold()
+    (epoch_entries,) = join.entries_by_epoch
+    assert (epoch_entries.included, epoch_entries.totals["captured"]) == (200, size + 50)
+    assert len(epoch_entries.slices) <= 4 * epoch_entries.grid.window_slices
+    assert (epoch_entries.slices["included"] <= epoch_entries.slices["captured"]).all()
 
 
 @pytest.mark.parametrize("size", SIZES)

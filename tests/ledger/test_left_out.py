@@ -5,7 +5,7 @@ from contextlib import closing
 
 import numpy as np
 
-from beamloop.control.agent.trial_permit import Permit
+from beamloop.control.agent.trial_lock import Permit
 from beamloop.control.epoch_map import PREFIX, EpochMap, exclusion_writes
 from beamloop.control.steering import Steering
 from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery

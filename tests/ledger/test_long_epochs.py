@@ -7,7 +7,7 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging import long_epochs
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.verdicts.shift.knob_memory import KnobMemory
-from tests.ledger.books import GRID, Hand, finished, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, finished, flags
 
 
 @pytest.fixture(autouse=True)
@@ -27,8 +27,8 @@ def long_epoch(review, shares, seconds_each=50):
 
 def test_the_means_are_those_of_the_whole_epoch_and_its_steps_stay():
     hand, report = long_epoch(VerdictState(GRID), [0.02] * 2 + [0.06] * 7 + [0.02] * 3)
-    assert len(hand.sample.tallies) < 0.5 * len(hand.book.slices)
-    true = hand.book.totals["hits"] / hand.book.captured
+    assert len(hand.sample.tallies) < 0.5 * len(hand.epoch_entries.slices)
+    true = hand.epoch_entries.totals["hits"] / hand.epoch_entries.captured
     assert report.hit_rate.low < true < report.hit_rate.high
     assert report.hit_rate.value == pytest.approx(true, rel=0.03)
     assert report.yield_.value == pytest.approx(true / 2, rel=0.03)
@@ -61,7 +61,7 @@ def test_a_successor_takes_over_the_kept_tallies_and_backfill_reaches_every_slic
     successor = VerdictState(GRID)
     successor.restore(0, review.checkpoint(0))
     spilled = hand.spill()
-    successor.update(hand.book, [])
+    successor.update(hand.epoch_entries, [])
     assert successor.is_current(0)
     assert successor.samples[0].tallies.tobytes() == hand.sample.tallies.tobytes()
     hand.pages.resident = spilled

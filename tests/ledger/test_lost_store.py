@@ -213,9 +213,9 @@ def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epo
         async def recalled(held, **changes):
             known.epochs[1] = replace(ours, **changes)
             await final_results.recall(
-                hutch.host, nodes, held, known, floor := PublishedHighWater(), lambda _: False
+                hutch.host, nodes, held, known, high_water := PublishedHighWater(), lambda _: False
             )
-            return floor.result(1)
+            return high_water.result(1)
 
         assert (await recalled(held)).state == "final"
         assert not await recalled(held - of_kind(held, Kind.OUTCOMES))

@@ -166,7 +166,9 @@ def test_a_restored_store_waits_for_no_old_verdict_unless_its_counts_have_change
         await hutch.save(np.array([5]))
         await asyncio.sleep(1)
         monkeypatch.setattr(
-            Judge, "show", lambda it, book: judged.append(book.epoch.number) or show(it, book)
+            Judge,
+            "show",
+            lambda it, epoch_entries: judged.append(epoch_entries.epoch.number) or show(it, epoch_entries),
         )
         await hutch.restart_sealed_store()
         await hutch.until(lambda: hutch.seen.head.version > version + 10**6)

@@ -29,15 +29,15 @@ class Ledger:
     """One that has been asked about a data set. The brokers are `a` and `b`."""
 
     def __init__(self, delays=1):
-        self.now, self.is_active, tally = 0.0, True, EpochJoin(Grid.at(RATE_HZ), READER)
-        tally.apply_map(
+        self.now, self.is_active, join = 0.0, True, EpochJoin(Grid.at(RATE_HZ), READER)
+        join.apply_map(
             [Epoch(n, "steady", 1, 10 * n, 10 * n + 10, {"delay": n}) for n in range(delays)], None
         )
         members = SimpleNamespace(members=SimpleNamespace(known=SimpleNamespace(read=list)))
         self._service = QualityService(
             SimpleNamespace(now=lambda: self.now, unix_time=lambda: 0, membership=members),
             SimpleNamespace(nodes=lambda role: [SimpleNamespace(name=name) for name in "ab"]),
-            SimpleNamespace(tally=tally, instrument=InstrumentConfig("")),
+            SimpleNamespace(join=join, instrument=InstrumentConfig("")),
             lambda: self.is_active,
         )
         self.ask(0)
@@ -163,9 +163,9 @@ def test_an_answer_is_shared_only_by_those_who_asked_before_it_was_made():
 
 def test_a_version_that_is_used_again_for_another_geometry_is_merged_anew(crystals):
     (ledger := Ledger()).first_plans("a")
-    book = ledger._service._book(0)
+    epoch_entries = ledger._service._epoch_entries(0)
     for geometry in "first", "after the store was rolled back":
-        book.epoch = replace(book.epoch, indexing=Indexing(1, geometry=geometry))
+        epoch_entries.epoch = replace(epoch_entries.epoch, indexing=Indexing(1, geometry=geometry))
         report = ledger.ask(0)[0]
         assert (report.state, report.integrated) == ("working", 0)
         ledger.merge_all()
@@ -201,14 +201,14 @@ def test_no_file_is_given_while_backfill_may_change_the_anchors(crystals, shed_i
     (ledger := Ledger()).first_plans("a")
     slices, listing = np.zeros(3, SLICE), ledger._service._listing
     slices["hits"] = slices["refined"] = slices["indexed"] = ANCHOR_FRAMES // 2
-    book = SimpleNamespace(
-        epoch=ledger._service._book(0).epoch, grid=Grid.at(RATE_HZ), slices=slices, left_out=()
+    epoch_entries = SimpleNamespace(
+        epoch=ledger._service._epoch_entries(0).epoch, grid=Grid.at(RATE_HZ), slices=slices, left_out=()
     )
-    listing.anchors, listing._books_of = lambda _: (), lambda _: [book]
+    listing.anchors, listing._entries_of_epochs = lambda _: (), lambda _: [epoch_entries]
     ledger.ask(0, mtz=True)
     for shed in 1, 0:
         slices["hits"][shed_in] = slices["refined"][shed_in] + shed
-        book.totals = {name: slices[name].sum() for name in SLICE.names}
+        epoch_entries.totals = {name: slices[name].sum() for name in SLICE.names}
         ledger.merge_all(b"file", quality=SimpleNamespace(ambiguity="resolved"))
         report, mtz = ledger.ask(0, mtz=True)
         expected = (b"", True, {0}) if waits and shed else (b"file", False, set())
@@ -243,8 +243,8 @@ def test_a_merge_that_has_begun_again_gives_no_file_of_less_than_was_shown(cryst
     for frames, is_whole, file in (2, False, b""), (3, False, b""), (4, False, b"file"), (3, True, b"file"):
         ledger.merge_all(b"file", frames, is_whole)
         assert ledger.ask(0, mtz=True)[1] == file
-    book = ledger._service._book(0)
-    book.epoch = replace(book.epoch, indexing=Indexing(1))
+    epoch_entries = ledger._service._epoch_entries(0)
+    epoch_entries.epoch = replace(epoch_entries.epoch, indexing=Indexing(1))
     ledger.merge_all(b"file", 1, is_whole=False)
     assert ledger.ask(0, mtz=True)[1] == b"file"
 
@@ -258,7 +258,7 @@ def test_a_client_takes_no_file_of_less_than_an_earlier_ledger_showed(monkeypatc
 
 def test_an_earlier_data_set_is_merged_in_the_space_group_of_the_samples_newest_cell_file(crystals):
     ledger, lower = Ledger(delays=2), CELL.replace("P 43 21 2", "P 4")
-    first, second = map(ledger._service._book, (0, 1))
+    first, second = map(ledger._service._epoch_entries, (0, 1))
     first.epoch = replace(first.epoch, cell=lower)
     ledger.ask(0)
     ledger.first_plans("a")
@@ -274,7 +274,7 @@ def test_an_earlier_data_set_is_merged_in_the_space_group_of_the_samples_newest_
 def test_a_plan_at_rest_does_not_read_every_epoch_again(monkeypatch):
     ledger, read = Ledger(), []
     epochs = [Epoch(n, "steady", 1, 10 * n, 10 * n + 10, {"delay": 0}) for n in range(1, 100)]
-    ledger._service._accounts.tally.apply_map(epochs, None)
+    ledger._service._ledger_state.join.apply_map(epochs, None)
     ledger.first_plans("a")
     monkeypatch.setattr("beamloop.ledger.quality.service.progress", lambda it: read.append(it) or (0, 0))
     ledger.plans("a")

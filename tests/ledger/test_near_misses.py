@@ -42,7 +42,7 @@ def reduced(spot_counts, first=1, min_peaks=30, in_doubt=False, has_room=True):
 
 
 def counted(*batches):
-    """The book of an epoch of these records. A recount must find its hits."""
+    """The epoch of an epoch of these records. A recount must find its hits."""
     end_frame = max(int(records.rows["frame"].max()) for records in batches) + 1
     epoch = Epoch(0, "steady", 1, 1, end_frame, {}, screening=SCREENING)
     join, recount = EpochJoin(GRID, READER), Recount(READER, [epoch])
@@ -51,33 +51,38 @@ def counted(*batches):
         join.take(BatchId(1, sequence), records)
         recount.add(BatchId(1, sequence), records)
         join.fold()
-    totals = (book := join.books[0]).totals
+    totals = (epoch_entries := join.entries_by_epoch[0]).totals
     assert recount.counts() == [Counts(totals["included"], totals["hits"], 0, 0)]
     assert (totals["usable"], totals["disputed"], totals["to_recheck"]) == (totals["included"], 0, 0)
-    return book
+    return epoch_entries
 
 
-def near_miss_warnings(book):
-    return [warning for warning in warnings_of(book) if warning.startswith("near misses:")]
+def near_miss_warnings(epoch_entries):
+    return [warning for warning in warnings_of(epoch_entries) if warning.startswith("near misses:")]
 
 
 def test_results_count_near_misses_apart_and_the_kept_ones_can_be_found():
-    book = counted(
+    epoch_entries = counted(
         reduced([20, 40, 0, 5], in_doubt=True), reduced([15] * 20, 5, has_room=False), reduced([20], 25)
     )
-    assert (book.totals["hits"], book.near_misses) == (1, NearMisses(kept=3, not_kept=20, default_hits=22))
-    assert (
-        EpochEntries.restored(book.saved(), GRID, EpochJoin(GRID, READER).pages).near_misses
-        == book.near_misses
+    assert (epoch_entries.totals["hits"], epoch_entries.near_misses) == (
+        1,
+        NearMisses(kept=3, not_kept=20, default_hits=22),
     )
-    pages = pages_with(book, "near-misses", 0)
-    assert [frames_in(book, page, book.page(page), "near-misses").tolist() for page in pages] == [
+    assert (
+        EpochEntries.restored(epoch_entries.saved(), GRID, EpochJoin(GRID, READER).pages).near_misses
+        == epoch_entries.near_misses
+    )
+    pages = pages_with(epoch_entries, "near-misses", 0)
+    assert [
+        frames_in(epoch_entries, page, epoch_entries.page(page), "near-misses").tolist() for page in pages
+    ] == [
         [1, 4],
         [25],
     ]
-    told = story(book, 1, book.page(0)[0], pending=False, nodes=())
+    told = story(epoch_entries, 1, epoch_entries.page(0)[0], pending=False, nodes=())
     assert (told.hit, told.n_peaks, told.marks) == (False, 20, ("near_miss",))
-    assert book.page(PLOTS_PAGE)["frames"].tolist() == [1]
+    assert epoch_entries.page(PLOTS_PAGE)["frames"].tolist() == [1]
 
 
 def test_a_near_miss_counts_as_kept_only_once_its_pixels_are_saved():
@@ -97,8 +102,8 @@ def test_of_several_records_of_a_frame_a_hit_wins_and_then_a_near_miss_that_was_
     for order in permutations([blank, kept, fewer_peaks]):
         assert counted(*order).near_misses == NearMisses(kept=1)
     for order in permutations([blank, kept, hit]):
-        book = counted(*order)
-        assert (book.totals["hits"], book.near_misses) == (1, NearMisses())
+        epoch_entries = counted(*order)
+        assert (epoch_entries.totals["hits"], epoch_entries.near_misses) == (1, NearMisses())
 
 
 @pytest.mark.parametrize(("has_room", "fate"), [(True, "12 are kept"), (False, "12 gave way to hits")])

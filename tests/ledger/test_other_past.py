@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.control.epoch_map import revision_writes
 from beamloop.ledger.counting.capture_clock import Place
-from beamloop.ledger.counting.expiry import pledge_due
+from beamloop.ledger.counting.expiry import expiry_record_due
 from beamloop.ledger.counting.expiry_record import own_records
 from beamloop.ledger.publishing.published import windows_key
 from beamloop.ledger.recovery import final_results
@@ -18,8 +18,8 @@ from beamloop.model.records import VERSION_SHIFT, BatchId, Records
 from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch, frame_records, is_hit, outcome_records
 from tests.ledger.test_history import run_epochs
+from tests.ledger.test_join import epoch, join_of, take
 from tests.ledger.test_lost_store import lose_store_and_ledger
-from tests.ledger.test_tally import epoch, take, tally_of
 
 REVISION = revision_writes(1, [Revision(epochs=(0,), indexing=Indexing(version=1), cell="")])
 
@@ -94,13 +94,16 @@ def test_its_figures_of_a_version_that_this_past_has_skipped_stay_out(same_index
     hutch.run(story)
 
 
-def test_its_pledge_finishes_nothing_of_an_epoch_with_the_same_number():
+def test_its_expiry_record_finishes_nothing_of_an_epoch_with_the_same_number():
     frames = np.setdiff1d(np.arange(48), [2])
-    theirs = tally_of([epoch(0, 0, 48)], None, frame_records(frames), outcome_records(frames[is_hit(frames)]))
-    ours = tally_of([replace(epoch(0, 0, 48), run=900)], None, frame_records(frames, 900, hit=False))
-    covered = ours.books[0].totals["covered"]
-    take(ours, pledge_due(theirs, Place(1, 48)).records())
-    assert (ours.books[0].slices["finished"][0], ours.books[0].totals["covered"]) == (0, covered)
+    theirs = join_of([epoch(0, 0, 48)], None, frame_records(frames), outcome_records(frames[is_hit(frames)]))
+    ours = join_of([replace(epoch(0, 0, 48), run=900)], None, frame_records(frames, 900, hit=False))
+    covered = ours.entries_by_epoch[0].totals["covered"]
+    take(ours, expiry_record_due(theirs, Place(1, 48)).records())
+    assert (ours.entries_by_epoch[0].slices["finished"][0], ours.entries_by_epoch[0].totals["covered"]) == (
+        0,
+        covered,
+    )
     assert not ours.unfolded()
 
 

@@ -35,7 +35,7 @@ from tests.control.test_corrections import Shift
 from tests.control.test_headers import GEOMETRY, checked
 from tests.ledger.corrections import shifted
 from tests.ledger.hutch import frame_records
-from tests.ledger.test_tally import mark, tally_of
+from tests.ledger.test_join import join_of, mark
 
 OPENED = Epoch(0, "steady", 1, 0, 9, {"photon_ev": 11000.0}, cell=NO_CELL)
 TEXTS = {INHERITED: GEOMETRY.text(), "corrected": dataclasses.replace(GEOMETRY, photon_ev=12800.0).text()}
@@ -216,5 +216,5 @@ def test_an_export_says_what_a_photon_counts_if_it_was_calibrated_at_another_ene
 def test_the_warning_of_a_disagreement_is_among_the_epochs_own():
     records = frame_records(np.arange(100))
     records.rows["photon_ev"] = 9000
-    [book] = tally_of([at_knob(11000.0, end_frame=None)], mark(100), records).books
-    assert any("9000 eV where the knob gives 11000" in it for it in warnings_of(book))
+    [epoch_entries] = join_of([at_knob(11000.0, end_frame=None)], mark(100), records).entries_by_epoch
+    assert any("9000 eV where the knob gives 11000" in it for it in warnings_of(epoch_entries))

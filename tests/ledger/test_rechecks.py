@@ -49,15 +49,15 @@ def counted(patterns, rules=SCREENING):
     records, grid, indexer = records_of(patterns), Grid.at(200), Indexer(CELL)
     epoch = Epoch(0, "steady", 1, 0, len(patterns), {}, screening=rules)
     reader = FrameClassifier(LARGE, CELL.text(), DetectorConfig("", grid.rate_hz))
-    tally, review, recount = EpochJoin(grid, reader), VerdictState(grid), Recount(reader, [epoch])
-    tally.apply_map([epoch], None)
-    book, scheduler, urgent, sequence = tally.books[0], Scheduler(review), 0, 0
+    join, review, recount = EpochJoin(grid, reader), VerdictState(grid), Recount(reader, [epoch])
+    join.apply_map([epoch], None)
+    epoch_entries, scheduler, urgent, sequence = join.entries_by_epoch[0], Scheduler(review), 0, 0
     while len(records.rows):
-        tally.take(batch := BatchId(1, sequence := sequence + 1), records)
+        join.take(batch := BatchId(1, sequence := sequence + 1), records)
         recount.add(batch, records)
-        review.update(book, tally.fold()[0])
+        review.update(epoch_entries, join.fold()[0])
         orders = scheduler.choose(20, dict.fromkeys(Priority, 0))
-        assert book.final == (not orders)
+        assert epoch_entries.final == (not orders)
         urgent += sum(len(it.frames) for it in orders if it.priority == Priority.URGENT)
         frames = [frame for order in orders for frame in order.frames]
         found = {it: indexer.records(LARGE.q(*patterns[it].T).astype(np.float32)) for it in frames}
@@ -69,7 +69,7 @@ def counted(patterns, rules=SCREENING):
             break
         done, rows, details = protocol.pack_answers(1, answers)
         records = protocol.unpack_outcomes(done, rows.tobytes() + details)
-    totals = book.totals
+    totals = epoch_entries.totals
     assert recount.counts() == [Counts(len(patterns), totals["hits"], totals["hits"], totals["indexed"])]
     sampled = review.samples[0].tallies
     assert sampled["hits"].sum() == sampled["answered"].sum() == totals["hits"] - totals["recovered"]

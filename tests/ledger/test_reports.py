@@ -16,7 +16,7 @@ def test_a_published_batch_counts_on_one_report_which_is_asked_for_again():
     reports = TwoCopyQuorum(BatchSet())
     reports.report("a", BATCH)
     reports.report("b", BatchId(6, 0))
-    assert reports.vouch(BatchSet.of([BATCH])) == ["a"]
+    assert reports.accept_single_copy(BatchSet.of([BATCH])) == ["a"]
     assert BATCH in reports.owed()
     assert reports.report("a", BATCH)
     reports.accepted.add(BATCH)

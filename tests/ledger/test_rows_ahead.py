@@ -42,16 +42,19 @@ def record(kind, hit, checksum):
 def test_every_reader_prefers_a_hit_and_then_a_whole_record_and_sees_no_dispute(records, winner):
     epoch, alone = Epoch(0, "steady", 1, 0, 10, {}), int(records[winner].kind == Kind.ROWS)
     for order in permutations(enumerate(records)):
-        tally, recount, winners = EpochJoin(Grid.at(RATE_HZ), READER), Recount(READER, [epoch]), Winners()
-        tally.apply_map([epoch], None)
+        join, recount, winners = EpochJoin(Grid.at(RATE_HZ), READER), Recount(READER, [epoch]), Winners()
+        join.apply_map([epoch], None)
         for number, its in order:
-            tally.take(BatchId(7, number), its)
-            tally.fold()
+            join.take(BatchId(7, number), its)
+            join.fold()
             recount.add(BatchId(7, number), its)
             winners.add(BatchId(7, number), its, np.ones(1, bool))
-        (book,) = tally.books
-        assert book.page(0)["sequence"][5] == winners.tables()[0]["sequence"].item() == winner
-        assert book.pixels == PixelCopies(two=1 - alone, pending=alone) and not book.totals["disputed"]
+        (epoch_entries,) = join.entries_by_epoch
+        assert epoch_entries.page(0)["sequence"][5] == winners.tables()[0]["sequence"].item() == winner
+        assert (
+            epoch_entries.pixels == PixelCopies(two=1 - alone, pending=alone)
+            and not epoch_entries.totals["disputed"]
+        )
         assert recount.counts() == [Counts(1, 1, 0, 0, disputed=0, rows_alone=alone)]
 
 

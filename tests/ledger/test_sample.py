@@ -6,7 +6,7 @@ from scipy.stats import kstest
 from beamloop.ledger.judging import sample as sample_module
 from beamloop.ledger.judging.hash_order import sample_keys
 from beamloop.ledger.judging.verdict_state import VerdictState
-from tests.ledger.books import GRID, HIT, Hand, flags
+from tests.ledger.entries_by_epoch import GRID, HIT, Hand, flags
 
 
 def test_hash_order_has_no_favourite_place_in_a_slice_or_a_train():
@@ -58,10 +58,10 @@ def test_entries_on_disk_are_waited_for():
     hand = Hand(VerdictState(GRID))
     hand.capture(flags(0.1, 1))
     spilled = hand.spill()
-    hand.review.update(hand.book, [3])
+    hand.review.update(hand.epoch_entries, [3])
     assert hand.sample.take(3, 5) == []
     assert not hand.review.is_current(0)
     hand.pages.loaded(spilled.items())
-    hand.review.update(hand.book, [])
+    hand.review.update(hand.epoch_entries, [])
     assert hand.review.is_current(0)
     assert len(hand.sample.take(3, 5)) == 5

@@ -8,7 +8,7 @@ import pytest
 from beamloop.ledger.indexing.scheduler import Scheduler
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.refine.protocol import Priority
-from tests.ledger.books import GRID, Hand, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, flags
 
 IDLE = dict.fromkeys(Priority, 0)
 
@@ -76,7 +76,7 @@ def test_the_sample_takes_the_same_share_of_rich_and_poor_slices():
     hand = Hand(review)
     hand.capture(np.r_[flags(0.6, 0.5), flags(0.2, 0.5)])
     Scheduler(review).choose(1000, IDLE)
-    shares = hand.sample.pending / hand.book.slices["hits"]
+    shares = hand.sample.pending / hand.epoch_entries.slices["hits"]
     assert np.ptp(shares) < 0.02
 
 
@@ -86,7 +86,7 @@ def test_a_successor_first_fills_the_holes_that_its_predecessor_left():
     sent = [hand.sample.take(index, 30) for index in range(160, 180)]
     hand.answer([frame for frames in sent for frame in frames[1::2]])
     successor = VerdictState(GRID)
-    successor.update(hand.book, [])
+    successor.update(hand.epoch_entries, [])
     first = Scheduler(successor).choose(1000, IDLE)[0]
     assert (first.priority, first.frames) == (
         Priority.URGENT,

@@ -10,7 +10,7 @@ from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from tests.ledger.hutch import RATE_HZ, Hutch, frame_records
-from tests.ledger.test_tally import epoch, mark, tally_of
+from tests.ledger.test_join import epoch, join_of, mark
 
 
 @pytest.fixture(autouse=True)
@@ -76,7 +76,7 @@ def test_frames_that_were_set_aside_count_when_the_map_reaches_them(restart):
 def test_made_up_numbers_cost_a_bounded_amount(monkeypatch):
     monkeypatch.setattr(strays, "MAX_AHEAD_PARCELS", 8)
     monkeypatch.setattr(strays, "MAX_RANGES", 4)
-    counted, random = tally_of([epoch(0, 0)], mark(10)), np.random.default_rng(0)
+    counted, random = join_of([epoch(0, 0)], mark(10)), np.random.default_rng(0)
     for sequence in range(0, 4000, 2):
         run = int(random.choice([1, random.integers(2, 2**31)]))
         counted.take(BatchId(7, sequence), from_lane(1, random.integers(10, 2**62, 1), run, hit=False))
@@ -91,6 +91,6 @@ def test_made_up_numbers_cost_a_bounded_amount(monkeypatch):
 
 def test_frames_that_the_map_has_passed_name_their_lane_and_spare_their_neighbours():
     old_run, early = from_lane(3, np.arange(40), run=0), from_lane(2, np.arange(150))
-    counted = tally_of([epoch(0, 100)], mark(150), old_run, early)
-    assert counted.books[0].included == 50
+    counted = join_of([epoch(0, 100)], mark(150), old_run, early)
+    assert counted.entries_by_epoch[0].included == 50
     assert "lane 2, lane 3 sent 140 frames" in counted.aside.alarm_passed()

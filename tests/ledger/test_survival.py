@@ -50,7 +50,7 @@ def test_the_results_of_days_can_be_passed_to_another_ledger():
         async with world.host("ledger1").listen("ledger1:1", router):
             await LedgerPeers(
                 world.host("ledger0"), ["ledger1:1"], 1, ours, lambda: Fitness(1, 0.0)
-            ).hear_floors()
+            ).hear_high_waters()
 
     world.run(story())
     assert ours.values == theirs.values

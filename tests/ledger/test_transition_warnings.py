@@ -33,17 +33,17 @@ def without_the_solvent_ring():
 
 @pytest.mark.parametrize("batches", [failed_on_another_lattice, of_two_sizes, without_the_solvent_ring])
 def test_what_a_moving_detector_mimics_is_warned_of_only_in_a_steady_epoch(batches):
-    book, tally, judge = counted(*batches())
-    assert warnings_of(book)
-    book.epoch = replace(book.epoch, kind="transition")
-    assert warnings_of(book) == ()
-    summary = summary_of(book, book.page(PLOTS_PAGE), tally, judge, INSTRUMENT, 10_000)
+    epoch_entries, join, judge = counted(*batches())
+    assert warnings_of(epoch_entries)
+    epoch_entries.epoch = replace(epoch_entries.epoch, kind="transition")
+    assert warnings_of(epoch_entries) == ()
+    summary = summary_of(epoch_entries, epoch_entries.page(PLOTS_PAGE), join, judge, INSTRUMENT, 10_000)
     assert (summary.cell, summary.second_form_share) == ({}, 0.0)
 
 
 def test_a_fault_of_the_detector_is_warned_of_in_a_transition_too():
     records = frame_records(FRAMES)
     records.rows["n_dark_modules"] = 1
-    book = counted(records)[0]
-    book.epoch = replace(book.epoch, kind="transition")
-    assert [warning.partition(":")[0] for warning in warnings_of(book)] == ["detector"]
+    epoch_entries = counted(records)[0]
+    epoch_entries.epoch = replace(epoch_entries.epoch, kind="transition")
+    assert [warning.partition(":")[0] for warning in warnings_of(epoch_entries)] == ["detector"]

@@ -16,7 +16,7 @@ from beamloop.refine import protocol
 from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import READER, Hutch, answer_for, frame_records, is_hit
 from tests.ledger.test_failover import lose_a_final_epoch
-from tests.ledger.test_tally import GRID, epoch
+from tests.ledger.test_join import GRID, epoch
 
 FRAMES = np.arange(250)
 HITS = FRAMES[is_hit(FRAMES)]
@@ -41,18 +41,18 @@ BATCHES = [frame_records(FRAMES), outcomes(HITS[:30], 0), outcomes(HITS[30:], 0)
 @settings(deadline=None, max_examples=60)
 @given(st.permutations([*range(len(BATCHES)), 1, 3, "map"]))
 def test_the_ledger_and_the_recount_agree_in_any_order_and_coverage_never_falls(order):
-    tally, recount, covered = EpochJoin(GRID, READER), Recount(READER, [REVISED]), 0
-    tally.apply_map([OPENED], None)
+    join, recount, covered = EpochJoin(GRID, READER), Recount(READER, [REVISED]), 0
+    join.apply_map([OPENED], None)
     for sequence, step in enumerate(order):
         if step == "map":
-            tally.apply_map([REVISED], None)
+            join.apply_map([REVISED], None)
         else:
-            tally.take(BatchId(7, sequence), BATCHES[step])
+            join.take(BatchId(7, sequence), BATCHES[step])
             recount.add(BatchId(7, sequence), BATCHES[step])
-        for batch in tally.take_reached(BatchSet()):  # As the ledger reads them again.
-            tally.take(batch, BATCHES[order[batch.sequence]])
-        tally.fold()
-        totals = tally.books[0].totals
+        for batch in join.take_reached(BatchSet()):  # As the ledger reads them again.
+            join.take(batch, BATCHES[order[batch.sequence]])
+        join.fold()
+        totals = join.entries_by_epoch[0].totals
         assert totals["covered"] >= covered
         covered = totals["covered"]
     wanted = len(FRAMES), len(HITS), 50, np.count_nonzero(HITS[:50] % 2 == 0)

@@ -29,16 +29,16 @@ class BackedUpSite(ChangingSite):
             self.world.rollback(name, snapshot)
             self.world.start(name)
         await asyncio.sleep(1)
-        for name, witness in self.witnesses.items():  # As an agent reads ahead.
-            self.world.host(name).spawn(keep_trying(partial(read_ahead, witness)))
+        for name, control_log in self.control_logs.items():  # As an agent reads ahead.
+            self.world.host(name).spawn(keep_trying(partial(read_ahead, control_log)))
 
     def active(self, seen_from, role):
         known = self.world.host(seen_from).membership.members.known
         return [node.name for node in known.active(self.cluster.nodes(role))]
 
 
-async def read_ahead(witness):
-    await witness.gather()
+async def read_ahead(control_log):
+    await control_log.gather()
     await asyncio.sleep(5)
 
 

@@ -37,7 +37,7 @@ def node_of(name):
 class ChangingSite(Site):
     def __init__(self, sealed=False, **keywords):
         super().__init__(**keywords)
-        self.sealed, self.stewards, self.witnesses = sealed, {}, {}
+        self.sealed, self.stewards, self.control_logs = sealed, {}, {}
         control = map(node_of, ("store0", "agent0", "agent1"))
         self.cluster = replace(self.cluster, node=(*self.cluster.node, *control))
 
@@ -89,8 +89,8 @@ class ChangingSite(Site):
             cluster = self.cluster if self.sealed else replace(self.cluster, node=(node,))
             await store_node.run(host, cluster, node, file=VirtualFile(host.disk))
         else:
-            self.witnesses[node.name] = witness = ControlLog(host, self.cluster.nodes("edge"))
-            steward, router = MembershipDriver(host, self.cluster, ExitStack(), witness), Router()
+            self.control_logs[node.name] = control_log = ControlLog(host, self.cluster.nodes("edge"))
+            steward, router = MembershipDriver(host, self.cluster, ExitStack(), control_log), Router()
             self.stewards[node.name] = steward
             steward.register(router)
             hear_members(router, host)

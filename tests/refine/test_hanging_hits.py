@@ -11,7 +11,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.model.records import Reason
 from beamloop.refine import broker_node, worker_node
 from beamloop.refine.time_limit import LAST_TRY_FACTOR, MEAN_COSTS
-from tests.ledger.books import Hand, flags
+from tests.ledger.entries_by_epoch import Hand, flags
 from tests.ledger.test_dispatch import Scene
 from tests.refine.test_undoable_work import NONE
 
@@ -49,7 +49,7 @@ class Centre(Scene):
             self.world.start(node.name, partial(worker_node.run, cluster=cluster, node=node, engine=self))
 
     def left(self):
-        return sum(it.book.totals["hits"] - it.book.totals["refined"] for it in self.hands)
+        return sum(it.epoch_entries.totals["hits"] - it.epoch_entries.totals["refined"] for it in self.hands)
 
 
 def test_every_hit_that_hangs_fails_after_its_tries_and_no_other_does_though_the_setting_keeps_changing():

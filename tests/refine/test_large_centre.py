@@ -12,7 +12,7 @@ from beamloop.net.calls import Router, session
 from beamloop.refine import protocol
 from beamloop.refine.broker import Broker
 from tests.ledger import test_dispatch
-from tests.ledger.books import GRID, Hand, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, flags
 from tests.ledger.test_dispatch import CREDIT, Scene
 
 
@@ -53,7 +53,7 @@ def test_a_ledger_that_has_lost_the_lease_saves_the_outcomes_of_its_work():
         await asyncio.sleep(0.55)
         scene.leading.cancel()
         await asyncio.sleep(2)
-        assert scene.hand.book.totals["refined"] == len(scene.indexed) < len(scene.hits)
+        assert scene.hand.epoch_entries.totals["refined"] == len(scene.indexed) < len(scene.hits)
         scene.lead()
 
     scene.play(story)

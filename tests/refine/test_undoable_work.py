@@ -19,7 +19,7 @@ from beamloop.refine.job_queue import JobQueue
 from beamloop.refine.plugin_engine import CellRefused
 from beamloop.refine.protocol import Answer, Hit, Priority, WorkCredit
 from beamloop.refine.slots import Slots
-from tests.ledger.books import Hand, finished, flags
+from tests.ledger.entries_by_epoch import Hand, finished, flags
 from tests.ledger.test_dispatch import Scene
 from tests.refine import test_plugins
 
@@ -53,7 +53,7 @@ class Centre(Scene):
         finished(self.review, 3, 0.1, seconds=1)
 
     def left(self, number):
-        totals = self.hands[number].book.totals
+        totals = self.hands[number].epoch_entries.totals
         return totals["hits"] - totals["refined"]
 
     async def vectors(self, epoch, frames):

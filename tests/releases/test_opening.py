@@ -3,12 +3,12 @@
 It holds a stopped cluster: its file, control store, edge logs, ledger checkpoint and archive. `expected.json` is what
 that release gave for it: every result, every command with its reply, and a digest of each exported hit.
 
-That of 0.2.0 also has indexes and parity, a calibration file, and missing frames with the ledger's pledges of them.
-That of 0.2.2 has open segments, and a checkpoint that lacks the last epochs.
-That of 0.3.0 has an identity, a manual knob, and epochs that were indexed again with a corrected cell.
-That of 0.4.0 is a drill's, with two ledgers, a mask, signed batches and missing frames in every epoch.
-That of 0.5.0 has pixel format 2, several segments in each log, a tune and a stretch that is left out.
-That of 0.6.0 has a register of runs, the agents' notes of halts, `data.uses` and a turn by hand.
+That of 0.2.0 also has indexes and parity, a calibration file, and missing frames with the ledger's expiry records of
+them. That of 0.2.2 has open segments, and a checkpoint that lacks the last epochs. That of 0.3.0 has an identity, a
+manual knob, and epochs that were indexed again with a corrected cell. That of 0.4.0 is a drill's, with two ledgers, a
+mask, signed batches and missing frames in every epoch. That of 0.5.0 has pixel format 2, several segments in each log,
+a tune and a stretch that is left out. That of 0.6.0 has a register of runs, the agents' notes of halts, `data.uses` and
+a turn by hand.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """A folder that release 0.3.0 wrote, and could not start on again. It is never written again.
 
 Its gateway read "unknown" for the distance, gave the sample `b` a cell with a line missing, listed a series under the
-run 2^63, and gave the sample `d` a whole PDB file as its cell. That last change is in the witness, and in no store.
+run 2^63, and gave the sample `d` a whole PDB file as its cell. That last change is in the control log, and in no store.
 """
 
 import asyncio

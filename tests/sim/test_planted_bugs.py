@@ -90,7 +90,7 @@ def no_deduplication(patch):
         true = result(self, *arguments)
         frames = range(true.first_frame, true.first_frame + true.edge.coverage.captured)
         repeats = sum(
-            max(0, vars(self._tally).get("rows", Counter())[true.run, frame] - 1) for frame in frames
+            max(0, vars(self._join).get("rows", Counter())[true.run, frame] - 1) for frame in frames
         )
         coverage = msgspec.structs.replace(true.edge.coverage, included=true.edge.coverage.included + repeats)
         return msgspec.structs.replace(true, edge=msgspec.structs.replace(true.edge, coverage=coverage))

@@ -12,7 +12,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
 from tests.storage.site import Site, pixels_of, records_for
 
-WITNESS = Records(Kind.WITNESS, 0, np.frombuffer(b"the map", np.uint8), np.empty(0, np.uint8))
+CONTROL_LOG = Records(Kind.CONTROL_LOG, 0, np.frombuffer(b"the map", np.uint8), np.empty(0, np.uint8))
 
 
 async def catch_up(site, node, have, kinds=tuple(Kind)):
@@ -85,9 +85,9 @@ def test_a_follower_can_ask_for_one_kind():
     async def story():
         await site.start()
         await site.beam(0.5)
-        batch = await LogClient(site.world.host("agent"), site.edges).save(WITNESS)
+        batch = await LogClient(site.world.host("agent"), site.edges).save(CONTROL_LOG)
         await site.beam(0.5)
-        [(found, records)] = await catch_up(site, site.edges[1], BatchSet(), [Kind.WITNESS])
+        [(found, records)] = await catch_up(site, site.edges[1], BatchSet(), [Kind.CONTROL_LOG])
         assert (found, records.rows.tobytes()) == (batch, b"the map")
 
     site.world.run(story())

@@ -159,7 +159,7 @@ def test_repair_ends_on_a_network_that_takes_long_for_each_chunk():
     assert gauges["repaired_batches_total"] == gauges["stored_batches"] and site.fewest_copies() == 2
 
 
-def test_a_segment_that_cannot_be_read_is_not_vouched_for_because_its_index_can():
+def test_a_segment_that_cannot_be_read_is_not_advertised_by_because_its_index_can():
     world = World(0)
     host = world.host("edge0")
     name, read = files.segment_name(0, 0), host.disk.read
@@ -184,7 +184,7 @@ def test_a_segment_that_cannot_be_read_is_not_vouched_for_because_its_index_can(
     world.run(story())
 
 
-def test_a_segment_of_a_summarised_volume_that_was_cut_short_is_not_vouched_for_at_a_start():
+def test_a_segment_of_a_summarised_volume_that_was_cut_short_is_not_advertised_by_at_a_start():
     world = World(0)
     host = world.host("edge0")
     names = [files.segment_name(volume * files.VOLUME_PLACES, 0) for volume in (1, 2)]

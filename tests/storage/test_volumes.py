@@ -88,7 +88,7 @@ def test_segments_that_lie_where_the_last_release_put_them_are_all_there(flat):
 
 @pytest.mark.parametrize("harm", ["removed", "cut short", "folder removed", "summaries damaged"])
 @pytest.mark.parametrize("running", [True, False])
-def test_a_summary_never_keeps_a_lost_file_vouched_for(harm, running):
+def test_a_summary_never_keeps_a_lost_file_advertised_by(harm, running):
     world = World(0)
     host = world.host("archive0")
     names, disk = fill(host.disk), host.disk

@@ -46,8 +46,8 @@ def test_repair_copies_archived_pixels_while_there_is_room():
 
 def test_trimming_leaves_a_stored_file_on_two_edge_nodes():
     site = Site(archives=2, disk_gib=QUOTA_BYTES / 2**30, hit_bytes=16_000)
-    label, content = np.frombuffer(b"mask 0 900", ROW_TYPE[Kind.WITNESS]), b"abc" * 300
-    piece = Records(Kind.WITNESS, Author.EDGE, label, np.empty(0, DETAIL_TYPE[Kind.WITNESS]), content)
+    label, content = np.frombuffer(b"mask 0 900", ROW_TYPE[Kind.CONTROL_LOG]), b"abc" * 300
+    piece = Records(Kind.CONTROL_LOG, Author.EDGE, label, np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]), content)
 
     async def story():
         await site.start()
@@ -59,7 +59,7 @@ def test_trimming_leaves_a_stored_file_on_two_edge_nodes():
     site.world.run(story())
     assert site.fewest_copies() == 0
     stored = [it.records() for node in site.edges for it in site.batches_on(node.name)]
-    assert [bytes(it.bulk) for it in stored if it.kind == Kind.WITNESS] == [content] * 2
+    assert [bytes(it.bulk) for it in stored if it.kind == Kind.CONTROL_LOG] == [content] * 2
 
 
 def test_the_archive_gives_pixels_back_to_an_edge_that_has_room():

@@ -5,7 +5,7 @@ import pytest
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.verdicts.shift.shift_evidence import ShiftEvidence, Span
-from tests.ledger.books import calm_review, finished
+from tests.ledger.entries_by_epoch import calm_review, finished
 
 STAY_S = 15.0
 

@@ -20,7 +20,7 @@ from beamloop.verdicts import estimate, mixture
 from beamloop.verdicts.counts import outcomes, rates, strata
 from beamloop.verdicts.jet import steps, wander
 from beamloop.verdicts.jet.upset import UNSETTLED_S
-from tests.ledger.books import GRID, Hand, calm_review, finished, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, calm_review, finished, flags
 
 
 def calls(verdict):
@@ -49,8 +49,8 @@ def test_a_change_gets_its_verdict(after, expected, headline):
 
 def test_values_are_the_plain_ratios_and_the_median():
     hand = finished(calm_review(), 0, 0.05)
-    report, totals = hand.report(), hand.book.totals
-    entries = np.concatenate([hand.book.entries(index) for index in range(80)])
+    report, totals = hand.report(), hand.epoch_entries.totals
+    entries = np.concatenate([hand.epoch_entries.entries(index) for index in range(80)])
     assert report.hit_rate.value == pytest.approx(totals["hits"] / totals["included"])
     assert report.yield_.value == pytest.approx(totals["indexed"] / totals["included"])
     assert report.resolution_a.value == pytest.approx(
@@ -97,7 +97,7 @@ def test_frames_without_jet_are_left_out():
     review = calm_review()
     finished(review, 0, 0.2)
     hand = finished(review, 1, 0.2, seconds=1)
-    first = hand.book.epoch.first_frame + hand.book.captured
+    first = hand.epoch_entries.epoch.first_frame + hand.epoch_entries.captured
     hand.capture(flags(0.0, 3))
     hand.write(first + np.arange(30_000), marks=(Mark.INCLUDED | Mark.NO_JET).value)
     assert hand.report().hit_rate.value == pytest.approx(0.2, abs=0.02)
@@ -165,7 +165,7 @@ def test_a_successor_gives_the_same_reports_from_a_checkpoint_without_reading_ol
     for number in (0, 1):
         successor.restore(number, review.checkpoint(number))
     hand.spill()
-    successor.update(hand.book, [])
+    successor.update(hand.epoch_entries, [])
     before, after = hand.report(), successor.report(1)
     assert successor.is_current(1)
     assert (after.verdict, after.yield_) == (before.verdict, before.yield_)
@@ -181,7 +181,7 @@ def test_a_call_near_the_threshold_does_not_flicker():
         verdict = hand.report().verdict
         seen.append(verdict.hit_rate)
         change = verdict.change.get("hit_rate")
-        assert change or hand.book.captured / GRID.rate_hz < UNSETTLED_S
+        assert change or hand.epoch_entries.captured / GRID.rate_hz < UNSETTLED_S
         assert bool(change and change.low >= 1) == (verdict.hit_rate == "better")
     assert [call for call, _ in groupby(seen)] == ["undecided", "better"]
 
@@ -204,7 +204,7 @@ def test_a_successor_does_not_take_what_had_finished_for_a_fair_sample(first_to_
     indexable = np.random.default_rng(0).random(len(sent)) < 0.5
     hand.answer(sent[indexable == first_to_finish], first_to_finish)
     for each in (before, hand):
-        successor.update(each.book, [])
+        successor.update(each.epoch_entries, [])
     early = successor.report(1)
     assert early.index_rate.low < 0.5 < early.index_rate.high
     assert early.verdict.index_rate == early.verdict.yield_ == "undecided"
@@ -250,7 +250,7 @@ def test_a_long_epoch_is_weighed_less_often_but_always_at_its_end(monkeypatch):
         values.add(hand.report().hit_rate.value)
     assert len(values) == 3
     review.retire(0)
-    hits, frames = hand.book.totals["hits"], hand.book.totals["included"]
+    hits, frames = hand.epoch_entries.totals["hits"], hand.epoch_entries.totals["included"]
     assert review.evidence(0).interval("hit_rate").value == pytest.approx(hits / frames)
 
 
@@ -323,7 +323,7 @@ def dealt(review, number, hit_share, seconds, dark_lanes=0, lost_hits=0.0):
     hand, hits = Hand(review, number, number * 1_000_000), flags(hit_share, seconds, number)
     lanes = np.random.default_rng([2, number]).integers(16, size=len(hits))
     hand.capture(hits, (lanes >= dark_lanes) & ~(hits & flags(lost_hits, seconds, 7)))
-    hand.write(hand.book.epoch.first_frame + np.arange(len(hits)), lane=lanes)
+    hand.write(hand.epoch_entries.epoch.first_frame + np.arange(len(hits)), lane=lanes)
     return hand.report().verdict
 
 
@@ -365,7 +365,7 @@ def seconds_to_call(factor, slow_swing=0.0):
     for tick in range(200):
         hand.capture(flags(0.1 * factor, GRID.slice_s, tick + 10))
         if hand.report().verdict.hit_rate == "better":
-            return hand.book.captured / GRID.rate_hz
+            return hand.epoch_entries.captured / GRID.rate_hz
     return np.inf
 
 

@@ -60,8 +60,8 @@ def test_a_successor_has_each_tags_tallies_without_reading_the_entries(monkeypat
         saved = shift.review.checkpoint(0)
     own, successor = shift.review.samples[0], VerdictState(shift.grid)
     successor.restore(0, saved)
-    monkeypatch.setattr(own.book, "entries", lambda index: None)
-    successor.update(own.book, [])
+    monkeypatch.setattr(own.epoch_entries, "entries", lambda index: None)
+    successor.update(own.epoch_entries, [])
     for theirs, ours in zip(successor.samples[0].tag_tallies, own.tag_tallies, strict=True):
         assert ours["answered"].any() and np.array_equal(theirs, ours)
     for name in "frames", "hits", "answered", "indexed":

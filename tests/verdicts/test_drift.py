@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from scipy.signal import lfilter
 
 from beamloop.ledger.judging.verdict_state import VerdictState
-from tests.ledger.books import GRID, Hand, calm_review, finished, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, calm_review, finished, flags
 
 
 def stay(review, number, shares, kind="steady"):
@@ -17,7 +17,7 @@ def stay(review, number, shares, kind="steady"):
 
 
 def go_on(hand, shares):
-    random = np.random.default_rng([hand.number, hand.book.captured])
+    random = np.random.default_rng([hand.number, hand.epoch_entries.captured])
     hits = hand.capture(random.random(len(shares) * GRID.slice_frames) < np.repeat(shares, GRID.slice_frames))
     hand.answer(hits, random.random(len(hits)) < 0.6, 2 * np.exp(0.1 * random.normal(size=len(hits))))
     return hand.report()
@@ -75,7 +75,7 @@ def test_a_step_of_the_jet_is_news_and_leaves_the_verdict_alone(after_move, afte
     (step,) = reports[-1].jet_steps
     assert step.metric == "yield"
     assert step.factor.low < 0.5 < step.factor.high < 0.7
-    assert step.frame == pytest.approx(hand.book.epoch.first_frame + 50_000, abs=1000)
+    assert step.frame == pytest.approx(hand.epoch_entries.epoch.first_frame + 50_000, abs=1000)
 
 
 def test_a_move_is_judged_against_the_jet_as_its_last_step_left_it():
@@ -88,7 +88,7 @@ def test_a_successor_keeps_the_steps_that_were_published():
     review, successor = calm_review(), calm_review()
     hand = stay(review, 0, np.r_[level(0.2, 20), level(0.1, 4)])
     published = go_on(hand, level(0.1, 130))
-    successor.update(hand.book, [])
+    successor.update(hand.epoch_entries, [])
     assert len(published.jet_steps) == 1
     successor.uphold(0, published.verdict, published.jet_steps)
     assert successor.report(0).jet_steps == published.jet_steps
@@ -147,8 +147,8 @@ def test_resolution_gets_no_verdict_that_an_error_of_the_geometry_could_explain(
     review = calm_review()
     finished(review, 0, 0.3, resolution_a=2.06, seconds=20)
     hand = finished(review, 1, 0.3, resolution_a=2.0, seconds=20)
-    hand.book.epoch = replace(hand.book.epoch, resolution_doubt=doubt)
-    review.update(hand.book, [])
+    hand.epoch_entries.epoch = replace(hand.epoch_entries.epoch, resolution_doubt=doubt)
+    review.update(hand.epoch_entries, [])
     assert hand.report().verdict.resolution == call
 
 
@@ -157,8 +157,10 @@ def test_a_pause_of_the_detector_counts_as_time_in_which_the_jet_may_drift():
         review, shares = calm_review(), drifting(63)
         for number, (part, began_s) in enumerate([(shares[:1200], 0), (2 * shares[1200:], 60 + pause_s)]):
             hand = stay(review, number, part)
-            hand.book.epoch = replace(hand.book.epoch, frame_times=((hand.book.epoch.first_frame, began_s),))
-            review.update(hand.book, [])
+            hand.epoch_entries.epoch = replace(
+                hand.epoch_entries.epoch, frame_times=((hand.epoch_entries.epoch.first_frame, began_s),)
+            )
+            review.update(hand.epoch_entries, [])
         return hand.report().verdict.yield_
 
     assert (call(0), call(120)) == ("better", "undecided")

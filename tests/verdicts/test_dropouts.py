@@ -6,7 +6,7 @@ import pytest
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.entries import SLICE, Mark
 from beamloop.verdicts.counts.dropouts import Dropouts, dropouts_in, dropouts_of_stay, surely_differ
-from tests.ledger.books import GRID, Hand, finished, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, finished, flags
 
 
 def sputtering(period_s, share=0.7):
@@ -17,10 +17,12 @@ def stay(review, number, hit_share, is_off, seconds=20):
     """The verdict after each second of an epoch whose jet is off at the times that `is_off` picks."""
     hand, verdicts = Hand(review, number, number * 1_000_000), []
     for second in range(seconds):
-        frames = hand.book.captured + np.arange(GRID.window_frames)
+        frames = hand.epoch_entries.captured + np.arange(GRID.window_frames)
         off = is_off(frames / GRID.rate_hz)
         hits = hand.capture(flags(hit_share, 1, [number, second]) & ~off)
-        hand.write(hand.book.epoch.first_frame + frames[off], marks=(Mark.INCLUDED | Mark.NO_JET).value)
+        hand.write(
+            hand.epoch_entries.epoch.first_frame + frames[off], marks=(Mark.INCLUDED | Mark.NO_JET).value
+        )
         random = np.random.default_rng([1, number, second])
         hand.answer(hits, random.random(len(hits)) < 0.6, 2 * np.exp(0.1 * random.normal(size=len(hits))))
         verdicts.append(hand.report().verdict)

@@ -8,7 +8,7 @@ import pytest
 from benchmarks.verdicts.cases import Case, twofold_hits
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
-from tests.ledger.books import calm_review
+from tests.ledger.entries_by_epoch import calm_review
 from tests.verdicts.test_drift import level, stay
 
 FLIPPING = Setting(0.0, sigma=0.03, flip_gap_s=10, move_s=1.5)

@@ -9,7 +9,7 @@ from beamloop.model.records import Reason, Status
 from beamloop.verdicts.counts.tally import TALLY, count_slice
 from beamloop.verdicts.trial.alternation import yield_of
 from beamloop.verdicts.tune.readings import index_rate
-from tests.ledger.books import Hand, calm_review, finished, flags
+from tests.ledger.entries_by_epoch import Hand, calm_review, finished, flags
 from tests.verdicts.test_contrast import call
 
 

@@ -8,7 +8,7 @@ from scipy.signal import lfilter
 
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.verdicts.shift.knob_memory import NO_KNOB
-from tests.ledger.books import GRID, Hand, calm_review
+from tests.ledger.entries_by_epoch import GRID, Hand, calm_review
 
 
 class Look(NamedTuple):

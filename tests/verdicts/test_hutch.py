@@ -1,4 +1,4 @@
-"""The hutch's review beside the centre's, on books that are filled by hand."""
+"""The hutch's review beside the centre's, on epochs that are filled by hand."""
 
 import numpy as np
 import pytest
@@ -6,7 +6,7 @@ import pytest
 from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.hutch_sample import FIRST_HITS, LATER_HITS
 from beamloop.model.results import Verdict
-from tests.ledger.books import BLANK, HIT, Hand, calm_review, flags
+from tests.ledger.entries_by_epoch import BLANK, HIT, Hand, calm_review, flags
 
 
 def share_of(share):
@@ -36,8 +36,8 @@ class Scene:
         return self.verdict()
 
     def update(self, number):
-        book = self.hands[number].book
-        self.hutch.update([(book, list(range(len(book.slices))))])
+        epoch_entries = self.hands[number].epoch_entries
+        self.hutch.update([(epoch_entries, list(range(len(epoch_entries.slices))))])
 
     def index(self, share):
         while chosen := self.hutch.choose(30):
@@ -114,7 +114,7 @@ def test_the_sample_is_small_and_leaves_every_hit_to_the_centre():
     assert len(scene.indexed_here) == len(set(scene.indexed_here)) == 40 * FIRST_HITS + 80 * LATER_HITS
     hand = scene.hands[0]
     assert hand.sample.waiting.sum() == len(scene.hits[0])
-    assert hand.book.totals["refined"] == hand.book.totals["covered"] == 0
+    assert hand.epoch_entries.totals["refined"] == hand.epoch_entries.totals["covered"] == 0
 
 
 def test_late_frames_leave_the_sample_that_punctual_ones_would_have():
@@ -147,14 +147,14 @@ def test_a_checkpoint_keeps_every_epochs_verdict_without_indexing_again():
     scene = Scene()
     for share in (0.6, 0.25, 0.6, 0.25):
         scene.run(0.2, at_hutch=share)
-        scene.hands[-1].book.expired = scene.hands[-1].book.captured
+        scene.hands[-1].epoch_entries.expired = scene.hands[-1].epoch_entries.captured
     pairs = [(1, 0), (2, 1), (3, 2)]
     before = [scene.hutch.verdict(*pair) for pair in pairs]
     successor = HutchReview(scene.review)
     for number, hand in enumerate(scene.hands):
         successor.restore(number, scene.hutch.checkpoint(number))
         hand.spill()
-    successor.update([(hand.book, []) for hand in scene.hands])
+    successor.update([(hand.epoch_entries, []) for hand in scene.hands])
     assert successor.choose(10) is None
     assert [successor.verdict(*pair) for pair in pairs] == before
     assert [verdict.yield_ for verdict in before] == ["worse", "better", "worse"]

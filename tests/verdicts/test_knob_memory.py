@@ -7,7 +7,7 @@ import pytest
 from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves
-from tests.ledger.books import GRID, Hand
+from tests.ledger.entries_by_epoch import GRID, Hand
 from tests.verdicts.test_drift import go_on, level
 
 USUAL = 0.04

@@ -1,7 +1,7 @@
 """An upset that outlasts what the rule waits for."""
 
 from beamloop.ledger.judging.verdict_state import VerdictState
-from tests.ledger.books import GRID
+from tests.ledger.entries_by_epoch import GRID
 from tests.verdicts.test_drift import level, stay
 
 

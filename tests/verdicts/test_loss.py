@@ -11,7 +11,7 @@ from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.tag_tally import count_tag, with_own_loss
 from beamloop.verdicts.counts.tally import TALLY, count_slice
 from beamloop.verdicts.evidence import Lessons, weigh
-from tests.ledger.books import BLANK, HIT
+from tests.ledger.entries_by_epoch import BLANK, HIT
 
 
 def stay(rate_hz, seconds, hit_share, seed, lost=(0.0, 0.0), block=1, dark_lanes=0):

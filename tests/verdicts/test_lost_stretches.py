@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.ledger.books import GRID, Hand, calm_review, finished, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, calm_review, finished, flags
 
 
 def seconds_to_call_a_surge(one_slice_in):
@@ -17,7 +17,7 @@ def seconds_to_call_a_surge(one_slice_in):
             hand.answer(hits, np.random.default_rng([1, tick]).random(len(hits)) < 0.6)
         if (verdict := hand.report().verdict.yield_) != "undecided":
             assert verdict == "better"
-            return hand.book.captured / GRID.rate_hz
+            return hand.epoch_entries.captured / GRID.rate_hz
     return np.inf
 
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from beamloop.ledger.judging.verdict_state import VerdictState
-from tests.ledger.books import GRID, finished
+from tests.ledger.entries_by_epoch import GRID, finished
 
 
 def test_an_epoch_from_a_checkpoint_of_0_3_0_is_the_reference_of_the_next():

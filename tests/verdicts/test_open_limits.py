@@ -8,7 +8,7 @@ from beamloop.ledger.judging.verdict_state import VerdictState
 from benchmarks.verdicts.cases import ODD_SPEED, Case, twofold_hits
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
-from tests.ledger.books import GRID, Hand, calm_review, finished, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, calm_review, finished, flags
 from tests.verdicts.test_calls import seconds_to_call
 from tests.verdicts.test_drift import level, stay
 
@@ -55,8 +55,8 @@ def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
             hand.capture(flags(0.05 * np.exp(swing * walk).repeat(500), 20, number))
         hand = Hand(review, 5, 5_000_000)
         while hand.report().verdict.hit_rate != "better":
-            hand.capture(flags(0.085, 0.05, hand.book.captured))
-        return hand.book.captured / GRID.rate_hz
+            hand.capture(flags(0.085, 0.05, hand.epoch_entries.captured))
+        return hand.epoch_entries.captured / GRID.rate_hz
 
     assert wait_s(0.35) > 1.3 * wait_s(0.0)
 

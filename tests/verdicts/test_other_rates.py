@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.ledger.judging.verdict_state import VerdictState
-from tests.ledger.books import GRID, Hand
+from tests.ledger.entries_by_epoch import GRID, Hand
 
 
 def called_after_s(factor, halved_for_s):
@@ -15,7 +15,7 @@ def called_after_s(factor, halved_for_s):
     review, random, rate_hz = VerdictState(GRID), np.random.default_rng(0), factor * GRID.rate_hz
     for number, stay_s in enumerate([10, 7]):
         hand = Hand(review, number, number * 10_000_000)
-        hand.book.epoch = replace(hand.book.epoch, rate_hz=rate_hz)
+        hand.epoch_entries.epoch = replace(hand.epoch_entries.epoch, rate_hz=rate_hz)
         for time_s in np.arange(0, stay_s, 0.5):
             hit_rate = 0.1 if number and time_s < halved_for_s else 0.2
             hand.answer(hand.capture(random.random(round(rate_hz / 2)) < hit_rate))

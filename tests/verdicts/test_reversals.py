@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks.verdicts.cases import ODD_TRUST
 from benchmarks.verdicts.watch import play
-from tests.ledger.books import GRID, calm_review
+from tests.ledger.entries_by_epoch import GRID, calm_review
 from tests.verdicts.test_drift import drifting, go_on, level, stay
 
 AGES_S = np.arange(240) * GRID.slice_s
@@ -25,7 +25,7 @@ def called_s(review, number, shares):
     for each in [None, *rest]:
         report = hand.report() if each is None else go_on(hand, each)
         if report.verdict.hit_rate in ("better", "worse"):
-            times_s.append(hand.book.captured / GRID.rate_hz)
+            times_s.append(hand.epoch_entries.captured / GRID.rate_hz)
     return min(times_s)
 
 

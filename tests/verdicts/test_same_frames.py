@@ -9,7 +9,7 @@ from beamloop.model.records import Reason, Status
 from beamloop.verdicts.trial.alternation import Alternation
 from benchmarks.verdicts import far_apart
 from benchmarks.verdicts.trials import run_trial
-from tests.ledger.books import Hand, calm_review, finished, flags
+from tests.ledger.entries_by_epoch import Hand, calm_review, finished, flags
 from tests.verdicts.test_alternation import ROWS
 from tests.verdicts.test_drift import level, stay
 from tests.verdicts.test_knob_memory import USUAL, Shift, halved_for

@@ -13,7 +13,7 @@ from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import BatchId, RowFlag
 from beamloop.verdicts.counts.stoppage import Stoppage, is_the_moves_doing, stoppage_of
-from tests.ledger.books import GRID, calm_review, finished
+from tests.ledger.entries_by_epoch import GRID, calm_review, finished
 from tests.ledger.hutch import frame_records
 from tests.ledger.test_insights import READER
 from tests.verdicts.test_dropouts import slices_of, spells, stay
@@ -22,7 +22,7 @@ RUNS, GONE, RINGLESS, SHUT, NO_BEAM, LOST = "r", "g", "c", "s", "b", "l"
 
 
 def folded(*stays, places=(0, 1, 2), air=0.5, shut=0.0, flags=0, monitor=np.nan):
-    """The last book, and its verdict. Each stay has a letter for each second, and its records come twice.
+    """The last epoch, and its verdict. Each stay has a letter for each second, and its records come twice.
 
     Frames behind a closed shutter have the background `shut`, and these `flags`. With beam, the monitor reads
     `monitor`.
@@ -42,7 +42,7 @@ def folded(*stays, places=(0, 1, 2), air=0.5, shut=0.0, flags=0, monitor=np.nan)
         for stream in () if state == LOST else (1, 2):
             tally.take(BatchId(stream, second), records)
         judge.note(tally.fold())
-    return tally.books[-1], judge.show(tally.books[-1]).verdict
+    return tally.entries_by_epoch[-1], judge.show(tally.entries_by_epoch[-1]).verdict
 
 
 @pytest.mark.parametrize("stops_s", [0, 0.5])
@@ -66,9 +66,14 @@ def test_a_jet_that_was_seen_to_be_gone_for_long_enough_is_put_down_to_the_move(
 
 @pytest.mark.parametrize("after", [SHUT * 12, GONE + SHUT * 12, SHUT * 320])
 def test_a_shutter_that_closes_at_a_move_is_no_stopped_jet(after):
-    book, verdict = folded(RUNS * 12, after)
+    epoch_entries, verdict = folded(RUNS * 12, after)
     assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
-    assert EpochEntries.restored(book.saved(), book.grid, PageCache(book.grid)).dark[30] == 50
+    assert (
+        EpochEntries.restored(epoch_entries.saved(), epoch_entries.grid, PageCache(epoch_entries.grid)).dark[
+            30
+        ]
+        == 50
+    )
 
 
 @pytest.mark.parametrize(("drift", "flags"), [(0.01, 0), (0.05, 0), (0.14, 0), (0.2, RowFlag.MODULE_DRIFT)])

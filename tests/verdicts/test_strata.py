@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.ledger.books import Hand, calm_review
+from tests.ledger.entries_by_epoch import Hand, calm_review
 
 FRAMES = np.arange(100_000)
 RANDOM_LANES = np.random.default_rng(0).integers(4, size=len(FRAMES))
@@ -27,7 +27,7 @@ def stay(review, number, loss, dark_from, share=0.1, richer_index_better=False):
     arrived = ~missing | (dark_from > FRAMES)
     hits = random.random(len(FRAMES)) < share * richness
     frames = hand.capture(hits & arrived, arrived)
-    hand.write(hand.book.epoch.first_frame + FRAMES, lane=lane, slot=slot)
+    hand.write(hand.epoch_entries.epoch.first_frame + FRAMES, lane=lane, slot=slot)
     quality = (
         (richness / richness.max())[hits & arrived] if richer_index_better else np.full(len(frames), 0.5)
     )

@@ -13,7 +13,7 @@ from beamloop.verdicts.jet.moves import Memory, priors
 from beamloop.verdicts.jet.wander import CRYSTALS, JET
 from benchmarks.verdicts.cases import ODD_SPEED, ODD_TRUST
 from benchmarks.verdicts.watch import play
-from tests.ledger.books import GRID, Hand, calm_review, flags
+from tests.ledger.entries_by_epoch import GRID, Hand, calm_review, flags
 from tests.verdicts.test_drift import go_on, level, stay
 
 CASES = {case.name: case for case in ODD_TRUST + ODD_SPEED}

@@ -7,15 +7,15 @@ from msgspec.structs import replace
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.page_cache import PageCache
 from beamloop.model.indexing import Indexing
-from tests.ledger.books import GRID, Hand, calm_review
+from tests.ledger.entries_by_epoch import GRID, Hand, calm_review
 from tests.verdicts.test_drift import level
 
 
 def captured(review, number, shares, version=0):
     """A stay with one indexing rate for each slice, and a function that gives its hits their outcomes."""
     hand = Hand(calm_review(), number, number * 10_000_000)
-    epoch = replace(hand.book.epoch, indexing=Indexing(version))
-    hand.review, hand.book = review, EpochEntries(epoch, GRID, PageCache(GRID))
+    epoch = replace(hand.epoch_entries.epoch, indexing=Indexing(version))
+    hand.review, hand.epoch_entries = review, EpochEntries(epoch, GRID, PageCache(GRID))
     random = np.random.default_rng(number)
     hits = hand.capture(random.random(len(shares) * GRID.slice_frames) < 0.1)
     hand.report()

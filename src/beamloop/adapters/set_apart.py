@@ -1,6 +1,6 @@
 """The epochs of other pasts: those that a hutch went on without, when it was started from a backup.
 
-Today's map uses their numbers for other frames, so each past has a map of its own, which the witness gives.
+Today's map uses their numbers for other frames, so each past has a map of its own, which the control log gives.
 """
 
 from collections.abc import Iterator, Sequence
@@ -23,10 +23,10 @@ class OtherPast(NamedTuple):
 
 async def other_pasts(snapshot: Snapshot, patience_s: float) -> list[OtherPast]:
     """The newest first. Raises `Unreachable` if too few edge nodes answer."""
-    with closing(ControlLog(snapshot.host, snapshot.cluster.nodes("edge"))) as witness:
-        contents, _ = await witness.gather(patience_s)
+    with closing(ControlLog(snapshot.host, snapshot.cluster.nodes("edge"))) as control_log:
+        contents, _ = await control_log.gather(patience_s)
         if not snapshot.due:  # A hutch that runs gets those entries back by itself.
-            await witness.read_archive(snapshot.cluster.nodes("archive"))
+            await control_log.read_archive(snapshot.cluster.nodes("archive"))
     pasts: list[OtherPast] = []
     for opened, known in _earlier_maps(contents):
         later = [snapshot.map, *(it.map for it in pasts)]

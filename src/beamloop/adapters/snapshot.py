@@ -13,7 +13,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.file import read_cluster
 from beamloop.config.members import MemberList
 from beamloop.control import epoch_map
-from beamloop.control.log.contents import COMPARED_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
+from beamloop.control.log.contents import COMPARED_KEY, HIGHEST_USED_RUN_KEY, OPENED_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.members.client import ANSWER_WITHIN_S
 from beamloop.control.members.protocol import AskMembers, MembersTold
@@ -151,7 +151,7 @@ async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:
 
 
 async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
-    """Each store node answers from its own disk. The witness has the epochs that all of them lack."""
+    """Each store node answers from its own disk. The control log has the epochs that all of them lack."""
 
     async def scan(node: Node) -> dict[str, bytes]:
         # No agent runs, so none will open a sealed store.
@@ -165,9 +165,9 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
 
     entries = max(await asyncio.gather(*map(scan, cluster.nodes("store"))), key=progress, default={})
     snapshot = _decoded(host, cluster, entries)
-    # The store's disk may be an old one. Without the witness, frames beyond its watermark lie in no epoch.
-    with closing(ControlLog(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):
-        testimony, silent = await witness.gather(_STORED_PATIENCE_S)
+    # The store's disk may be an old one. Without the control log, frames beyond its watermark lie in no epoch.
+    with closing(ControlLog(host, cluster.nodes("edge"))) as control_log, suppress(Unreachable, Corrupt):
+        testimony, silent = await control_log.gather(_STORED_PATIENCE_S)
         sequence, opened = (int(entries.get(key, 0)) for key in (SEQUENCE_KEY, OPENED_KEY))
         testimony.require_own_past(sequence, opened)
         lacking = testimony.after(sequence)
@@ -186,7 +186,7 @@ async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S)
     while True:
         try:
             return await store.read(
-                keys=[SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY, COMPARED_KEY],
+                keys=[SEQUENCE_KEY, OPENED_KEY, HIGHEST_USED_RUN_KEY, COMPARED_KEY],
                 prefixes=[epoch_map.PREFIX, RESULTS_PREFIX],
             )
         except (Unreachable, Refused) as error:
@@ -205,6 +205,6 @@ def _decoded(host: Host, cluster: Cluster, entries: dict[str, bytes]) -> Snapsho
     results = (decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX))
     if epochs.rate_hz:  # The file may have been edited since.
         cluster = replace(cluster, detector=replace(cluster.detector, rate_hz=epochs.rate_hz))
-    unchecked = entries.get(RUN_FLOOR_KEY, b"0") != entries.get(COMPARED_KEY, b"0")
-    by_epoch, was_restarted = {it.epoch: it for it in results}, RUN_FLOOR_KEY in entries
+    unchecked = entries.get(HIGHEST_USED_RUN_KEY, b"0") != entries.get(COMPARED_KEY, b"0")
+    by_epoch, was_restarted = {it.epoch: it for it in results}, HIGHEST_USED_RUN_KEY in entries
     return Snapshot(host, cluster, epochs, by_epoch, may_be_backup=unchecked, was_restarted=was_restarted)

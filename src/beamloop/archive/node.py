@@ -207,7 +207,7 @@ class Archive:
 
     def _wanted_from(self, source: _Source) -> BatchSet:
         storage = self.storage
-        elsewhere = storage.peers.vouched_for(storage.peers.by_name.values())
+        elsewhere = storage.peers.advertised_by(storage.peers.by_name.values())
         if (
             source.holdings is None
             or source not in self._sources
@@ -235,10 +235,10 @@ class Archive:
         if not takers:
             self._away_since = math.inf
             return
-        # A witness batch may hold a piece of a stored file, so it goes back whole.
-        witness = of_streams(known, lambda stream: stream_kind(stream) == Kind.WITNESS)
-        others = known - witness - BatchSet.union(one.batches for one in answers)
-        witness -= BatchSet.union(one.whole for one in answers)
+        # A control log batch may hold a piece of a stored file, so it goes back whole.
+        control_log = of_streams(known, lambda stream: stream_kind(stream) == Kind.CONTROL_LOG)
+        others = known - control_log - BatchSet.union(one.batches for one in answers)
+        control_log -= BatchSet.union(one.whole for one in answers)
         if silent := {source.node.name for source in self._sources if not source.holdings}:
             # They may have it, or may never come back. A copy too many costs only its rows.
             self._away_since = min(self._away_since, self._host.now())
@@ -251,7 +251,7 @@ class Archive:
             self._away_since = math.inf
         # Pixels go back only if they are surely gone, and as far as the node would not trim them again.
         spare_bytes = 0.0 if silent else min(one.spare_bytes for one in answers)
-        for gone, always_whole in ((witness, True), (others, False)):
+        for gone, always_whole in ((control_log, True), (others, False)):
             while batches := await self.storage.log.read(
                 gone, pixels=(whole := always_whole or spare_bytes > 0), max_bytes=RESTORE_BYTES
             ):

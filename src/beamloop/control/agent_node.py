@@ -67,8 +67,8 @@ class Agent:
         self._cluster = cluster
         self._store = stack.enter_context(closing(open_store(host, cluster)))
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
-        self._witness = stack.enter_context(closing(ControlLog(host, cluster.nodes("edge"))))
-        self._steward = MembershipDriver(host, cluster, stack, self._witness)
+        self._control_log = stack.enter_context(closing(ControlLog(host, cluster.nodes("edge"))))
+        self._steward = MembershipDriver(host, cluster, stack, self._control_log)
         self._devices = Devices(host, cluster.instrument, cluster.detector.rate_hz)
         self._paths = Paths(
             host,
@@ -136,13 +136,13 @@ class Agent:
         sequencer.on_tagging(cluster.tags.tagging, host.now())
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
-        self._committer = committer = Committer(host, lease, self._witness, sequencer, stored)
+        self._committer = committer = Committer(host, lease, self._control_log, sequencer, stored)
         self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer, halts)
         mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._hear_other_past(sequencer))
-                await self._tenure.run(cluster, mover, self._witness, self._steward.raise_format)
+                await self._tenure.run(cluster, mover, self._control_log, self._steward.raise_format)
         finally:
             self._tenure = None
 
@@ -188,15 +188,15 @@ class Agent:
     async def _hear_other_past(self, sequencer: Sequencer) -> None:
         while sequencer.other_past.last_run and sequencer.other_past.version is None:
             with suppress(Unreachable):
-                if await caught_up_with_archive(self._host, self._cluster, self._witness):
-                    testimony, _ = await self._witness.gather()
+                if await caught_up_with_archive(self._host, self._cluster, self._control_log):
+                    testimony, _ = await self._control_log.gather()
                     sequencer.other_past = sequencer.other_past._replace(
                         version=testimony.highest_version_apart
                     )
 
     async def _read_ahead(self) -> None:
-        """So that a restore has little of the witness left to read, and another past is noticed."""
-        testimony, _ = await self._witness.gather(whole=False)
+        """So that a restore has little of the control log left to read, and another past is noticed."""
+        testimony, _ = await self._control_log.gather(whole=False)
         self._set_apart = testimony.set_apart
 
     async def _check_rate(self) -> None:
@@ -215,7 +215,7 @@ class Agent:
                 if seal := await self._sealed_store.get(SEAL_KEY):
                     if restorer is None or restorer.seal != seal:
                         restorer = Restorer(
-                            self._host, self._cluster, self._sealed_store, self._witness, seal
+                            self._host, self._cluster, self._sealed_store, self._control_log, seal
                         )
                     await restorer.attempt()
                 else:

@@ -77,7 +77,8 @@ class Series(msgspec.Struct, frozen=True):
 class ReadCounter(Message, frozen=True):
     # The ids of the series that the agent has come to. A restarted counter may not know that it has a run.
     current: tuple[str, ...] = ()
-    run_floor: int | None = None  # The runs up to this one may have been used.
+    # The runs up to this one may have been used.
+    highest_used_run: int | None = msgspec.field(default=None, name="run_floor")
     # The epoch map is stored up to this run. None from an agent that gives runs by permit, as release 0.5 does.
     committed_run: int | None = None
     permit: RunPermit | None = None
@@ -103,7 +104,7 @@ class KnobReading(Message, frozen=True):
     values: Setting
     moving: bool
     # Differs from every earlier stamp once any knob that is not in `stamps` has started to move, by command or by hand.
-    # Two readings with the same stamps thus vouch for the time between them.
+    # Two readings with the same stamps thus confirm the time between them.
     stamp: str
     lag_s: float = 0.0  # For the latest move, if longer than the knob's configured `lag_s`.
     cell: str = ""  # The text of the mounted sample's cell file, if the instrument knows it.
@@ -285,7 +286,7 @@ def serve_counter(
     served in its place.
     """
     window, uncounted, rises = _Window(), _Uncounted(), _Rises()
-    run_floor: int | None = None
+    highest_used_run: int | None = None
     by_permit, reservations = False, Reservations(None)  # An agent of release 0.5 knows no register.
     by_permit_until = -math.inf
     read_unasked, assign_unasked = unasked or (read, assign)
@@ -301,8 +302,8 @@ def serve_counter(
         return reservations.runs
 
     async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
-        nonlocal run_floor, by_permit, by_permit_until
-        run_floor, now = request.run_floor, asyncio.get_running_loop().time()
+        nonlocal highest_used_run, by_permit, by_permit_until
+        highest_used_run, now = request.highest_used_run, asyncio.get_running_loop().time()
         if request.committed_run is None:
             by_permit_until = now + _PERMITS_KEPT_S
         if not (by_permit := now < by_permit_until):
@@ -319,7 +320,7 @@ def serve_counter(
         if (run := reserve(listed).get(series.id)) is None:
             if by_permit:
                 return
-            run = await register.run_for(series, _highest_run(listed), run_floor)
+            run = await register.run_for(series, _highest_run(listed), highest_used_run)
         if any(it.id == series.id and it.run is None for it in read_unasked()):
             assign_unasked(series.id, run)
             uncounted.add(series, run)

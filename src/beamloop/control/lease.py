@@ -41,7 +41,7 @@ _COMMITS_TO_TAKE_OVER = 2  # At least: one takes the lease, and one confirms it.
 _COMMITS_TIMED = 3
 _RELEASE_WITHIN_S = 0.5
 _NOBODY = ""  # In place of a successor's name: any standby.
-FLOOR_KEY = PREFIX + "/floor"
+MIN_TERM_KEY = PREFIX + "/floor"
 
 
 class Deposed(BeamloopError):
@@ -60,25 +60,25 @@ def holder_in(entry: bytes) -> Holder:
     return msgspec.json.decode(entry, type=Holder)
 
 
-def next_floor(entries: Mapping[str, bytes], known_term: int, age_s: float = 0.0) -> int:
+def next_min_term(entries: Mapping[str, bytes], known_term: int, age_s: float = 0.0) -> int:
     """A term above all earlier ones, from which a restored store counts on. 0 if there have been none.
 
     It keeps pace with the experiment's age, so it also lies above those of a past that a backup has forgotten.
     """
     terms = [holder_in(entries[key]).term for key in _leases_in(entries)]
-    highest = max(known_term, int(entries.get(FLOOR_KEY, 0)), *terms)
+    highest = max(known_term, int(entries.get(MIN_TERM_KEY, 0)), *terms)
     young_s = min(age_s, _YOUNG_FOR_S)
     by_age = int(young_s * _TERMS_A_SECOND + (age_s - young_s) * _LATER_TERMS_A_SECOND)
     return max(highest and highest + _TERMS_SKIPPED, min(by_age, _HIGHEST_LEAP))
 
 
-def ending_all(entries: Mapping[str, bytes], floor: int) -> Writes:
-    """The writes that end every lease among these entries, and keep all later terms above `floor`."""
-    return {**dict.fromkeys(_leases_in(entries)), FLOOR_KEY: b"%d" % floor}
+def ending_all(entries: Mapping[str, bytes], min_term: int) -> Writes:
+    """The writes that end every lease among these entries, and keep all later terms above `min_term`."""
+    return {**dict.fromkeys(_leases_in(entries)), MIN_TERM_KEY: b"%d" % min_term}
 
 
 def _leases_in(entries: Mapping[str, bytes]) -> list[str]:
-    return [key for key in entries if key.startswith(PREFIX) and key != FLOOR_KEY]
+    return [key for key in entries if key.startswith(PREFIX) and key != MIN_TERM_KEY]
 
 
 def restored_between(earlier_term: int, term: int) -> bool:
@@ -173,8 +173,8 @@ async def acquire(
     silent_s, looked = 0.0, False
     while True:
         try:
-            entries = await store.read(keys=[key, FLOOR_KEY])
-            entry, floor = entries.get(key), entries.get(FLOOR_KEY)
+            entries = await store.read(keys=[key, MIN_TERM_KEY])
+            entry, min_term = entries.get(key), entries.get(MIN_TERM_KEY)
             # Only time in which the store answered counts as silence: the holder could not renew otherwise.
             silent_s = silent_s + POLL_S if entry == seen else 0.0
             looked, seen = looked and entry == seen, entry
@@ -188,8 +188,8 @@ async def acquire(
                 rival = next((it for it in rivals if it.name == holder.node), None)
                 free = rival is not None and await _has_ended(host, rival)
             if free:
-                mine = Holder(host.name, (holder.term if holder else int(floor or 0)) + 1, token, 0)
-                if await store.commit({key: entry, FLOOR_KEY: floor}, {key: msgspec.json.encode(mine)}):
+                mine = Holder(host.name, (holder.term if holder else int(min_term or 0)) + 1, token, 0)
+                if await store.commit({key: entry, MIN_TERM_KEY: min_term}, {key: msgspec.json.encode(mine)}):
                     return Lease(host, store, name, mine)
         except Unreachable:
             silent_s = min(silent_s, EXPIRY_S / 2)

@@ -69,7 +69,7 @@ def short_values(values: dict[str, float | str]) -> dict[str, float | str]:
 
 
 def readable_epoch(epoch: Epoch) -> Epoch:
-    """One without a distance or energy is a transition, like any other whose setting cannot be vouched for."""
+    """One without a distance or energy is a transition, like any other whose setting cannot be confirmed."""
     if (cell := readable_cell(epoch.cell)) != epoch.cell:
         epoch = replace(epoch, cell=cell, warnings=epoch.warnings + (UNKNOWN_CELL,) * (cell == NO_CELL))
     unknown = [UNKNOWN_DISTANCE] * (distance_in(epoch.setting.get("distance_mm", 0.0)) is None)

@@ -14,17 +14,17 @@ from beamloop.net.host import Host
 
 
 async def run(host: Host, cluster: Cluster, node: Node, *, file: File | None = None) -> None:
-    witnessed = bool(cluster.nodes("agent") and cluster.nodes("edge"))
+    logged = bool(cluster.nodes("agent") and cluster.nodes("edge"))
     if cluster.store.kind == "etcd":
         from beamloop.control.store.etcd.node import serve  # Its HTTP client takes a while to import.
 
-        await serve(host, cluster, node, witnessed=witnessed)
+        await serve(host, cluster, node, logged=logged)
         return
     if len(cluster.nodes("store")) > 1:
         raise InputError('SQLite takes one store node. Remove the others, or set [store] kind = "etcd".')
     with closing(SqliteFile(folder_of(cluster, node.name) / "control.sqlite")) as sqlite:
         database, router = SingleDatabase(host, file or sqlite), Router()
         answer_health(router, database.health)
-        StoreServer(database, router, host.random, witnessed=witnessed)
+        StoreServer(database, router, host.random, logged=logged)
         async with host.listen(node.address, router):
             await database.run()

@@ -35,7 +35,7 @@ def lies_here(cluster: Cluster, node: Node) -> bool:
 
 
 def can_wake(cluster: Cluster, node: Node) -> bool:
-    """A store node is woken even if its disk was replaced. It is empty then, and the witness has the epochs."""
+    """A store node is woken even if its disk was replaced. It is empty then, and the control log has the epochs."""
     return lies_here(cluster, node) or (node.role == "store" and _runs_here(node))
 
 

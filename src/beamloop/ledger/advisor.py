@@ -86,9 +86,9 @@ class _Search(NamedTuple):
 class Advisor:
     """Chooses the next epoch and its sample, within a budget of CPU time."""
 
-    def __init__(self, host: Host, tally: EpochJoin, backlog: HitSource, analyse: Analyse) -> None:
+    def __init__(self, host: Host, join: EpochJoin, backlog: HitSource, analyse: Analyse) -> None:
         self._host = host
-        self._tally = tally
+        self._join = join
         self._backlog = backlog
         self._analyse = analyse
         self._watches: dict[tuple[int, int], _Watch] = {}
@@ -104,59 +104,65 @@ class Advisor:
             may_analyse = ahead_cpu_s <= BURST_CPU_S
             if not active() or ahead_cpu_s > 2 * BURST_CPU_S or not (due := self._due(now, may_analyse)):
                 continue
-            book, watch = due
+            epoch_entries, watch = due
             try:
-                is_due = may_analyse and _needs_analysis(watch, book.totals["hits"], now)
-                if not is_due and (confirmed := await self._check(book, watch)):
+                is_due = may_analyse and _needs_analysis(watch, epoch_entries.totals["hits"], now)
+                if not is_due and (confirmed := await self._check(epoch_entries, watch)):
                     give(confirmed)
                 elif is_due or watch.standing is None:
-                    await self._measure(book, watch)
+                    await self._measure(epoch_entries, watch)
                     # What an earlier epoch has shown changes the reach of the newest offer too.
-                    for number in sorted({book.epoch.number, max(self._measured)}):
+                    for number in sorted({epoch_entries.epoch.number, max(self._measured)}):
                         self._measured[number] = with_reach(self._measured[number], self._before(number))
                         give(self._measured[number])
             except BeamloopError as error:
-                log.warning("no advice on epoch %d for now: %s", book.epoch.number, error)
+                log.warning("no advice on epoch %d for now: %s", epoch_entries.epoch.number, error)
                 watch.not_before = self._host.now() + RETRY_AFTER_S
 
     def _before(self, number: int) -> Iterator[Earlier]:
-        for book in reversed(self._tally.books[:number]):
-            if (epoch := book.epoch).kind == "steady":
-                own, basis, totals = self._measured.get(epoch.number), basis_of(epoch), book.totals
+        for epoch_entries in reversed(self._join.entries_by_epoch[:number]):
+            if (epoch := epoch_entries.epoch).kind == "steady":
+                own, basis, totals = self._measured.get(epoch.number), basis_of(epoch), epoch_entries.totals
                 own = own if own and own.basis == basis else None
                 yield Earlier(epoch.number, basis, own, totals["refined"], totals["indexed"])
 
     def _due(self, now: float, may_analyse: bool) -> tuple[EpochEntries, _Watch] | None:
         """The newest epoch that has enough new hits."""
         watches, self._watches, due = self._watches, {}, None
-        for book in self._tally.books[-RECENT_EPOCHS:]:
-            if book.epoch.kind != "steady" or book.sparse or self._tally.is_unread(book.epoch.number):
+        for epoch_entries in self._join.entries_by_epoch[-RECENT_EPOCHS:]:
+            if (
+                epoch_entries.epoch.kind != "steady"
+                or epoch_entries.sparse
+                or self._join.is_unread(epoch_entries.epoch.number)
+            ):
                 continue
-            key = book.epoch.number, book.epoch.indexing.version
-            watch = self._watches[key] = watches.get(key) or _Watch(now, standing=self._carried_to(book))
-            if book.included != watch.included:
-                watch.included, watch.grew_at = book.included, now
-            needs_analysis = may_analyse and _needs_analysis(watch, book.totals["hits"], now)
-            if needs_analysis or _needs_check(watch, book, now):
-                due = book, watch
+            key = epoch_entries.epoch.number, epoch_entries.epoch.indexing.version
+            watch = self._watches[key] = watches.get(key) or _Watch(
+                now, standing=self._carried_to(epoch_entries)
+            )
+            if epoch_entries.included != watch.included:
+                watch.included, watch.grew_at = epoch_entries.included, now
+            needs_analysis = may_analyse and _needs_analysis(watch, epoch_entries.totals["hits"], now)
+            if needs_analysis or _needs_check(watch, epoch_entries, now):
+                due = epoch_entries, watch
         return due
 
-    def _carried_to(self, book: EpochEntries) -> Advice | None:
+    def _carried_to(self, epoch_entries: EpochEntries) -> Advice | None:
         """The advice that a new epoch shows until it has its own."""
         newest = self._measured[max(self._measured)] if self._measured else None
-        return newest if newest and newest.basis == basis_of(book.epoch) else None
+        return newest if newest and newest.basis == basis_of(epoch_entries.epoch) else None
 
-    async def _check(self, book: EpochEntries, watch: _Watch) -> Advice | None:
+    async def _check(self, epoch_entries: EpochEntries, watch: _Watch) -> Advice | None:
         """The standing advice with a new date, if it holds for the newest hits.
 
         If it does not, it is dropped, and all hits before those are set aside.
         """
-        standing, hits = watch.standing, book.totals["hits"]
-        frames = await _newest_crystals(book, watch.seen_frame + 1, CHECK_SAMPLE)
+        standing, hits = watch.standing, epoch_entries.totals["hits"]
+        frames = await _newest_crystals(epoch_entries, watch.seen_frame + 1, CHECK_SAMPLE)
         watch.seen_hits, watch.check_at = hits, self._host.now() + CHECK_EVERY_S
         if standing is None or len(frames) < LEAST_CHECK_SAMPLE:
             return None
-        question = await self._question(book, frames, hits)
+        question = await self._question(epoch_entries, frames, hits)
         answer = await self._analyse(dataclasses.replace(question, standing=standing))
         if answer.advice is None:
             if watch.seen_frame >= 0:  # Otherwise it was never seen to hold in this epoch.
@@ -168,21 +174,21 @@ class Advisor:
             return None
         watch.seen_frame = frames[0]
         watch.check_at = self._host.now() + max(CHECK_EVERY_S, answer.cpu_s / CHECK_CPU_SHARE)
-        self._measured[standing.epoch] = _dated(self._measured[standing.epoch], book, frames[0])
+        self._measured[standing.epoch] = _dated(self._measured[standing.epoch], epoch_entries, frames[0])
         return self._measured[standing.epoch]
 
-    async def _measure(self, book: EpochEntries, watch: _Watch) -> None:
-        epoch, hits, now = book.epoch, book.totals["hits"], self._host.now()
+    async def _measure(self, epoch_entries: EpochEntries, watch: _Watch) -> None:
+        epoch, hits, now = epoch_entries.epoch, epoch_entries.totals["hits"], self._host.now()
         advice = with_words(Advice(epoch.number, basis_of(epoch), 0, hits), has_cell=epoch.has_cell)
-        if frames := await _newest_crystals(book, watch.first_frame, FULL_SAMPLE):
-            question = await self._question(book, frames, hits)
+        if frames := await _newest_crystals(epoch_entries, watch.first_frame, FULL_SAMPLE):
+            question = await self._question(epoch_entries, frames, hits)
             cells = self._cells_found_lately(question.blank, now)
             answer = await self._analyse(dataclasses.replace(question, found_before=cells))
             self._paid_at = max(self._paid_at, now) + answer.cpu_s / CPU_SHARE
             if answer.searched is not None:
                 self._search = _Search(question.blank.basis, question.blank.hits, now, answer.searched)
-            advice, watch.seen_frame = _dated(answer.advice or advice, book, frames[0]), frames[0]
-        start = Earlier(epoch.number, advice.basis, watch.before_change, *_first_outcomes(book))
+            advice, watch.seen_frame = _dated(answer.advice or advice, epoch_entries, frames[0]), frames[0]
+        start = Earlier(epoch.number, advice.basis, watch.before_change, *_first_outcomes(epoch_entries))
         watch.standing, self._measured[epoch.number] = advice, sparing_a_sound_start(advice, start)
         watch.asked_hits, watch.asked_at = hits - watch.hits_set_aside, now
         watch.seen_hits, watch.check_at = hits, now + CHECK_EVERY_S
@@ -198,8 +204,8 @@ class Advisor:
             return last.cells
         return None
 
-    async def _question(self, book: EpochEntries, frames: list[int], of_hits: int) -> Question:
-        epoch = book.epoch
+    async def _question(self, epoch_entries: EpochEntries, frames: list[int], of_hits: int) -> Question:
+        epoch = epoch_entries.epoch
         hits = await self._backlog.vectors(epoch.number, frames)
         if len(hits.frames) < len(frames):  # The others have been asked for from the edge nodes by now.
             await asyncio.sleep(LOOK_EVERY_S)
@@ -207,7 +213,7 @@ class Advisor:
         if 2 * len(hits.frames) <= len(frames) or hits.indexing != epoch.indexing:
             raise BeamloopError("its peaks are not at hand, or it is being indexed again")
         blank = Advice(epoch.number, basis_of(epoch), len(hits.frames), of_hits)
-        geometry = self._tally.reader.geometry_of(epoch).supplied(distance_of(epoch))
+        geometry = self._join.reader.geometry_of(epoch).supplied(distance_of(epoch))
         return Question(blank, [hit.q for hit in hits.each()], geometry, hits.cell)
 
 
@@ -221,38 +227,38 @@ def _needs_analysis(watch: _Watch, all_hits: int, now: float) -> bool:
     return has_stopped or hits >= min(max(FIRST_SAMPLE, 3 * watch.asked_hits), FULL_SAMPLE)
 
 
-def _needs_check(watch: _Watch, book: EpochEntries, now: float) -> bool:
+def _needs_check(watch: _Watch, epoch_entries: EpochEntries, now: float) -> bool:
     """Without any cell, given or found, there is nothing to check the hits with."""
-    if watch.standing is None or not (book.epoch.has_cell or watch.standing.cell):
+    if watch.standing is None or not (epoch_entries.epoch.has_cell or watch.standing.cell):
         return False
-    has_new_hits = book.totals["hits"] >= watch.seen_hits + LEAST_CHECK_SAMPLE
+    has_new_hits = epoch_entries.totals["hits"] >= watch.seen_hits + LEAST_CHECK_SAMPLE
     return (
-        book.epoch.end_frame is None
+        epoch_entries.epoch.end_frame is None
         and has_new_hits
         and now >= max(watch.check_at, watch.not_before, watch.since + AFTER_S)
     )
 
 
-def _dated(advice: Advice, book: EpochEntries, newest_frame: int) -> Advice:
-    unix_s = unix_time_of(book.epoch.frame_times, newest_frame, book.rate_hz)
+def _dated(advice: Advice, epoch_entries: EpochEntries, newest_frame: int) -> Advice:
+    unix_s = unix_time_of(epoch_entries.epoch.frame_times, newest_frame, epoch_entries.rate_hz)
     return replace(advice, newest_unix_s=UNSET if unix_s is None else unix_s)
 
 
-def _first_outcomes(book: EpochEntries) -> tuple[int, int]:
+def _first_outcomes(epoch_entries: EpochEntries) -> tuple[int, int]:
     """How many of the epoch's first hits have an outcome, and how many of those were indexed."""
-    slices = book.slices[: round(START_S / book.slice_s)]
+    slices = epoch_entries.slices[: round(START_S / epoch_entries.slice_s)]
     first = slices[: int(np.searchsorted(slices["refined"].cumsum(), START_HITS)) + 1]
     return int(first["refined"].sum()), int(first["indexed"].sum())
 
 
-async def _newest_crystals(book: EpochEntries, first_frame: int, most: int) -> list[int]:
+async def _newest_crystals(epoch_entries: EpochEntries, first_frame: int, most: int) -> list[int]:
     """The frames of the newest hits from `first_frame` on that show neither ice nor salt, newest first."""
     frames: list[int] = []
-    first_slice = book.slice_of(max(first_frame, book.epoch.first_frame))
-    with_hits = first_slice + np.flatnonzero(book.slices["usable_hits"][first_slice:])
-    for number in np.unique(with_hits // book.grid.window_slices)[::-1][:MOST_PAGES].tolist():
-        marks = (await book.loaded_page(number))["marks"]
-        found = book.first_frame_of_window(number) + np.flatnonzero(
+    first_slice = epoch_entries.slice_of(max(first_frame, epoch_entries.epoch.first_frame))
+    with_hits = first_slice + np.flatnonzero(epoch_entries.slices["usable_hits"][first_slice:])
+    for number in np.unique(with_hits // epoch_entries.grid.window_slices)[::-1][:MOST_PAGES].tolist():
+        marks = (await epoch_entries.loaded_page(number))["marks"]
+        found = epoch_entries.first_frame_of_window(number) + np.flatnonzero(
             marks & (_CRYSTAL | _NO_PROTEIN) == _CRYSTAL
         )
         frames += found[found >= first_frame][::-1][: most - len(frames)].tolist()

@@ -29,7 +29,7 @@ from beamloop.verdicts.shift.comparability import cell_name
 class DataSet(NamedTuple):
     sample: tuple[object, str]  # Its name, and that of its cell.
     knobs: dict[str, float | str]  # The other knobs that separate data sets, as its first epoch had them.
-    books: list[EpochEntries]  # Its steady epochs, oldest first. There may be none yet.
+    entries_by_epoch: list[EpochEntries]  # Its steady epochs, oldest first. There may be none yet.
 
     @property
     def key(self) -> tuple[object, ...]:
@@ -39,15 +39,23 @@ class DataSet(NamedTuple):
     @property
     def left_out(self) -> tuple[tuple[int, Spans], ...]:
         """Each epoch that has stretches left out, with those."""
-        return tuple((book.epoch.number, book.left_out) for book in self.books if book.left_out)
+        return tuple(
+            (epoch_entries.epoch.number, epoch_entries.left_out)
+            for epoch_entries in self.entries_by_epoch
+            if epoch_entries.left_out
+        )
 
 
-def data_set_of(book: EpochEntries, books: Sequence[EpochEntries], instrument: InstrumentConfig) -> DataSet:
+def data_set_of(
+    epoch_entries: EpochEntries, entries_by_epoch: Sequence[EpochEntries], instrument: InstrumentConfig
+) -> DataSet:
     """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
-    epoch = _with_its_samples_cell(book.epoch, epochs := [it.epoch for it in books])
+    epoch = _with_its_samples_cell(epoch_entries.epoch, epochs := [it.epoch for it in entries_by_epoch])
     numbers = _numbers_with(epoch, epochs, instrument)
-    members = [it for it in books if it.epoch.number in numbers]
-    return DataSet(_sample(epoch), separating_knobs((members or [book])[0].epoch, instrument), members)
+    members = [it for it in entries_by_epoch if it.epoch.number in numbers]
+    return DataSet(
+        _sample(epoch), separating_knobs((members or [epoch_entries])[0].epoch, instrument), members
+    )
 
 
 def _with_its_samples_cell(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
@@ -59,13 +67,15 @@ def _with_its_samples_cell(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
     return msgspec.structs.replace(epoch, cell=last.cell)
 
 
-def epochs_with(book: EpochEntries, tally: EpochJoin, instrument: InstrumentConfig) -> Table:
+def epochs_with(epoch_entries: EpochEntries, join: EpochJoin, instrument: InstrumentConfig) -> Table:
     """The numbers of the epochs in this one's data set. Of epochs that are exactly alike, it looks at only one."""
-    kinds = tally.columns.codes(_kind_without(frozenset(_ignored(instrument))))
+    kinds = join.columns.codes(_kind_without(frozenset(_ignored(instrument))))
     firsts = np.full(kinds.max() + 1, len(kinds) - 1)
     np.minimum.at(firsts, kinds, np.arange(len(kinds)))
-    examples = [tally.books[n].epoch for n in np.unique(firsts).tolist()]
-    return np.flatnonzero(np.isin(firsts, list(_numbers_with(book.epoch, examples, instrument)))[kinds])
+    examples = [join.entries_by_epoch[n].epoch for n in np.unique(firsts).tolist()]
+    return np.flatnonzero(
+        np.isin(firsts, list(_numbers_with(epoch_entries.epoch, examples, instrument)))[kinds]
+    )
 
 
 def _numbers_with(epoch: Epoch, epochs: Sequence[Epoch], instrument: InstrumentConfig) -> set[int]:
@@ -84,7 +94,11 @@ def _numbers_with(epoch: Epoch, epochs: Sequence[Epoch], instrument: InstrumentC
 @lru_cache(maxsize=8)
 def _kind_without(ignored: frozenset[str]) -> Callable[[EpochEntries], Hashable]:
     """A function that gives all of an epoch that decides on its data set."""
-    return lambda book: (book.epoch.kind, *sample_of(book), *_without(book.epoch, ignored).items())
+    return lambda epoch_entries: (
+        epoch_entries.epoch.kind,
+        *sample_of(epoch_entries),
+        *_without(epoch_entries.epoch, ignored).items(),
+    )
 
 
 def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig) -> Iterator[list[Epoch]]:
@@ -119,9 +133,11 @@ def _cell_given_in(epoch: Epoch) -> float:
     return math.inf if any(cell not in (epoch.cell, NO_CELL) for _, cell in epoch.superseded) else -1
 
 
-def cell_for(books: Sequence[EpochEntries], tally: EpochJoin) -> str:
+def cell_for(entries_by_epoch: Sequence[EpochEntries], join: EpochJoin) -> str:
     """The text of the cell file with which the data set of these epochs is merged."""
-    return tally.reader.cell_of(newest_of_sample(books[-1].epoch, [it.epoch for it in tally.books]))
+    return join.reader.cell_of(
+        newest_of_sample(entries_by_epoch[-1].epoch, [it.epoch for it in join.entries_by_epoch])
+    )
 
 
 def _sample(epoch: Epoch) -> tuple[object, str]:
@@ -141,43 +157,45 @@ def are_kept(frames: Table, left_out: Spans) -> Table:
     return kept
 
 
-def mergeable_by_slice(book: EpochEntries, first: int = 0, end: int | None = None) -> Table:
+def mergeable_by_slice(epoch_entries: EpochEntries, first: int = 0, end: int | None = None) -> Table:
     """For these slices of a steady epoch, the indexed frames that have pixels and are not left out."""
-    slices = book.slices[first:end]
+    slices = epoch_entries.slices[first:end]
     return np.asarray(
-        (slices["indexed"] - slices["indexed_without_pixels"]) * _kept_slices(book, first, len(slices))
+        (slices["indexed"] - slices["indexed_without_pixels"])
+        * _kept_slices(epoch_entries, first, len(slices))
     )
 
 
-def mergeable(book: EpochEntries) -> int:
+def mergeable(epoch_entries: EpochEntries) -> int:
     """The sum of `mergeable_by_slice`. The slices, which may be compressed, are read only if some are left out."""
-    totals = book.totals
+    totals = epoch_entries.totals
     return (
-        int(mergeable_by_slice(book).sum())
-        if book.left_out
+        int(mergeable_by_slice(epoch_entries).sum())
+        if epoch_entries.left_out
         else totals["indexed"] - totals["indexed_without_pixels"]
     )
 
 
-def indexed_without_pixels(book: EpochEntries) -> int:
+def indexed_without_pixels(epoch_entries: EpochEntries) -> int:
     """The indexed frames of a steady epoch that have no pixels and are not left out."""
-    if not book.left_out:
-        return book.totals["indexed_without_pixels"]
-    counts = book.slices["indexed_without_pixels"]
-    return int(counts[_kept_slices(book, 0, len(counts))].sum())
+    if not epoch_entries.left_out:
+        return epoch_entries.totals["indexed_without_pixels"]
+    counts = epoch_entries.slices["indexed_without_pixels"]
+    return int(counts[_kept_slices(epoch_entries, 0, len(counts))].sum())
 
 
-def kept_share(book: EpochEntries) -> float:
+def kept_share(epoch_entries: EpochEntries) -> float:
     """The share of a steady epoch's hits that are not left out."""
-    if not book.left_out:
+    if not epoch_entries.left_out:
         return 1.0
-    hits = book.slices["hits"]
-    return float(hits[_kept_slices(book, 0, len(hits))].sum() / max(hits.sum(), 1))
+    hits = epoch_entries.slices["hits"]
+    return float(hits[_kept_slices(epoch_entries, 0, len(hits))].sum() / max(hits.sum(), 1))
 
 
-def _kept_slices(book: EpochEntries, first: int, count: int) -> Table:
+def _kept_slices(epoch_entries: EpochEntries, first: int, count: int) -> Table:
     return are_kept(
-        book.epoch.first_frame + (first + np.arange(count)) * book.grid.slice_frames, book.left_out
+        epoch_entries.epoch.first_frame + (first + np.arange(count)) * epoch_entries.grid.slice_frames,
+        epoch_entries.left_out,
     )
 
 
@@ -213,10 +231,10 @@ def _belongs_with(
     return belongs
 
 
-def count_of_tag(books: Sequence[EpochEntries], tag: str, count: int) -> int:
+def count_of_tag(entries_by_epoch: Sequence[EpochEntries], tag: str, count: int) -> int:
     """One of the counts of `tag_counts`, for this tag in all these epochs."""
     return sum(
-        int(book.tags.totals[labels.index(tag), count])
-        for book in books
-        if tag in (labels := book.epoch.tagging.labels)
+        int(epoch_entries.tags.totals[labels.index(tag), count])
+        for epoch_entries in entries_by_epoch
+        if tag in (labels := epoch_entries.epoch.tagging.labels)
     )

@@ -1,6 +1,6 @@
 """All that one ledger has counted, and the one step that brings it up to date.
 
-`fold` never awaits, so whoever reads the books, or copies them, finds entries, slices and review in agreement.
+`fold` never awaits, so whoever reads the epochs, or copies them, finds entries, slices and review in agreement.
 """
 
 from collections.abc import Callable
@@ -9,7 +9,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.control.epoch_map import EpochMap
 from beamloop.ledger.counting.capture_clock import CaptureClock, Place
-from beamloop.ledger.counting.epoch_entries import SavedBook
+from beamloop.ledger.counting.epoch_entries import SavedEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
@@ -37,18 +37,16 @@ class LedgerState:
         self.map = EpochMap(cluster.detector.rate_hz)
         reader.geometries = self.map.geometries
         self.clock = CaptureClock()
-        self.tally = tally = EpochJoin(Grid.at(cluster.detector.rate_hz), reader)
+        self.join = join = EpochJoin(Grid.at(cluster.detector.rate_hz), reader)
         self.judge = Judge(
-            tally, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
+            join, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
         )
         self.instrument = cluster.instrument
         self.advice = AdviceShown()
         self.lanes = LaneWatch()
         self.copy_places = CopyPlaces()
         self.reports = TwoCopyQuorum(BatchSet())
-        self.following = LogFollower(
-            host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full
-        )
+        self.following = LogFollower(host, cluster.nodes("edge"), self.reports, self._take, lambda: join.full)
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
         self.on_change: Callable[[Changes], None] | None = None
         self.on_take: Callable[[Lot], None] | None = None
@@ -60,20 +58,20 @@ class LedgerState:
         self._host = host
         self._window_s = cluster.detector.resend_window_s
 
-    def restore(self, progress: Progress, books: dict[int, tuple[SavedBook, bytes]]) -> None:
+    def restore(self, progress: Progress, entries_by_epoch: dict[int, tuple[SavedEntries, bytes]]) -> None:
         self.reports.accepted = progress.counted
-        self.tally.aside = progress.strays or self.tally.aside
-        for saved, judged in books.values():
-            self.judge.restore(self.tally.restore(saved), judged)
-        self.tally.expire(progress.expired)
-        self.tally.expire_pixels(progress.pixels_expired)
+        self.join.aside = progress.strays or self.join.aside
+        for saved, judged in entries_by_epoch.values():
+            self.judge.restore(self.join.restore(saved), judged)
+        self.join.expire(progress.expired)
+        self.join.expire_pixels(progress.pixels_expired)
 
     def apply_map(self, epochs: list[Epoch]) -> None:
         """For `EpochMap.follow`."""
-        self.tally.apply_map(epochs, mark := self.map.watermark)
+        self.join.apply_map(epochs, mark := self.map.watermark)
         for number, spans in self.map.left_out.items():
-            self.tally.books[number].left_out = spans
-        self.tally.columns.outdate(self.map.left_out)
+            self.join.entries_by_epoch[number].left_out = spans
+        self.join.columns.outdate(self.map.left_out)
         if mark:
             self.clock.hear(mark, self._host.now())
 
@@ -82,12 +80,12 @@ class LedgerState:
         self.folded_at = self._host.now()
         if self.on_fold:
             self.on_fold()
-        if reached := self.tally.take_reached(self.reports.accepted):
+        if reached := self.join.take_reached(self.reports.accepted):
             self.following.await_again(reached & self.reports.accepted)
-        # A pledge may be read long before the frames that it speaks of.
+        # An expiry record may be read long before the frames that it speaks of.
         if self.following.caught_up():
-            self.tally.expire(self.tally.expired)
-        changes = self.judge.note(self.tally.fold())
+            self.join.expire(self.join.expired)
+        changes = self.judge.note(self.join.fold())
         self.unsaved.update(changes)
         if self.on_change:
             self.on_change(changes)
@@ -116,8 +114,8 @@ class LedgerState:
         An epoch without any is as fresh as the last.
         """
         for number in range(epoch, -1, -1):
-            if (book := self.tally.books[number]).full_until:
-                age_s = self.clock.age_s(book.epoch.run, book.full_until, self._host.now())
+            if (epoch_entries := self.join.entries_by_epoch[number]).full_until:
+                age_s = self.clock.age_s(epoch_entries.epoch.run, epoch_entries.full_until, self._host.now())
                 return round(min(age_s, UNKNOWN_AGE_S), 4)
         return UNKNOWN_AGE_S
 
@@ -125,9 +123,9 @@ class LedgerState:
         """Only a fresh counter proves that a sender is ahead of it. Otherwise it is the map that is behind."""
         ahead = ""
         if (mark := self._watermark_within(READ_LATELY_S)) and mark.lag_s < READ_LATELY_S:
-            margin = round(PLAUSIBLE_AHEAD_S * self.tally.grid.rate_hz)
-            ahead = self.tally.alarm_ahead(Place(mark.run, mark.captured + margin))
-        return ahead, self.tally.aside.alarm_passed()
+            margin = round(PLAUSIBLE_AHEAD_S * self.join.grid.rate_hz)
+            ahead = self.join.alarm_ahead(Place(mark.run, mark.captured + margin))
+        return ahead, self.join.aside.alarm_passed()
 
     def _watermark_within(self, seconds: float) -> Watermark | None:
         heard_at = self.map.heard_at
@@ -135,7 +133,7 @@ class LedgerState:
 
     def _take(self, lot: Lot) -> None:
         self.batches_taken += len(lot.batches)
-        self.tally.take_lot(lot)
+        self.join.take_lot(lot)
         for note in self.for_viewers:
             note(lot)
         self.lanes.note(lot.records)

@@ -77,7 +77,7 @@ LEASE = "ledger"
 MOST_PATIENCE_S = 20.0  # With a ledger that takes over. That work grows with the number of epochs.
 FOLD_EVERY_S = 0.025
 TIMER_S = 0.002  # How early a timer may fire.
-VOUCH_EVERY_S = 1.0
+ACCEPT_SINGLE_COPY_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
 WATCH_INDEXING_EVERY_S = 0.5
 REST_EVERY_S = 0.5
@@ -103,7 +103,7 @@ async def run(
     # Stand-ins for the files or the indexer come with made-up peaks, on which there is nothing to advise.
     advises = not (geometry or cell or engine)
     await host.offload(_warm_up, cluster.detector)
-    shelf, floor = CheckpointFiles(host.disk, reader.meaning), PublishedHighWater()
+    checkpoint_files, high_water = CheckpointFiles(host.disk, reader.meaning), PublishedHighWater()
     lending = CheckpointTransfer(host, _others(cluster, node), cluster.detector.rate_hz)
     with (
         closing(open_store(host, cluster)) as store,
@@ -112,14 +112,23 @@ async def run(
         while True:
             try:
                 await Ledger(
-                    host, cluster, node, reader, store, edges, shelf, lending, floor, open_engine
+                    host,
+                    cluster,
+                    node,
+                    reader,
+                    store,
+                    edges,
+                    checkpoint_files,
+                    lending,
+                    high_water,
+                    open_engine,
                 ).run(advises=advises)
             except* Overtaken:
-                shelf = CheckpointFiles(host.disk, reader.meaning)
+                checkpoint_files = CheckpointFiles(host.disk, reader.meaning)
             except* Corrupt as errors:
                 log.error("starting again without the checkpoint: %r", errors.exceptions)
                 # A save may still be under way in its thread, so the old shelf is not used again.
-                shelf = CheckpointFiles(host.disk, reader.meaning, restorable=False)
+                checkpoint_files = CheckpointFiles(host.disk, reader.meaning, restorable=False)
 
 
 def _others(cluster: Cluster, node: Node) -> list[str]:
@@ -130,16 +139,16 @@ def _warm_up(detector: DetectorConfig) -> None:
     """Compile the kernels now, so that the first frames do not wait for them. Any geometry will do for that."""
     epoch = Epoch(0, "steady", 0, 0, 1, {}, tagging=Tagging(("any",)))
     geometry = tiled_geometry((8, 8), 1.0, 100.0, 9500.0)
-    tally = EpochJoin(Grid.at(1), FrameClassifier(geometry, ANY_CELL.text(), detector))
-    tally.apply_map([epoch], None)
+    join = EpochJoin(Grid.at(1), FrameClassifier(geometry, ANY_CELL.text(), detector))
+    join.apply_map([epoch], None)
     for kind in (Kind.FRAMES, Kind.OUTCOMES):
         rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(1, DETAIL_TYPE[kind])
         if kind == Kind.FRAMES:
             rows["n_peaks"] = 1
         else:
             rows["status"], rows["n_crystals"], details["basis"] = Status.INDEXED, 1, np.eye(3)
-        tally.take(BatchId(0, 0), Records(kind, 0, rows, details))
-    tally.fold()
+        join.take(BatchId(0, 0), Records(kind, 0, rows, details))
+    join.fold()
     _warm_up_once()
 
 
@@ -160,9 +169,9 @@ class Ledger:
         reader: FrameClassifier,
         store: Store,
         edge_log: LogClient,
-        shelf: CheckpointFiles,
+        checkpoint_files: CheckpointFiles,
         lending: CheckpointTransfer,
-        floor: PublishedHighWater,
+        high_water: PublishedHighWater,
         open_engine: OpenEngine,
     ) -> None:
         self._host = host
@@ -171,50 +180,53 @@ class Ledger:
         self._has_centre = bool(cluster.nodes("broker"))
         self._store = store
         self._edge_log = edge_log
-        self._floor = floor
-        self._accounts = accounts = LedgerState(host, cluster, reader)
-        self._survey = LossRescan(host, cluster.nodes("edge"), accounts)
-        self._keeper = Checkpointer(host, shelf, lending, accounts)
-        self._quality = QualityService(host, cluster, accounts, lambda: tenure.active)
+        self._high_water = high_water
+        self._ledger_state = ledger_state = LedgerState(host, cluster, reader)
+        self._survey = LossRescan(host, cluster.nodes("edge"), ledger_state)
+        self._keeper = Checkpointer(host, checkpoint_files, lending, ledger_state)
+        self._quality = QualityService(host, cluster, ledger_state, lambda: tenure.active)
         self._dispatcher = Dispatcher(
-            host, accounts.judge.review, StoredHits(accounts.tally, edge_log), self._quality.awaited_epochs
+            host,
+            ledger_state.judge.review,
+            StoredHits(ledger_state.join, edge_log),
+            self._quality.awaited_epochs,
         )
-        self._hutch = accounts.judge.hutch and HutchIndexing(
-            host, accounts.judge.hutch, StoredHits(accounts.tally, edge_log), open_engine
+        self._hutch = ledger_state.judge.hutch and HutchIndexing(
+            host, ledger_state.judge.hutch, StoredHits(ledger_state.join, edge_log), open_engine
         )
         self._rivals = LedgerPeers(
-            host, _others(cluster, node), accounts.following.nodes, floor, self._fitness
+            host, _others(cluster, node), ledger_state.following.nodes, high_water, self._fitness
         )
-        self._history = CatchUp(host, cluster, accounts, edge_log, floor)
-        self._moves = KeptMoves(host, cluster, accounts.judge.review.memory)
+        self._history = CatchUp(host, cluster, ledger_state, edge_log, high_water)
+        self._moves = KeptMoves(host, cluster, ledger_state.judge.review.memory)
         self._tenure = tenure = LedgerLeader(
             host,
             store,
             node.address,
-            accounts,
-            floor,
+            ledger_state,
+            high_water,
             self._history,
             self._rivals,
             self._dispatcher,
             edge_log,
         )
-        self._desk = QueryServer(accounts, edge_log, lambda: tenure.active)
-        self._glimpses = Glimpses(host, cluster, accounts, self._hutch.try_hits if self._hutch else None)
-        self._live = LiveFrames(host, cluster, accounts, self._glimpses.last_second)
-        accounts.for_viewers += [self._glimpses.note, self._live.note]
+        self._query_server = QueryServer(ledger_state, edge_log, lambda: tenure.active)
+        self._glimpses = Glimpses(host, cluster, ledger_state, self._hutch.try_hits if self._hutch else None)
+        self._live = LiveFrames(host, cluster, ledger_state, self._glimpses.last_second)
+        ledger_state.for_viewers += [self._glimpses.note, self._live.note]
         self._completeness = CompletenessService(
-            host, cluster, accounts, edge_log, lambda: tenure.active, self._quality.is_wanted
+            host, cluster, ledger_state, edge_log, lambda: tenure.active, self._quality.is_wanted
         )
         self._indexing = IndexingWatch()
         self._paths = LargePacketWatch(host, node, [it for it in cluster.node if it.role not in REMOTE_ROLES])
         self._ready = False  # It has caught up with the edge logs at some time.
 
     async def run(self, *, advises: bool = False) -> None:
-        host, accounts, router = self._host, self._accounts, Router()
+        host, ledger_state, router = self._host, self._ledger_state, Router()
         answer_health(router, self._health)
         hear_members(router, host)
         CentreReports(host).register(router)
-        self._desk.register(router)
+        self._query_server.register(router)
         self._glimpses.register(router)
         self._live.register(router)
         self._completeness.register(router)
@@ -228,22 +240,22 @@ class Ledger:
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
             await self._moves.restore()
             await self._keeper.restore(self._edge_log)
-            edges = list(accounts.following.nodes.values())
+            edges = list(ledger_state.following.nodes.values())
             glimpsing = tasks.create_task(self._glimpses.follow_meanwhile(edges, self._edge_log))
             await self._history.plan(self._store)
             glimpsing.cancel()
             for work in (
                 self._history.run(),
-                accounts.following.run(),
-                accounts.map.follow(host, self._store, accounts.apply_map),
-                watch_for_losses(accounts, self._edge_log, self._survey),
-                keep_expiring(accounts, self._edge_log, lambda: self._tenure.active),
+                ledger_state.following.run(),
+                ledger_state.map.follow(host, self._store, ledger_state.apply_map),
+                watch_for_losses(ledger_state, self._edge_log, self._survey),
+                keep_expiring(ledger_state, self._edge_log, lambda: self._tenure.active),
                 self._tenure.single_copies.run(),
                 self._keeper.run(self._frames_to_beat),
                 self._moves.run(self._store, lambda: self._tenure.active),
                 self._keep_folding(),
                 self._keep_hearing_published(),
-                self._keep_vouching(),
+                self._keep_accepting_single_copies(),
                 self._keep_reading_beat(),
                 self._keep_watching_indexing(),
                 self._keep_watching_lanes(),
@@ -254,10 +266,12 @@ class Ledger:
             ):
                 tasks.create_task(work)
             if self._hutch:
-                tasks.create_task(self._hutch.run(lambda: self._ready and accounts.map.heard_at is not None))
+                tasks.create_task(
+                    self._hutch.run(lambda: self._ready and ledger_state.map.heard_at is not None)
+                )
             if advises:
                 tasks.create_task(self._keep_advising())
-            while not accounts.following.caught_up():
+            while not ledger_state.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = True
             serve, is_failing = self._tenure.serve, self._is_failing
@@ -267,24 +281,26 @@ class Ledger:
         return await self._rivals.is_cut_off(holder) or await self._tenure.watch.is_failing(holder)
 
     async def _keep_advising(self) -> None:
-        accounts = self._accounts
+        ledger_state = self._ledger_state
 
         def give(advice: Advice) -> None:
-            accounts.advice.give(advice)
-            accounts.tally.touch(advice.epoch)
+            ledger_state.advice.give(advice)
+            ledger_state.join.touch(advice.epoch)
 
-        accounts.advice.is_expected = True
+        ledger_state.advice.is_expected = True
         async with Background(only_idle=True) as background:
-            backlog, analyse = StoredHits(accounts.tally, self._edge_log), partial(background.run, answer)
-            await Advisor(self._host, accounts.tally, backlog, analyse).run(lambda: self._tenure.active, give)
+            backlog, analyse = StoredHits(ledger_state.join, self._edge_log), partial(background.run, answer)
+            await Advisor(self._host, ledger_state.join, backlog, analyse).run(
+                lambda: self._tenure.active, give
+            )
 
     async def _keep_folding(self) -> NoReturn:
         """Each commit folds too, so this only fills the gaps."""
-        accounts = self._accounts
+        ledger_state = self._ledger_state
         while True:
-            every_s = max(FOLD_EVERY_S * (1 if self._tenure.active else 2), accounts.following.pause_s)
-            if (wait_s := accounts.folded_at + every_s - self._host.now()) < TIMER_S:
-                accounts.fold()
+            every_s = max(FOLD_EVERY_S * (1 if self._tenure.active else 2), ledger_state.following.pause_s)
+            if (wait_s := ledger_state.folded_at + every_s - self._host.now()) < TIMER_S:
+                ledger_state.fold()
                 wait_s = every_s
             await asyncio.sleep(wait_s)
 
@@ -293,7 +309,7 @@ class Ledger:
             async for update in updates:
                 if update.whole or MOVES_KEY in update.entries:
                     self._moves.hear(update.entries.pop(MOVES_KEY, None))
-                self._floor.hear(update)
+                self._high_water.hear(update)
 
     async def _keep_reading_beat(self) -> NoReturn:
         """Only a read that this node started can show that a watermark is recent."""
@@ -302,52 +318,59 @@ class Ledger:
             with suppress(Unreachable):
                 entry = await self._store.get(WATERMARK_KEY)
                 beat = msgspec.json.decode(entry, type=Watermark).beat if entry else -1
-                self._accounts.clock.bound.read(beat, started_s)
+                self._ledger_state.clock.bound.read(beat, started_s)
             await asyncio.sleep(READ_BEAT_EVERY_S)
 
-    async def _keep_vouching(self) -> NoReturn:
+    async def _keep_accepting_single_copies(self) -> NoReturn:
         """A standby takes the batches that were published, and of which one copy has since been lost."""
         while True:
-            counted = self._floor.progress.counted
-            await asyncio.sleep(VOUCH_EVERY_S)
-            self._accounts.following.vouch(counted)
+            counted = self._high_water.progress.counted
+            await asyncio.sleep(ACCEPT_SINGLE_COPY_EVERY_S)
+            self._ledger_state.following.accept_single_copy(counted)
 
     async def _keep_watching_indexing(self) -> NoReturn:
         """A standby watches too, so that the alarm outlasts a failover."""
         while True:
             await asyncio.sleep(WATCH_INDEXING_EVERY_S)
-            books, review = self._accounts.tally.books, self._accounts.judge.review
-            self._indexing.look((books[n] for n in (*review.samples, *review.resting)), self._host.now())
+            entries_by_epoch, review = (
+                self._ledger_state.join.entries_by_epoch,
+                self._ledger_state.judge.review,
+            )
+            self._indexing.look(
+                (entries_by_epoch[n] for n in (*review.samples, *review.resting)), self._host.now()
+            )
 
     async def _keep_watching_lanes(self) -> NoReturn:
         """A standby watches too, since the active ledger may die with the lane."""
-        accounts = self._accounts
+        ledger_state = self._ledger_state
         while True:
             await asyncio.sleep(lane_watch.LOOK_EVERY_S)
-            accounts.lanes.look(accounts.tally.books, caught_up=accounts.following.caught_up())
+            ledger_state.lanes.look(
+                ledger_state.join.entries_by_epoch, caught_up=ledger_state.following.caught_up()
+            )
 
     async def _keep_samples_few(self) -> NoReturn:
         while True:
             await asyncio.sleep(REST_EVERY_S)
-            self._accounts.judge.rest_and_wake(self._dispatcher.stuck_epochs)
+            self._ledger_state.judge.rest_and_wake(self._dispatcher.stuck_epochs)
 
     async def _keep_prepared(self) -> NoReturn:
         """Read each epoch of a long shift as it goes by, so that no takeover or first viewer has to read them all."""
-        tally, judge, frozen = self._accounts.tally, self._accounts.judge, 0
+        join, judge, frozen = self._ledger_state.join, self._ledger_state.judge, 0
         try:
             while True:
                 await asyncio.sleep(PREPARE_EVERY_S)
-                if len(tally.books) >= frozen + FREEZE_EVERY_EPOCHS:
+                if len(join.entries_by_epoch) >= frozen + FREEZE_EVERY_EPOCHS:
                     # Or each full collection would walk every epoch's objects, and stall results.
-                    frozen = len(tally.books)
+                    frozen = len(join.entries_by_epoch)
                     gc.collect()
                     gc.freeze()
-                if len(tally.books) > AT_ONCE_EPOCHS and not tally.unread:
-                    self._accounts.fold()
-                    data_set_so_far(tally.books[-1], tally, judge, self._accounts.instrument)
-                    await judge.best.prepare(tally.books[-1])
+                if len(join.entries_by_epoch) > AT_ONCE_EPOCHS and not join.unread:
+                    self._ledger_state.fold()
+                    data_set_so_far(join.entries_by_epoch[-1], join, judge, self._ledger_state.instrument)
+                    await judge.best.prepare(join.entries_by_epoch[-1])
         finally:
-            if frozen:  # A ledger that starts again must be able to free these books.
+            if frozen:  # A ledger that starts again must be able to free these entries.
                 gc.unfreeze()
 
     def _frames_to_beat(self, counted: int) -> int | None:
@@ -357,45 +380,45 @@ class Ledger:
         if not self._history.reading:
             return None
         # Two that read side by side must not take the lease from each other.
-        results = map(self._floor.result, range(self._floor.newest_epoch + 1))
+        results = map(self._high_water.result, range(self._high_water.newest_epoch + 1))
         published = sum(result.edge.coverage.included for result in results if result)
         return int(0.9 * published) if 2 * counted < published else None
 
     def _fitness(self) -> Fitness:
-        accounts = self._accounts
+        ledger_state = self._ledger_state
         return Fitness(
-            accounts.following.sight() * self._ready,
-            accounts.age_s(len(accounts.tally.books) - 1),
+            ledger_state.following.sight() * self._ready,
+            ledger_state.age_s(len(ledger_state.join.entries_by_epoch) - 1),
             (self._dispatcher.has_broker or not self._has_centre,),
         )
 
     def _health(self) -> Health:
-        accounts, tally = self._accounts, self._accounts.tally
-        down, conflicts = accounts.following.down(), int(tally.columns.of(_CONFLICTS).sum())
+        ledger_state, join = self._ledger_state, self._ledger_state.join
+        down, conflicts = ledger_state.following.down(), int(join.columns.of(_CONFLICTS).sum())
         dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
-            self._tenure.active and accounts.lanes.alarm(),
+            self._tenure.active and ledger_state.lanes.alarm(),
             *self._paths.alarms(),
             self._keeper.trouble,
             self._history.alarm() or self._tenure.alarm(),
             self._hutch and self._hutch.trouble,
             self._tenure.active and self._indexing.alarm(dispatch, now),
-            unavailable_alarm(self._dispatcher.unavailable, tally.books, now),
+            unavailable_alarm(self._dispatcher.unavailable, join.entries_by_epoch, now),
             down and f"edge: no word from {', '.join(down)}.",
             conflicts
             and f"identity: {conflicts} records are of another frame than one with the same number.",
-            *accounts.stray_alarms(),
-            tally.full and "memory: counting waits for this node's disk. Check the disk.",
-            accounts.reports.lost
-            and f"lost: {len(accounts.reports.lost)} counted batches are on no edge node.",
+            *ledger_state.stray_alarms(),
+            join.full and "memory: counting waits for this node's disk. Check the disk.",
+            ledger_state.reports.lost
+            and f"lost: {len(ledger_state.reports.lost)} counted batches are on no edge node.",
         )
         gauges = {
-            "edge_nodes_followed": accounts.following.sight(),
-            "batches_taken_total": accounts.batches_taken,
-            "history_batches_left": len(accounts.following.deferred),
-            "epochs_total": len(tally.books),
-            "waiting_bytes": tally.waiting_bytes,
-            "resident_bytes": tally.pages.resident_bytes,
+            "edge_nodes_followed": ledger_state.following.sight(),
+            "batches_taken_total": ledger_state.batches_taken,
+            "history_batches_left": len(ledger_state.following.deferred),
+            "epochs_total": len(join.entries_by_epoch),
+            "waiting_bytes": join.waiting_bytes,
+            "resident_bytes": join.pages.resident_bytes,
             "indexing_stalled_s": self._indexing.stalled_s(now),
         }
         if self._hutch:

@@ -107,7 +107,7 @@ class Kind(IntEnum):
     ROWS = 0  # The rows and peaks of frames, saved ahead of their whole records, which may never follow.
     FRAMES = 1
     OUTCOMES = 2
-    WITNESS = 3
+    CONTROL_LOG = 3
 
 
 FRAME_KINDS = (Kind.FRAMES, Kind.ROWS)
@@ -115,7 +115,7 @@ FRAME_KINDS = (Kind.FRAMES, Kind.ROWS)
 
 
 class Author(IntEnum):
-    """Whose bytes a WITNESS batch holds. It stands in place of the run."""
+    """Whose bytes a CONTROL_LOG batch holds. It stands in place of the run."""
 
     AGENT = 0
     LEDGER = 1
@@ -138,7 +138,7 @@ class Records:
     | FRAMES   | ROW     | PEAK, `n_peaks` a row     | compressed pixels, `pixel_bytes` a row |
     | ROWS     | ROW     | PEAK, `n_peaks` a row     | empty, whatever `pixel_bytes` says     |
     | OUTCOMES | OUTCOME | CRYSTAL, `n_crystals` a row | empty                               |
-    | WITNESS  | bytes   | empty                     | empty, or a piece of a stored file    |
+    | CONTROL_LOG  | bytes   | empty                     | empty, or a piece of a stored file    |
     """
 
     kind: Kind
@@ -152,13 +152,13 @@ ROW_TYPE: dict[Kind, np.dtype[Any]] = {
     Kind.ROWS: ROW,
     Kind.FRAMES: ROW,
     Kind.OUTCOMES: OUTCOME,
-    Kind.WITNESS: np.dtype("u1"),
+    Kind.CONTROL_LOG: np.dtype("u1"),
 }
 DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {
     Kind.ROWS: PEAK,
     Kind.FRAMES: PEAK,
     Kind.OUTCOMES: CRYSTAL,
-    Kind.WITNESS: np.dtype("u1"),
+    Kind.CONTROL_LOG: np.dtype("u1"),
 }
 
 

@@ -1,6 +1,6 @@
 """A trial: an old and a new setting take turns in a random order, until it is sure which is better.
 
-A tune is a trial that chooses its own settings, within ranges. It has the same record, permit and command ids.
+A tune is a trial that chooses its own settings, within ranges. It has the same record, trial lock and command ids.
 """
 
 import re

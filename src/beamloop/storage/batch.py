@@ -28,7 +28,7 @@ HEADER_BYTES = _FIELDS.size + 8
 # The fields that a reader of tables needs, and the header's checksum.
 _READ_FIELDS = struct.Struct("<4sHBxqqqIII4xQ8x8s")
 _LAYOUTS = {
-    kind.value: (kind, ROW_TYPE[kind].itemsize, DETAIL_TYPE[kind].itemsize, kind == Kind.WITNESS)
+    kind.value: (kind, ROW_TYPE[kind].itemsize, DETAIL_TYPE[kind].itemsize, kind == Kind.CONTROL_LOG)
     for kind in ROW_TYPE
 }
 _DETAIL_COUNT = {Kind.ROWS: "n_peaks", Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
@@ -208,7 +208,9 @@ def parse_all(data: Buffer) -> Iterator[Batch]:
 
 
 class Lot(NamedTuple):
-    """The rows and details of many batches of one kind and run, joined. A batch of the witness is a lot by itself."""
+    """The rows and details of many batches of one kind and run, joined. A batch of the control log is a lot by
+    itself.
+    """
 
     records: Records
     batches: list[BatchId]

@@ -35,7 +35,7 @@ class Delivery(NamedTuple):
     """The batches that a node sends to a follower in one packet."""
 
     batches: list[tuple[BatchId, Records]]  # Synced on this node. Rows and details, without pixels.
-    caught_up: bool  # The node has now sent all that it can vouch for.
+    caught_up: bool  # The node has now sent all that it can advertise.
 
 
 async def follow(

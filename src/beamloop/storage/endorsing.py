@@ -2,7 +2,7 @@
 
 So all that lies in an edge log came from the hutch, and its readers check nothing. Batches from before 0.3 have no
 signature, and those from before a change of secret have a void one. An edge node that starts with such batches saves
-their digests in an endorsement, which is a signed witness batch like any other.
+their digests in an endorsement, which is a signed control log batch like any other.
 
 Frames and outcomes are too many to list, so those without a valid signature are endorsed by stream. A stream's mark
 says whether its batches have one. The centre could make up batches only in a stream that had to be endorsed.
@@ -57,7 +57,7 @@ class Endorser:
 
     async def endorse(self) -> None:
         """Once, when the log has been opened."""
-        streams = (it for it in self._log.batches.bounds if stream_kind(it) != Kind.WITNESS)
+        streams = (it for it in self._log.batches.bounds if stream_kind(it) != Kind.CONTROL_LOG)
         unmarked = [digest_of_stream(it) for it in streams if it != marked(self._membership, it)]
         if not unmarked and await self._all_signed():
             return
@@ -69,10 +69,17 @@ class Endorser:
             if self._writer.trouble:  # Each try would leave one more batch with one copy.
                 await asyncio.sleep(RETRY_S)
                 continue
-            rows = np.frombuffer(b"".join(due[:DIGESTS_A_BATCH]), ROW_TYPE[Kind.WITNESS])
+            rows = np.frombuffer(b"".join(due[:DIGESTS_A_BATCH]), ROW_TYPE[Kind.CONTROL_LOG])
             try:
                 await self._writer.save(
-                    [Records(Kind.WITNESS, Author.ENDORSER, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))]
+                    [
+                        Records(
+                            Kind.CONTROL_LOG,
+                            Author.ENDORSER,
+                            rows,
+                            np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]),
+                        )
+                    ]
                 )
                 del due[:DIGESTS_A_BATCH]
             except BeamloopError:
@@ -101,7 +108,7 @@ class Endorser:
     def _to_be_endorsed(self, batch: Batch) -> bytes | None:
         """The digest that an endorsement must list, if the batch needs one."""
         stream = batch.header.stream
-        if batch.header.kind == Kind.WITNESS:
+        if batch.header.kind == Kind.CONTROL_LOG:
             return None if self._is_signed(batch) else digest_of(batch.header.id, batch.records())
         is_ours = batch.header.signature == short_signature(self._membership, batch.header, batch.table)
         is_earlier = stream != marked(self._membership, stream) and stream in self._log.batches.bounds
@@ -127,12 +134,14 @@ class Endorser:
     def _is_signed(self, batch: Batch) -> bool:
         return is_signed(self._membership, batch.header.id, batch.records())
 
-    def _witness(self) -> BatchSet:
-        return of_streams(self._log.batches, lambda stream: stream_kind(stream) == Kind.WITNESS)
+    def _control_log(self) -> BatchSet:
+        return of_streams(self._log.batches, lambda stream: stream_kind(stream) == Kind.CONTROL_LOG)
 
     async def _all_signed(self) -> bool:
         """One process wrote each stream, with one secret. So one batch speaks for its stream."""
-        firsts = BatchSet.of(BatchId(stream, bounds[0]) for stream, bounds in self._witness().bounds.items())
+        firsts = BatchSet.of(
+            BatchId(stream, bounds[0]) for stream, bounds in self._control_log().bounds.items()
+        )
         while firsts:
             batches = await self._log.read(firsts, pixels=False, max_bytes=READ_BYTES)
             if not batches or not all(map(self._is_signed, batches)):
@@ -142,7 +151,7 @@ class Endorser:
 
     async def _catch_up(self) -> None:
         async with self._turn:
-            unread = self._witness() - self._read
+            unread = self._control_log() - self._read
             while batches := await self._log.read(unread, pixels=False, max_bytes=READ_BYTES):
                 for batch in batches:
                     self._take_in(batch)

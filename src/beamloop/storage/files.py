@@ -19,9 +19,11 @@ async def save_file(writer: Writer, name: str, content: bytes) -> list[BatchId]:
     """Returns its batches in order, once each is on two nodes. The rows of each say which piece it is."""
     batches = []
     for start in range(0, len(content), PIECE_BYTES):
-        label = np.frombuffer(f"{name} {start} {len(content)}".encode(), ROW_TYPE[Kind.WITNESS])
+        label = np.frombuffer(f"{name} {start} {len(content)}".encode(), ROW_TYPE[Kind.CONTROL_LOG])
         piece = content[start : start + PIECE_BYTES]
-        records = Records(Kind.WITNESS, Author.EDGE, label, np.empty(0, DETAIL_TYPE[Kind.WITNESS]), piece)
+        records = Records(
+            Kind.CONTROL_LOG, Author.EDGE, label, np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]), piece
+        )
         batches.append(await writer.save([records]))
     return batches
 

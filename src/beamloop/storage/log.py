@@ -125,7 +125,7 @@ class Log:
 
     @property
     def hung(self) -> str:
-        """Empty unless the disk has stopped answering. The node then vouches for nothing."""
+        """Empty unless the disk has stopped answering. The node then advertises nothing."""
         if self.stalled_s < HUNG_AFTER_S:
             return ""
         return f"The disk has not answered for over {HUNG_AFTER_S:.0f} s. Check or replace it."
@@ -263,7 +263,7 @@ class Log:
     async def read_entries(
         self, segment: Segment, entries: Table, *, pixels: bool, cold: bool = False
     ) -> list[Batch]:
-        """What can be neither read nor mended is left out, and no longer vouched for."""
+        """What can be neither read nor mended is left out, and no longer advertised."""
         if not len(entries):
             return []
         try:

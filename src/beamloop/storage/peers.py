@@ -212,7 +212,7 @@ class Peers:
         while any(peer.reachable and peer.asked_at < began for peer in self.by_name.values()):
             await asyncio.sleep(POLL_S / 2)
 
-    def vouched_for(self, peers: Iterable[Peer]) -> dict[str, BatchSet] | None:
+    def advertised_by(self, peers: Iterable[Peer]) -> dict[str, BatchSet] | None:
         """What each of these holds. None while one that has never answered may yet do so."""
         recent = [peer for peer in peers if peer.believed]
         known = {peer.node.name: peer.holdings.batches for peer in recent if peer.holdings}

@@ -73,7 +73,7 @@ class Copied(Done, frozen=True):
 
 
 class CopyFromArchive(_WithBatches, frozen=True):
-    """`CopyBatches` as an archive node may send it. An edge node leaves out witness batches that are not signed."""
+    """`CopyBatches` as an archive node may send it. An edge node leaves out control log batches that are not signed."""
 
     least_rank = Trust.CENTRE
 

@@ -78,7 +78,7 @@ class Segment:
     parity: Parity | None = None  # For as long as it grows, or the parity file does not match it.
     recovered: bool = False  # Found by a scan, so it may hold bytes that are only in the page cache.
     damaged: bool = False  # Some of its bytes are wrong or cannot be read.
-    # Batches that could not be read. They may well be intact, so they are not vouched for, but the file is kept.
+    # Batches that could not be read. They may well be intact, so they are not advertised, but the file is kept.
     withheld: BatchSet = field(default_factory=BatchSet)
 
     @classmethod
@@ -108,7 +108,7 @@ class Segment:
             self.whole.add(batch)
 
     def hold(self, entries: Table) -> None:
-        """No more will be added, and these are all that it vouches for."""
+        """No more will be added, and these are all that it advertises."""
         self.batches = self.whole = ids_of(entries).frozen()
         if not entries["whole"].all():
             self.whole = ids_of(entries[entries["whole"]]).frozen()
@@ -241,7 +241,7 @@ def mended(disk: Disk, segment: Segment) -> tuple[bytes, bool]:
 
 
 def load(disk: Disk, name: str, size_bytes: int) -> Segment:
-    """Only what is durable may be vouched for, so a segment that was left open is synced first."""
+    """Only what is durable may be advertised, so a segment that was left open is synced first."""
     segment = Segment(name, size_bytes)
     try:
         entries = read_index(disk, name)

@@ -213,7 +213,7 @@ class Storage:
             raise Refused(f"The address of {addressee} leads to {self._node.name}.")
 
     async def _read(self, batches: list[BatchId], *, pixels: bool) -> list[Batch]:
-        if self.log.precedence.short and any(stream_kind(one.stream) != Kind.WITNESS for one in batches):
+        if self.log.precedence.short and any(stream_kind(one.stream) != Kind.CONTROL_LOG for one in batches):
             await asyncio.sleep(READERS_WAIT_S)
         return await self.log.read(BatchSet.of(batches), pixels=pixels, max_bytes=MAX_FETCH_BYTES)
 

@@ -1,4 +1,4 @@
-"""The signature of a witness batch, which is its `details`. The edge node that saves the batch makes it.
+"""The signature of a control log batch, which is its `details`. The edge node that saves the batch makes it.
 
 It covers the experiment and the batch's id, so a batch cannot be passed off as another's or under another id.
 Other batches have a short one in their header. It can only be guessed at an edge node, which raises an alarm.
@@ -43,7 +43,7 @@ def short_signature(membership: Membership, header: Header, table: Buffer) -> in
 
 
 def signed(membership: Membership, batch: BatchId, records: Records) -> Records:
-    signature = np.frombuffer(membership.signature(digest_of(batch, records)), DETAIL_TYPE[Kind.WITNESS])
+    signature = np.frombuffer(membership.signature(digest_of(batch, records)), DETAIL_TYPE[Kind.CONTROL_LOG])
     return Records(records.kind, records.run, records.rows, signature, records.bulk)
 
 

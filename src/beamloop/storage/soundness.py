@@ -16,7 +16,7 @@ def is_sound(batch: Batch) -> bool:
     rows, details = records.rows, records.details
     if records.kind != stream_kind(batch.header.stream) or not 0 <= records.run < 1 << 31:
         return False
-    if records.kind == Kind.WITNESS:
+    if records.kind == Kind.CONTROL_LOG:
         return True
     if records.kind in FRAME_KINDS:
         counts, known = rows["n_peaks"], np.isfinite(details["fs"]) & np.isfinite(details["ss"])

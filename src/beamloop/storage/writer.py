@@ -179,7 +179,7 @@ class Writer:
         if self._log.refusal:
             raise Refused(self._log.refusal)
         named = {next(names): pieces for pieces in groups}
-        if groups[0][0].kind == Kind.WITNESS:
+        if groups[0][0].kind == Kind.CONTROL_LOG:
             named = {name: [signed(self._host.membership, name, whole)] for name, (whole,) in named.items()}
         sign = partial(short_signature, self._host.membership)
         if sum(len(piece.bulk) for pieces in groups for piece in pieces) > HASH_IN_PLACE_BYTES:

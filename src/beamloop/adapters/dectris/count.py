@@ -75,7 +75,7 @@ class Count:
             self._next, self._next_came = _Stamp(self._newest.origin, first_s), True
 
     def note_undated(self, seen: int, *, sure: bool = False) -> None:
-        """Another book was told of these images. `sure`: it believed their ids."""
+        """Another register was told of these images. `sure`: it believed their ids."""
         if seen > self.seen and (sure or self._is_believed(seen - 1, seen - 1)):
             self.seen = seen
 

@@ -1,4 +1,4 @@
-"""A gateway's part in the frame counter: it keeps the book of series, or passes its sightings to the one that does.
+"""A gateway's part in the frame counter: it keeps the register of series, or passes its sightings to the one that does.
 
 A series is on the disk of the gateway that leads before any of its frames is sent. So are the other gateways'
 receivers, since one that is silent cannot tell a restarted gateway that it holds images.
@@ -82,17 +82,17 @@ class Counter:
             self._assign,
             cluster.nodes("edge"),
             (self._read_unasked, self._assign_unasked),
-            lambda: self._lead.book.id if self._lead.book else 0,
+            lambda: self._lead.register.id if self._lead.register else 0,
         )
         answer_health(self.router, self._health)
 
     async def keep_looking(self) -> None:
         try:
             while self._others:
-                asked_at, led = self._host.now(), bool(self._lead.book)
+                asked_at, led = self._host.now(), bool(self._lead.register)
                 answers = zip(self._others, await asyncio.gather(*map(self._ask, self._others)), strict=True)
                 self._lead.on_answers({n: state for n, state in answers if state}, asked_at, self._host.now())
-                if led != bool(self._lead.book):
+                if led != bool(self._lead.register):
                     log.info("standing by" if led else "serving the frame counter")
                 if not led and (copy := self._lead.state(asked_at).copy) and copy.entries:
                     await self._write(copy.entries[-1].arming, copy.holders)
@@ -135,23 +135,23 @@ class Counter:
         ):
             await asyncio.sleep(_LOOK_EVERY_S)
         report = replace(report, place=self._place, lanes=self._lanes)
-        if self._lead.book:
+        if self._lead.register:
             return await self._note(report)
         if (leader := self._lead.leader) is None:
             raise Unreachable("None of its addresses answers.")
         return await self._others[leader].call(report, SeriesKnown, timeout_s=_REPORT_TIMEOUT_S)
 
     def _read_unasked(self) -> list[Series]:
-        return self._lead.book_in_touch(now := self._host.now()).read(now)
+        return self._lead.register_in_touch(now := self._host.now()).read(now)
 
     def _assign_unasked(self, series_id: str, run: int) -> None:
-        self._lead.book_in_touch(self._host.now()).assign(series_id, run)
+        self._lead.register_in_touch(self._host.now()).assign(series_id, run)
 
     async def _note(self, report: ReportSightings) -> SeriesKnown:
-        if (book := self._lead.book) is None:
+        if (register := self._lead.register) is None:
             raise Refused("This gateway is standing by.")
-        known = book.note(report, self._host.now())
-        await self._write(book.newest, book.holders)
+        known = register.note(report, self._host.now())
+        await self._write(register.newest, register.holders)
         return known
 
     def _files(self, newest: Arming | None, holders: Holders) -> dict[str, bytes]:
@@ -175,8 +175,8 @@ class Counter:
         try:
             return await self._others[place].call(AskLead(), LeadState, timeout_s=ANSWER_WITHIN_S)
         except NotListening:
-            if self._lead.book:
-                self._lead.book.note_dead(place, self._host.now())
+            if self._lead.register:
+                self._lead.register.note_dead(place, self._host.now())
             return None
         except (Unreachable, Refused):
             return None
@@ -185,17 +185,17 @@ class Counter:
         return self._lead.state(self._host.now())
 
     def _read(self) -> list[Series]:
-        listed = (book := self._lead.book_for_agent(now := self._host.now())).read(now)
+        listed = (register := self._lead.register_for_agent(now := self._host.now())).read(now)
         # Without a run nothing can be saved, and only a reading brings one.
-        if not book.is_fed(now) and all(series.run is not None for series in listed):
+        if not register.is_fed(now) and all(series.run is not None for series in listed):
             raise Refused("No gateway is reading the stream, so the count is not known.")
         return listed
 
     def _assign(self, series_id: str, run: int) -> None:
-        self._lead.book_for_agent(self._host.now()).assign(series_id, run)
+        self._lead.register_for_agent(self._host.now()).assign(series_id, run)
 
     def _health(self) -> Health:
-        states, book = [group.state() for group in self._groups], self._lead.book
+        states, register = [group.state() for group in self._groups], self._lead.register
         gauges: dict[str, float] = {
             "frames_received_total": sum(it.received for it in states),
             "frames_saved_total": sum(it.saved for it in states),
@@ -204,11 +204,11 @@ class Counter:
         }
         alarms = [alarm for it in states for alarm in it.alarms]
         alarms += filter(None, [self._clock_alarm])
-        if silent := book and book.silent_holders(self._host.now()):
+        if silent := register and register.silent_holders(self._host.now()):
             alarms.append(
                 f"gateway: the one with lane {silent[0]} is silent and may hold images, so epochs that lack frames do "
                 f"not become final. If it is gone, start another with `--first-lane {silent[0]}` and as many lanes."
             )
-        for series in book.read(self._host.now())[-1:] if book else ():
+        for series in register.read(self._host.now())[-1:] if register else ():
             alarms += (it for it in series.warnings if it.startswith("detector: "))
-        return Health(active=bool(book), gauges=gauges, alarms=tuple(dict.fromkeys(alarms)))
+        return Health(active=bool(register), gauges=gauges, alarms=tuple(dict.fromkeys(alarms)))

@@ -1,8 +1,8 @@
-"""Which gateway keeps the book of series. Pure: what the others answered, and the time, go in.
+"""Which gateway keeps the register of series. Pure: what the others answered, and the time, go in.
 
-No election is needed, because only one opinion counts: the book that the agent reads is the one whose series get runs.
-So of two gateways that both lead, the one that was read later stays. The others keep a copy of its book, and one of
-them opens that copy when nobody leads, or when the agent keeps asking it and cannot reach the leader.
+No election is needed, because only one opinion counts: the register that the agent reads is the one whose series get
+runs. So of two gateways that both lead, the one that was read later stays. The others keep a copy of its register, and
+one of them opens that copy when nobody leads, or when the agent keeps asking it and cannot reach the leader.
 """
 
 import math
@@ -11,7 +11,7 @@ from random import Random
 
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import BookCopy, LeadState
-from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.adapters.dectris.series import SeriesRegister
 from beamloop.errors import Refused
 
 ANSWER_WITHIN_S = 0.25
@@ -26,29 +26,31 @@ class Lead:
         self, place: int | None, stream: Lateness, random: Random, copy: BookCopy | None, now: float
     ) -> None:
         """`place` is among the counter's addresses. A gateway without one never leads."""
-        self.book: SeriesBook | None = None
+        self.register: SeriesRegister | None = None
         self.leader: int | None = None  # The place of another gateway that leads.
         self._place, self._stream, self._random, self._copy = place, stream, random, copy
         self._read_at = self._looked_at = self._asked_since = self._asked_at = -math.inf
         self._led_at = now
 
     def state(self, now: float) -> LeadState:
-        return LeadState(bool(self.book), now - self._read_at, self.book.copy() if self.book else self._copy)
+        return LeadState(
+            bool(self.register), now - self._read_at, self.register.copy() if self.register else self._copy
+        )
 
-    def book_for_agent(self, now: float) -> SeriesBook:
-        if self.book is None:
+    def register_for_agent(self, now: float) -> SeriesRegister:
+        if self.register is None:
             if now > self._asked_at + _ASKED_IN_VAIN_S:
                 self._asked_since = now
             self._asked_at = now
-        book, self._read_at = self.book_in_touch(now), now
-        return book
+        register, self._read_at = self.register_in_touch(now), now
+        return register
 
-    def book_in_touch(self, now: float) -> SeriesBook:
-        if self.book is None:
+    def register_in_touch(self, now: float) -> SeriesRegister:
+        if self.register is None:
             raise Refused("This gateway is standing by.")
         if now > self._looked_at + _OUT_OF_TOUCH_S:
             raise Refused("This gateway was held up, and another may have taken over.")
-        return self.book
+        return self.register
 
     def lead_alone(self, now: float) -> None:
         self._looked_at = math.inf
@@ -63,9 +65,9 @@ class Lead:
         read_at = {place: asked_at - state.unread_s for place, state in answers.items()}
         leaders = [place for place, state in answers.items() if state.leading]
         self.leader = leader = max(leaders, key=lambda place: (read_at[place], -place), default=None)
-        if self.book and not (leader is not None and self._outranked_by(leader, read_at[leader], now)):
+        if self.register and not (leader is not None and self._outranked_by(leader, read_at[leader], now)):
             return
-        self.book = None
+        self.register = None
         if leader is not None:
             self._copy, self._read_at, self._led_at = answers[leader].copy, read_at[leader], now
             if self._read_at > self._asked_since:
@@ -89,5 +91,5 @@ class Lead:
         return both_unread and place < (self._place or 0)
 
     def _open(self, now: float) -> None:
-        self.book = SeriesBook(self._stream, self._random, self._copy, now)
+        self.register = SeriesRegister(self._stream, self._random, self._copy, now)
         self._asked_since = self._asked_at = -math.inf

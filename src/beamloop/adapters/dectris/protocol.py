@@ -1,4 +1,4 @@
-"""What receivers tell the book of series, and what gateways ask each other and their workers."""
+"""What receivers tell the register of series, and what gateways ask each other and their workers."""
 
 import math
 from enum import IntEnum
@@ -27,7 +27,7 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     announced: float = math.inf
     header: DetectorHeader | None = None
     retold: bool = (
-        False  # Another book had it first, so later messages of its socket may have been told before it.
+        False  # Another register had it first, so later messages of its socket may have been told before it.
     )
     queued_s: float = math.inf  # The longest that the latest image can have lain in queues.
     warnings: tuple[str, ...] = ()  # About these images.
@@ -37,18 +37,19 @@ class ReportSightings(Message, frozen=True):
     lane: int
     sightings: list[Sighting]
     drained: bool  # It has just found its socket empty.
-    counted: dict[str, int] = {}  # What it has told before of its latest series, perhaps to another book.
+    counted: dict[str, int] = {}  # What it has told before of its latest series, perhaps to another register.
     held: list[str] = []  # The series whose images it holds until they are ready.
     oldest: tuple[str, int] | None = None  # The series and id of the oldest image that it has not saved.
     joins: bool = False  # Its first report: its socket is new.
     hung_up: bool = False  # It has told of all that it will ever get.
     place: int | None = None  # Of its gateway, among the counter's addresses.
     lanes: tuple[int, int] | None = None  # The range of all that gateway's receivers.
-    ended: str = ""  # The latest series whose `end` it has told, perhaps to another book.
+    ended: str = ""  # The latest series whose `end` it has told, perhaps to another register.
 
 
 class SeriesKnown(Message, frozen=True):
-    book: int  # Another number means that another book answers, which may know other series.
+    # Another number means that another register answers, which may know other series.
+    register: int = msgspec.field(name="book")
     ids: list[str]  # For each sighting, the series that it belongs to.
     # Those of the sighted and held series whose frames may be sent: their run and saturation.
     ready: dict[str, tuple[int, float]]
@@ -110,7 +111,7 @@ class AskLead(Message, frozen=True):
 
 class LeadState(Message, frozen=True):
     leading: bool
-    unread_s: float  # Since the agent last read the book that this is a copy of.
+    unread_s: float  # Since the agent last read the register that this is a copy of.
     copy: BookCopy | None
 
 

@@ -1,4 +1,4 @@
-"""One share of the stream: it tells the book what it sees, and offers each image to its lane once the run is known.
+"""One share of the stream: it tells the register what it sees, and offers each image to its lane once the run is known.
 
 The detector cannot send an image again. So an image is kept until it is reduced, and its record until it is saved. With
 `buffer_bytes` unsaved the receiver stops reading, and the detector's own buffer takes up the rest. That cannot cover a
@@ -61,8 +61,8 @@ class _Held:
 
     sighting: Sighting
     images: list[Image]
-    series_id: str = ""  # Empty until a book has named it.
-    book: int = 0
+    series_id: str = ""  # Empty until a register has named it.
+    register: int = 0
     taken_after: float = -math.inf  # The earliest that its images can have been captured.
 
 
@@ -195,7 +195,7 @@ class Receiver:
             self.backlog.on_judged(self._host.now(), punctual=known.punctual)
         ages_s = known.ages_s or [UNKNOWN_DELAY_S] * len(unnamed)
         for it, series_id, age_s in zip(unnamed, known.ids, ages_s, strict=True):
-            it.series_id, it.book = series_id, known.book
+            it.series_id, it.register = series_id, known.register
             it.taken_after = max(it.taken_after, asked_at - age_s)
             if it.sighting.images:
                 self._counted = {series_id: it.sighting.numbers[1] + 1}
@@ -203,7 +203,7 @@ class Receiver:
                 self._ended = series_id
         held, self._held = self._held, []
         for it in held:
-            if it.book != known.book:
+            if it.register != known.register:
                 self._held.append(
                     _Held(replace(it.sighting, retold=True), it.images, taken_after=it.taken_after)
                 )

@@ -121,7 +121,7 @@ def _if_short(entry: _Entry) -> tuple[str, ...]:
     )
 
 
-class SeriesBook:
+class SeriesRegister:
     def __init__(self, stream: Lateness, random: Random, copy: BookCopy | None, now: float) -> None:
         self.id = random.getrandbits(62)
         copy = copy or BookCopy([], 0, [])
@@ -280,9 +280,10 @@ class SeriesBook:
         behind_s = count.behind_s(now, quiet=self._quiet or entry is not self._imaged)
         if is_last:
             behind_s = max([behind_s, *(it.count.waiting_s(now) for it in self._entries[self._listed :])])
-        # Such a one may be overdue too: a book that has seen no image of the higher one takes it to follow a reboot.
+        # Such a one may be overdue too: a register that has seen no image of the higher one takes it to follow a
+        # reboot.
         out_of_turn = any(it.number > entry.number for it in self._entries[: self._entries.index(entry)])
-        # A source that warns of its own images knows the cause, which the book can only guess.
+        # A source that warns of its own images knows the cause, which the register can only guess.
         warnings = [
             it for it, at in entry.warned_at.items() if now < at + _WARNED_S
         ] or entry.warnings.values()

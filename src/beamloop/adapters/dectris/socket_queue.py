@@ -1,7 +1,7 @@
 """Tells whether the detector still has messages queued for one socket. Pure: what was fetched, and the time, go in.
 
 ZeroMQ drops that queue when the socket hangs up, and never says how long it is. But a socket with nothing queued is
-either quiet, or gets images that the book of series knows to be punctual.
+either quiet, or gets images that the register of series knows to be punctual.
 """
 
 import math
@@ -36,7 +36,7 @@ class SocketQueue:
             self._late_at = now
 
     def on_judged(self, now: float, *, punctual: bool) -> None:
-        """The book has answered for the latest image."""
+        """The register has answered for the latest image."""
         if punctual:
             self._late_at = -math.inf
         else:

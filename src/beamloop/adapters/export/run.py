@@ -48,7 +48,7 @@ from beamloop.model.results import Result
 PART_FRAMES = 1_000_000
 NEAR_MISSES = "near_misses"  # The subfolder for them.
 _WAIT_S = 0.1
-_WITNESS_PATIENCE_S = 10.0
+_CONTROL_LOG_PATIENCE_S = 10.0
 _SENSOR = "nxmx.json"
 
 _Held = tuple[
@@ -177,7 +177,7 @@ async def _export_other_pasts(snapshot: Snapshot, folder: Path, asked: _Asked) -
     if asked.numbers or not snapshot.was_restarted:
         return {}
     try:
-        pasts = await other_pasts(snapshot, 0.0 if asked.without else _WITNESS_PATIENCE_S)
+        pasts = await other_pasts(snapshot, 0.0 if asked.without else _CONTROL_LOG_PATIENCE_S)
     except Unreachable:
         if len(asked.without) < 2:
             raise

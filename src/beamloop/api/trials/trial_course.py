@@ -48,12 +48,12 @@ class Course(AgentRecord):
 
     @property
     def may_move(self) -> bool:
-        return self.head.permit.allows(self._id)
+        return self.head.trial_lock.allows(self._id)
 
     @property
     def expects_stop(self) -> bool:
         """A stop has ended the trial by being rejected as outdated, so its sender is about to send it again."""
-        return self.head.permit.stopped and self._is_own(self.epochs[-1].cause)
+        return self.head.trial_lock.stopped and self._is_own(self.epochs[-1].cause)
 
     @property
     def interference(self) -> str:
@@ -63,29 +63,29 @@ class Course(AgentRecord):
         A tune outlasts those, and a move that never started, as when the agent died just then.
         A turn that was called off may leave the knobs at its start or at its target, but nowhere between.
         """
-        permit = self.head.permit
-        if permit.trial_id != self._id or not self.epochs:
+        trial_lock = self.head.trial_lock
+        if trial_lock.trial_id != self._id or not self.epochs:
             return "Another trial has begun."
         expected = rested = self.epochs[0].setting
         may_stay = False
-        for epoch in self.epochs[1:] if not permit.interruption else ():
+        for epoch in self.epochs[1:] if not trial_lock.interruption else ():
             if epoch.kind == "transition" and self._is_own(epoch.cause):
                 expected = epoch.setting
-                may_stay = (self._is_tune or permit.ending) and is_turn(epoch.cause)
+                may_stay = (self._is_tune or trial_lock.ending) and is_turn(epoch.cause)
             elif epoch.kind == "steady":
                 is_right = self.is_at(epoch.setting, expected) or (
                     may_stay and self.is_at(epoch.setting, rested)
                 )
                 if not is_right and self._is_own(epoch.cause):
-                    if self._is_tune and not permit.valid:  # Its own end has halted the move.
+                    if self._is_tune and not trial_lock.valid:  # Its own end has halted the move.
                         return ""
                     notes = (it.partition(": ")[2] for it in epoch.warnings if it.startswith("readback: "))
                     return " ".join([MISSED, *notes])
-                if not is_right or ((self._is_tune or permit.ending) and epoch.by_hand):
+                if not is_right or ((self._is_tune or trial_lock.ending) and epoch.by_hand):
                     return "A knob was moved by hand."
                 expected = rested = expected if self.is_at(epoch.setting, expected) else rested
                 may_stay = False
-        return permit.interruption
+        return trial_lock.interruption
 
     def kept(self, epoch: Epoch, trial: Trial) -> Kept:
         start = self.epochs[0].setting

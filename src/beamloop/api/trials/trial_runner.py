@@ -1,7 +1,7 @@
 """Carries out one trial: sends the moves of a `Policy` as ordinary commands, and ends at a known setting.
 
 It runs in an API process, so that it can still go back when its client is gone. The agent accepts its moves only
-while it has the permit, which anybody's command takes away, and which it gives back before it reports. Results only
+while it has the trial lock, which anybody's command takes away, and which it gives back before it reports. Results only
 pace its turns: where the knobs are, it learns from the agent's record.
 """
 
@@ -45,7 +45,7 @@ CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take
 STOP_AGAIN_WITHIN_S = 5.0  # It opens an epoch, which the report is to name.
 # The report waits so long for the results to show its epoch, unless they stand still for the second of these times.
 RESULTS_WITHIN_S, RESULTS_STILL_S = 10.0, 2.0
-UNVOUCHED = "The agent could not vouch for the setting for a moment."
+UNCONFIRMED = "The agent could not vouch for the setting for a moment."
 _UNDECIDED = "The cluster could not decide a move in time."
 
 
@@ -150,9 +150,9 @@ class TrialRunner:
                 with _errors_end_it():
                     await self._make_last_move()
         except Ended as ended:
-            first = "" if self.trial.reason in (ended.reason, UNVOUCHED) else f"{self.trial.reason} Then: "
+            first = "" if self.trial.reason in (ended.reason, UNCONFIRMED) else f"{self.trial.reason} Then: "
             self.trial = replace(self.trial, ending=ended.ending, reason=first + ended.reason)
-        # A process that wakes from a long pause must not give back the permit of a tune that its successor runs.
+        # A process that wakes from a long pause must not give back the trial lock of a tune that its successor runs.
         while self._request.tune:
             with suppress(Unreachable):
                 if not await self._save():
@@ -168,7 +168,7 @@ class TrialRunner:
         if self._observing_failed:
             raise self._observing_failed
         self._policy.check()
-        # A tune may rest for ever, but only while an agent vouches for the knobs, and so would hear a stop.
+        # A tune may rest for ever, but only while an agent confirms the knobs, and so would hear a stop.
         if not self._request.tune or (self.course.is_live and self.course.resting):
             self._busy_s = self._host.now()
 
@@ -269,7 +269,7 @@ class TrialRunner:
                 await asyncio.sleep(ASK_AGAIN_S)
 
     async def _call_off_unsent_turn(self) -> None:
-        """The permit is kept for the last move, so its end cannot do that."""
+        """The trial lock is kept for the last move, so its end cannot do that."""
         await self._look()
         if self.course.has_unsent_turn:
             await self._decided(replace(self._command(NO_MORE_TURNS, {}), withdraw=True))
@@ -308,7 +308,7 @@ class TrialRunner:
             if here := self.course.resting:
                 self._here = here.number
                 return here
-            if self._request.tune:  # The agent halts its move once it gives the permit back.
+            if self._request.tune:  # The agent halts its move once it gives the trial lock back.
                 self._heed_end_request()
             elif self.trial.ending is None and self.course.has_unsent_turn:
                 self._heed_end_request()
@@ -323,10 +323,10 @@ class TrialRunner:
         moving_s = self._longest_move_s * (self.trial.ending == "interrupted" or bool(self._request.tune))
         try:
             async with asyncio.timeout(max(rest_s, moving_s) + CLUSTER_PATIENCE_S):
-                here = await self._give_permit_back()
+                here = await self._give_trial_lock_back()
         except TimeoutError:
             self.trial = replace(self._progress(), state="ended", kept="unknown")
-            here = await self._give_permit_back()
+            here = await self._give_trial_lock_back()
         trial = self._progress()
         await self._wait_for_results(here.number)
         kept = self.course.kept(here, self.trial)
@@ -348,7 +348,7 @@ class TrialRunner:
                 return
             await feed.news(POLL_S)
 
-    async def _give_permit_back(self) -> Epoch:
+    async def _give_trial_lock_back(self) -> Epoch:
         """Returns where the motors then come to rest. It does not wait for a person."""
         mark = replace(self._command(END, {}), epoch=self._request.epoch)
         while (await self._submit(mark)).status == "unknown":

@@ -3,7 +3,7 @@
 At most one trial runs. The process named under `_OWNER` runs it, and every write of that process expects its name
 there. It writes before each move, and that write fails if somebody has asked for the end meanwhile.
 
-The witness does not keep these entries, so each process remembers the newest trial, and that never steps back.
+The control log does not keep these entries, so each process remembers the newest trial, and that never steps back.
 """
 
 import asyncio
@@ -136,7 +136,7 @@ class TrialStore:
 
     @asynccontextmanager
     async def turn_to_begin(self) -> AsyncIterator[None]:
-        """One request at a time, over all processes. A second would take the agent's permit from the first."""
+        """One request at a time, over all processes. A second would take the agent's trial lock from the first."""
         word = self._new_word()
         try:
             while True:

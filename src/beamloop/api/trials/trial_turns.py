@@ -10,7 +10,7 @@ from typing import NamedTuple, NoReturn
 from msgspec.structs import replace
 
 from beamloop.api.services import Services
-from beamloop.api.trials.trial_runner import POLL_S, UNVOUCHED, Ended, LastMove, TrialRunner
+from beamloop.api.trials.trial_runner import POLL_S, UNCONFIRMED, Ended, LastMove, TrialRunner
 from beamloop.control.instrument import Setting
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.judging.kept_moves import stored_memory
@@ -105,7 +105,7 @@ class Turns:
     def check(self) -> None:
         runner = self._runner
         if current := runner.unasked_epoch:
-            raise Ended("failed", _RESTARTED if current.cause in WITHOUT_A_MOVE else UNVOUCHED)
+            raise Ended("failed", _RESTARTED if current.cause in WITHOUT_A_MOVE else UNCONFIRMED)
         if ending := self._alternation.ending:
             raise Ended(ending, "The answer is sure." if ending == "sure" else "A quick trial ends there.")
         self.check_client()
@@ -146,7 +146,7 @@ class Turns:
         if here.cause in WITHOUT_A_MOVE or here.run != self._runner.course.epochs[0].run:
             raise Ended("failed", _RESTARTED)
         if here.cause != command.id:
-            raise Ended("failed", UNVOUCHED)
+            raise Ended("failed", UNCONFIRMED)
         return here
 
     def _at_its_limit(self) -> Ended:

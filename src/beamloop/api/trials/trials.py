@@ -23,7 +23,7 @@ from beamloop.api.wording.wording import setting_text
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, same_position
 from beamloop.control.agent import rules
-from beamloop.control.agent.trial_permit import cancelling_stop
+from beamloop.control.agent.trial_lock import cancelling_stop
 from beamloop.control.epoch_map import epoch_key
 from beamloop.control.reasons import Rejected, code_of
 from beamloop.errors import InputError, Unreachable
@@ -83,9 +83,10 @@ class Trials:
         return known
 
     async def _begin(self, request: TrialRequest) -> Trial:
-        """The permit comes first, so that any command ends a trial that anybody has seen.
+        """The trial lock comes first, so that any command ends a trial that anybody has seen.
 
-        This process may pause, and lose its turn. So it gets no permit if a stop or another trial has come meanwhile.
+        This process may pause, and lose its turn. So it gets no trial lock if a stop or another trial has come
+        meanwhile.
         """
         decisions = (await read_head(self._services.store)).decisions
         if request.decisions is not None:
@@ -101,7 +102,7 @@ class Trials:
         if (reply := await services.steering.submit(marker, f"a trial via {host.name}")).status == "unknown":
             raise Unreachable(f"The trial has not begun. {reply.reason}")
         await (record := AgentRecord(services.store, request.epoch)).read()
-        if not record.head.permit.allows(request.id):
+        if not record.head.trial_lock.allows(request.id):
             raise InputError(
                 "The trial was stopped before it began, another came first, or its id has been used. "
                 "Ask with a new id."

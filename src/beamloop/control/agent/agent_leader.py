@@ -36,7 +36,7 @@ from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.agent.timeline import Timeline, beat_before
 from beamloop.control.instrument import ReadCounter
-from beamloop.control.log.contents import MEMBERS_KEY, OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
+from beamloop.control.log.contents import HIGHEST_USED_RUN_KEY, MEMBERS_KEY, OPENED_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.run_register import RunRegister
 from beamloop.control.reasons import Failure, with_failure
@@ -72,10 +72,10 @@ async def resume(
     halts: Collection[SubmitCommand] = (),
 ) -> tuple[Sequencer, Stored]:
     """Returns a sequencer that goes on from the store, and from those of the predecessors' `offers` that fit it."""
-    numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
+    numbers = SEQUENCE_KEY, OPENED_KEY, HIGHEST_USED_RUN_KEY
     entries = await store.read(keys=[HEAD_KEY, MEMBERS_KEY, *numbers], prefixes=[epoch_map.PREFIX])
     decode_stored(entries.pop(MEMBERS_KEY, b"{}"), MemberList).require_known_format()
-    sequence, opened, run_floor = (int(entries.pop(key, 0)) for key in numbers)
+    sequence, opened, highest_used_run = (int(entries.pop(key, 0)) for key in numbers)
     stored = Stored(sequence, opened, entries.pop(HEAD_KEY, None))
     known = epoch_map.EpochMap(cluster.detector.rate_hz)
     known.apply(entries, None)
@@ -94,7 +94,7 @@ async def resume(
     catalogue = Catalogue(known)
     headers = HeaderCheck(catalogue.geometry_of, head.setting)
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
-    timeline.run_floor = run_floor
+    timeline.highest_used_run = highest_used_run
     sequencer = Sequencer(cluster, head, timeline, catalogue, host.name, host.now())
     rewritten = _rewritten_entries(head, known.current)
     entries = await store.read(keys=list(rewritten))
@@ -196,7 +196,7 @@ class AgentLeader:
         tasks.create_task(self.committer.keep_noting())
         tasks.create_task(self.committer.keep_choosing_dispensable())
         tasks.create_task(mover.keep_ordering())
-        tasks.create_task(numbering.keep_telling_floor())
+        tasks.create_task(numbering.keep_telling_used_runs())
         for name in self.sequencer.head.blockers:
             tasks.create_task(mover.await_predecessor(name))
 
@@ -275,7 +275,7 @@ class AgentLeader:
         try:
             request = ReadCounter(
                 sequencer.counting.current_series,
-                numbering.floor,
+                numbering.used_up_to,
                 None if numbering.needs_permits else self._committed_run,
                 permit=numbering.permit(),
             )

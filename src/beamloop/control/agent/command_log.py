@@ -18,7 +18,7 @@ from beamloop.control.agent import rules
 from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import command_words, who_sent, with_change
 from beamloop.control.agent.state import AgentState, LastStop, Order
-from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
+from beamloop.control.agent.trial_lock import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import TURNED_MEANWHILE, Setting
 from beamloop.control.reasons import Failure, Rejected, code_of, failure_of, lasting_failure, with_failure
 from beamloop.control.steering import command_key
@@ -97,7 +97,7 @@ class CommandLog:
                 rules.check_after(command, turn)
                 reply = Reply("accepted", command.id)
                 return self._log(command, sender, reply, "settled", {}, exclusion=exclude(command)).reply
-            self._head.permit.check(command)
+            self._head.trial_lock.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
             if command.set or command.step:
                 self._check_no_stop_since(command)
@@ -107,9 +107,9 @@ class CommandLog:
         except InputError as error:
             current = rules.epoch_to_name(command, turn)
             reply = Reply("rejected", stored.id, reason=str(error), epoch=current, code=code_of(error))
-            if stored.id == command.id and self._head.permit.is_interrupted_by(stored):
+            if stored.id == command.id and self._head.trial_lock.is_interrupted_by(stored):
                 reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
-                self._head.permit = self._head.permit.after(stored, self._head.decisions)
+                self._head.trial_lock = self._head.trial_lock.after(stored, self._head.decisions)
             if earlier is None and stored.id == command.id:
                 self._log(stored, sender, reply, "rejected", {})
             return reply
@@ -264,13 +264,13 @@ class CommandLog:
         exclusion: int | None = None,
     ) -> Decision:
         self._head.decisions += 1
-        if command.stop and not self._head.permit.has_outlived(command):
+        if command.stop and not self._head.trial_lock.has_outlived(command):
             stop = LastStop(self._head.decisions, command.id, command.by, self._unix_time(), reply.epoch)
             self._head.last_stop = stop
         elif targets.keys() - {RELOAD} and not command.confirm:  # The agent reloads by itself.
             self._head.last_stop = LastStop()
         if not (is_beginning(command) and self._head.last_stop.has_overtaken(command)):
-            self._head.permit = self._head.permit.after(command, self._head.decisions)
+            self._head.trial_lock = self._head.trial_lock.after(command, self._head.decisions)
         sender = sender[: rules.MAX_TEXT_CHARS]
         self._unwritten.append(
             Decision(

@@ -1,4 +1,4 @@
-"""Carries the sequencer's changes to the witness and then to the store, in order, and the watermark with them."""
+"""Carries the sequencer's changes to the control log and then to the store, in order, and the watermark with them."""
 
 import asyncio
 import itertools
@@ -30,7 +30,7 @@ SLOWEST_COMMIT_S = 10.0  # A longer one has met an outage, and says nothing of t
 
 
 def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, bytes]]:
-    """As many changes as the store takes at once. What it would not take must never reach the witness."""
+    """As many changes as the store takes at once. What it would not take must never reach the control log."""
     taken: list[Change] = []
     writes: dict[str, bytes] = {}
     for change in itertools.islice(waiting, CHANGES_PER_COMMIT):
@@ -46,20 +46,20 @@ def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, byt
 class Stored(NamedTuple):
     """What the store held when a tenure began."""
 
-    sequence: int  # Of the last witnessed entry.
+    sequence: int  # Of the last logged entry.
     opened: int  # See `Entry.opened`.
     head: bytes | None
 
 
 class Committer:
     def __init__(
-        self, host: Host, lease: Lease, witness: ControlLog, sequencer: Sequencer, stored: Stored
+        self, host: Host, lease: Lease, control_log: ControlLog, sequencer: Sequencer, stored: Stored
     ) -> None:
         self.trouble: str | None = None
         self.commit_s = 0.0  # What the latest commit took.
         self._host = host
         self._lease = lease
-        self._witness = witness
+        self._control_log = control_log
         self._sequencer = sequencer
         self._first = self._next = stored.sequence + 1
         self._opened = stored.opened
@@ -104,7 +104,7 @@ class Committer:
         return offers
 
     async def keep_noting(self) -> NoReturn:
-        """The keepers' files are not archived, so the witness also gets the watermark now and then."""
+        """The keepers' files are not archived, so the control log also gets the watermark now and then."""
         noted = None
         while True:
             await asyncio.sleep(NOTE_EVERY_S)
@@ -112,7 +112,7 @@ class Committer:
                 sequence, mark = self._newest
                 if (place := (mark.run, mark.frame, mark.captured)) != noted:
                     with suppress(Unreachable):
-                        await self._witness.save(self._entry(sequence, 0, map_writes([], mark)))
+                        await self._control_log.save(self._entry(sequence, 0, map_writes([], mark)))
                         noted = place
 
     async def keep_choosing_dispensable(self) -> NoReturn:
@@ -124,7 +124,7 @@ class Committer:
         sequencer, head = self._sequencer, self._sequencer.head
         while True:
             await asyncio.sleep(PROBE_EVERY_S)
-            wanted = await self._witness.keepers.choose_dispensable(head.dispensable)
+            wanted = await self._control_log.keepers.choose_dispensable(head.dispensable)
             if wanted == head.dispensable == self._dispensable or sequencer.timeline.epoch is None:
                 continue
             head.dispensable = tuple(dict.fromkeys((*wanted, *head.dispensable)))
@@ -149,7 +149,7 @@ class Committer:
             self._under_way = len(taken)
             if writes:
                 writes[SEQUENCE_KEY] = b"%d" % self._next
-                await self._witnessed(self._entry(self._first, self._next, writes))
+                await self._logged(self._entry(self._first, self._next, writes))
                 self._next += 1
             await self._commit(writes, taken)
             changes.mark_committed(len(taken))
@@ -169,10 +169,10 @@ class Committer:
                 return await self._lease.commit({})
             await asyncio.sleep(RETRY_S)
 
-    async def _witnessed(self, entry: Entry) -> None:
+    async def _logged(self, entry: Entry) -> None:
         while True:
             try:
-                await self._witness.save(entry)
+                await self._control_log.save(entry)
                 self.trouble = None
                 return
             except Unreachable as error:
@@ -207,12 +207,12 @@ class Committer:
     async def _keep(self, mark: Watermark | None, dispensable: tuple[Domain, ...] = ()) -> None:
         """Have edge nodes keep the watermark.
 
-        It precedes every commit and follows its entry, so an agent that is fenced off has witnessed all it did.
+        It precedes every commit and follows its entry, so an agent that is fenced off has logged all it did.
         """
         try:
             committed_beat = self._newest[1].beat if self._newest else 0
             follows = Follows(self._opened, self._next - 1, self._lease.term) if mark else None
-            await self._witness.keepers.keep(
+            await self._control_log.keepers.keep(
                 mark, self._lease.term, committed_beat, follows, dispensable, self._sequencer.head.dispensable
             )
         except Unreachable as error:

@@ -13,8 +13,8 @@ from beamloop.control.agent.rules import share_a_gateway
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.epics.motors import EpicsMotors, NoteStopping, Permit, Stopping, tell_each
-from beamloop.control.epics.record import StopPermit
+from beamloop.control.epics.motors import ConfirmLeadership, EpicsMotors, NoteStopping, Stopping, tell_each
+from beamloop.control.epics.record import ConfirmWrite
 from beamloop.control.instrument import (
     AskLatestMove,
     AssignRun,
@@ -128,7 +128,7 @@ class Devices:
             raise Unreachable("The gateway does not answer.")
         return self._gateway_stamp
 
-    async def move(self, term: int, order: Order, permit: Permit) -> None:
+    async def move(self, term: int, order: Order, confirm_leadership: ConfirmLeadership) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
@@ -138,18 +138,18 @@ class Devices:
         if by_gateway:
             await self._tell_gateway(term, order._replace(targets=by_gateway), cleared)
         if self._epics:
-            await self._epics.move(by_epics, permit, order.command)
+            await self._epics.move(by_epics, confirm_leadership, order.command)
 
     async def stop_records(
         self,
         order: Order,
-        permit: Permit,
+        confirm_leadership: ConfirmLeadership,
         earlier: Stopping | None,
         note: NoteStopping,
-        permit_write: StopPermit,
+        confirm_write: ConfirmWrite,
     ) -> None:
         if self._epics:
-            await self._epics.stop(order.step, permit, earlier, note, order.only, permit_write)
+            await self._epics.stop(order.step, confirm_leadership, earlier, note, order.only, confirm_write)
 
     async def stop_gateway(self, term: int, order: Order) -> None:
         only = tuple(name for name in order.only if name in self._gateway_knobs)
@@ -157,7 +157,13 @@ class Devices:
             await self._tell_gateway(term, order._replace(only=only), {})
 
     async def halt(
-        self, command: str, only: tuple[str, ...], permit: Permit, move: Order | None, *, or_all: bool
+        self,
+        command: str,
+        only: tuple[str, ...],
+        confirm_leadership: ConfirmLeadership,
+        move: Order | None,
+        *,
+        or_all: bool,
     ) -> None:
         """Halts all knobs, or those in `only`, without an order. A repeat leaves out those that have obeyed.
 
@@ -173,13 +179,13 @@ class Devices:
                     raise Refused("That move has ended.")
                 if knobs and not (latest.separate_stops or or_all) and share_a_gateway(self._config, knobs):
                     raise Refused("The gateway can stop its knobs only all together.")
-                await permit()
+                await confirm_leadership()
                 await self._gateway.call(HaltKnobs(command, latest.order, knobs), Done, timeout_s=TIMEOUT_S)
 
-        await tell_each(halt_gateway(), self.halt_records(command, only, permit, move))
+        await tell_each(halt_gateway(), self.halt_records(command, only, confirm_leadership, move))
 
     async def halt_records(
-        self, command: str, only: tuple[str, ...], permit: Permit, move: Order | None
+        self, command: str, only: tuple[str, ...], confirm_leadership: ConfirmLeadership, move: Order | None
     ) -> None:
         async def halt_record(name: str) -> None:
             if self._epics and command not in self._halted[name] and (name in only or not only):
@@ -189,7 +195,7 @@ class Devices:
                     await record.target(), move.targets.get(name, math.nan), tolerance
                 ):
                     return
-                await record.halt(lambda _: permit())
+                await record.halt(lambda _: confirm_leadership())
                 if not may_overtake:
                     self._halted[name].append(command)
 

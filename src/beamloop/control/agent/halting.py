@@ -19,7 +19,7 @@ import msgspec
 from beamloop.control.agent.agent_leader import MAX_WAITING_COMMANDS, AgentLeader
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.state import HEAD_KEY, Order, decode_head
-from beamloop.control.agent.trial_permit import tune_cancelled_by
+from beamloop.control.agent.trial_lock import tune_cancelled_by
 from beamloop.control.steering import AgentTime, AskAgentTime, HaltMotors, Steering, SubmitCommand
 from beamloop.control.store import Store
 from beamloop.errors import Refused, Unreachable
@@ -100,11 +100,11 @@ class Halting:
         return AgentTime(self._host.now(), ended_order=head.motion.order - 1 if head.motion else head.order)
 
     async def _halt(self, request: HaltMotors, _: memoryview) -> Done:
-        async def permit() -> None:
+        async def confirm_leadership() -> None:
             if not 0 <= self._host.now() - request.agent_time_s <= FRESH_S:
                 raise Unreachable("The halt has been delayed, and may no longer be wanted.")
 
-        await permit()
+        await confirm_leadership()
         stop, move = SubmitCommand(request.stop, request.sender), None
         only: tuple[str, ...] = ()
         tunes_move = None
@@ -117,7 +117,9 @@ class Halting:
             move = await self._under_way(command_id)
             only = tuple(move.targets)
         self._keep(stop)
-        await self._devices.halt(request.stop.id, only, permit, move, or_all=request.stop.only is None)
+        await self._devices.halt(
+            request.stop.id, only, confirm_leadership, move, or_all=request.stop.only is None
+        )
         return Done()
 
     def _keep(self, stop: SubmitCommand) -> None:
@@ -132,7 +134,7 @@ class Halting:
         move = head.motion if head else self._move
         if move and trial_behind(move.command) == tune_id:
             return move
-        if not (head and head.permit.allows(tune_id)):
+        if not (head and head.trial_lock.allows(tune_id)):
             raise Refused("That tune is not known to be running.")
         return None
 

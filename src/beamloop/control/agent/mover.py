@@ -33,7 +33,9 @@ RELOAD_AGAIN_S = (
     2.0  # After an edit's command has failed. It doubles each time, since each try ends an epoch.
 )
 PROOF_WITHIN_S = 1.0  # Beyond what its commits are known to take.
-COMMITS_A_PROOF = 5  # Two may be under way or waiting, each with its witness entry, and then comes its own.
+COMMITS_A_PROOF = (
+    5  # Two may be under way or waiting, each with its control log entry, and then comes its own.
+)
 HALT_WITHOUT_PROOF_S, HALT_WITHIN_S = 0.2, 0.7  # Both from a time at which the lease was unexpired.
 CATCH_UP_S, CATCH_UP_POLL_S = 0.3, 0.002
 
@@ -186,7 +188,7 @@ class Mover:
         self._sequencer.end_outdated_epoch(self._host.now())
 
     async def _catch_up(self) -> None:
-        """After slow readings or an outage, the next epoch would take every frame that is not vouched for yet."""
+        """After slow readings or an outage, the next epoch would take every frame that is not confirmed yet."""
         sequencer, now = self._sequencer, self._host.now
         until = now() + CATCH_UP_S + sequencer.readback_lag.seconds
         while sequencer.steady and not sequencer.caught_up(now()) and now() < until:
@@ -210,7 +212,7 @@ class Mover:
                 self._sequencer.on_head_changed(self._host.now())
                 await self._committer.flush()
                 raise Unreachable("It may have been stopped or become overdue during that commit.")
-            await self._devices.move(self._lease.term, order, partial(self._permit, order))
+            await self._devices.move(self._lease.term, order, partial(self._confirm_leadership, order))
 
     async def _stop(self, order: Order) -> None:
         """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""
@@ -220,18 +222,20 @@ class Mover:
             earlier = (
                 Stopping(head.unstopped, head.stop_refusals) if head.told_records == order.step else None
             )
-            permit = partial(self._permit_or_halt, order, earlier.left if earlier else order.only)
+            confirm_leadership = partial(
+                self._confirm_or_halt, order, earlier.left if earlier else order.only
+            )
             note = partial(self._note_told, order)
             try:
                 await self._devices.stop_records(
-                    order, permit, earlier, note, partial(self._permit_stop, order)
+                    order, confirm_leadership, earlier, note, partial(self._confirm_stop, order)
                 )
             finally:
                 self._sequencer.on_unblocked(head.agent, self._host.now())
 
         await tell_each(stop_records(), self._devices.stop_gateway(self._lease.term, order))
 
-    async def _permit(self, order: Order) -> None:
+    async def _confirm_leadership(self, order: Order) -> None:
         """Before each write to a motor record, which cannot turn away an agent that has been replaced."""
         if order.targets:
             self._note_told(order, Stopping())
@@ -246,15 +250,17 @@ class Mover:
                 return
         raise Unreachable("The agent's lease was not confirmed in time.")
 
-    async def _permit_or_halt(self, order: Order, only: tuple[str, ...]) -> None:
-        """`_permit` for a stop. If that is slow, the records are halted ahead of it, as for an undecided stop."""
+    async def _confirm_or_halt(self, order: Order, only: tuple[str, ...]) -> None:
+        """`_confirm_leadership` for a stop. If that is slow, the records are halted ahead of it, as for an
+        undecided stop.
+        """
         until = self._host.now() + HALT_WITHIN_S if self._lease.unexpired() else -math.inf
 
         async def is_fresh() -> None:
             if self._host.now() > until:
                 raise Unreachable("A successor may have made a later move by now.")
 
-        proof = asyncio.create_task(self._permit(order))
+        proof = asyncio.create_task(self._confirm_leadership(order))
         try:
             await asyncio.wait([proof], timeout=HALT_WITHOUT_PROOF_S)
             if not proof.done():
@@ -264,7 +270,7 @@ class Mover:
         finally:
             abandon(proof)
 
-    async def _permit_stop(self, order: Order, field: str) -> None:
+    async def _confirm_stop(self, order: Order, field: str) -> None:
         """Before each of a stop's writes, since the agent may have been paused while it read the record.
 
         A late write to `VAL` would be a move. So a successor moves no record until this agent is done or stands down.
@@ -273,7 +279,7 @@ class Mover:
         if field == "VAL":
             head.blockers = tuple(sorted({*head.blockers, head.agent}))
             self._sequencer.on_head_changed(self._host.now())
-            await self._permit(order)
+            await self._confirm_leadership(order)
         elif not self._lease.unexpired():
             raise Unreachable("The agent's lease has expired.")
 

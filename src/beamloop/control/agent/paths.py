@@ -14,7 +14,7 @@ from typing import NoReturn
 from beamloop.config.cluster import Cluster
 from beamloop.config.members import MemberList
 from beamloop.control.agent.devices import TIMEOUT_S, Devices
-from beamloop.control.lease import FLOOR_KEY
+from beamloop.control.lease import MIN_TERM_KEY
 from beamloop.control.log.watermarks import AskKept, Kept, can_keep
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError, Unreachable
@@ -106,7 +106,7 @@ class Paths:
     async def _probe_store(self) -> None:
         # Python 3.11's `wait_for` loses a cancellation that comes together with the answer.
         async with asyncio.timeout(STORE_TIMEOUT_S):
-            await self._store.get(FLOOR_KEY)
+            await self._store.get(MIN_TERM_KEY)
 
     def _any_gateway(self, *addresses: str) -> Callable[[], Awaitable[None]]:
         return _Peers(

@@ -79,7 +79,7 @@ class Sequencer:
         self.catalogue = catalogue
         self.changes = Changes()
         self.unknown_fields = UnknownFields()
-        self.other_past = corrections.OtherPast(timeline.run_floor)
+        self.other_past = corrections.OtherPast(timeline.highest_used_run)
         self.surveyed = reduction.Surveyed()
         self.energy = KnobEnergy(cluster.instrument, head, steady=self.steady)
         self._cluster = cluster
@@ -96,7 +96,7 @@ class Sequencer:
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + self.readback_lag.seconds
         self.counting.series_waits_until = now
-        self._vouched_at = -math.inf
+        self._confirmed_at = -math.inf
         self._asked_at = -math.inf  # When the latest reading of the knobs was asked for.
         self._clearance, self._cleared_order = Clearance(config), 0
         self._tried_order = head.order  # Moves up to this one may have been sent, unless they are withheld.
@@ -108,7 +108,7 @@ class Sequencer:
         growing = self.steady and (head.loading or not head.move)
         if not growing:
             self._rests.expect(config.knobs)  # A successor cannot know what was touched before it came.
-        self.write(now)  # The witness must know of this term before any of its watermarks is seen.
+        self.write(now)  # The control log must know of this term before any of its watermarks is seen.
         # The change that must be committed before the knobs are told.
         self._accepted_in = self.changes.newest
         if not growing:
@@ -149,7 +149,7 @@ class Sequencer:
             reading = self._time_readback(reading, span, shows_move=reading.tentative or not as_before)
         if self.steady:
             if as_before and (self.head.move or self.energy.follows(self.head.setting)):
-                self._vouch(span)
+                self._confirm(span)
                 if (
                     self.counting.series_ended
                     and self.timeline.open
@@ -213,7 +213,7 @@ class Sequencer:
             is_first_in_load = self.head.retuning and self.head.last_stop.epoch != epoch.number + 1
             if command.epoch >= epoch.number + is_first_in_load:
                 self.end_outdated_epoch(now)
-        order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
+        order, still = self.head.order, now - self._confirmed_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
         halted = FALLEN.partition(": ")[2] * self.counting.bars_moves(self.catalogue.epochs, now)
         turn = Turn(
@@ -232,7 +232,7 @@ class Sequencer:
             self.write(now)  # So that the catalogue knows how far the open epoch has come.
             return self.catalogue.exclude(command, self._cluster.detector.rate_hz)
 
-        permit = self.head.permit
+        trial_lock = self.head.trial_lock
         reply = self._log.decide(command, sender, turn, earlier, now, plan, exclude)
         if planned:
             self._correct(planned[0], command.id, now)
@@ -242,7 +242,7 @@ class Sequencer:
             self._rests.expect(move.targets)
             if not self.steady or command.confirm:
                 self._begin_move(move)
-        if self._log.changed or self.head.permit != permit:
+        if self._log.changed or self.head.trial_lock != trial_lock:
             self.write(now)
         return reply
 
@@ -454,7 +454,7 @@ class Sequencer:
             self.counting.steady_since = effective_at
             self._trusted_from = rest.since + self.readback_lag.seconds
             self._settle(rest.reading)
-            self._vouch(span)
+            self._confirm(span)
             self.write(span.received)
 
     def _counts_at_energy_of(self, rest: Rest | None, *, is_settled: bool) -> bool:
@@ -493,9 +493,9 @@ class Sequencer:
         self.begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand))
         self._rests = SettleDetector(self._config, head.stamp)
 
-    def _vouch(self, span: Span) -> None:
-        self._vouched_at = span.sent
-        self.timeline.advance(self.counting.vouched_before(span.sent - self.readback_lag.seconds))
+    def _confirm(self, span: Span) -> None:
+        self._confirmed_at = span.sent
+        self.timeline.advance(self.counting.confirmed_before(span.sent - self.readback_lag.seconds))
 
     def _begin_move(self, move: Decision) -> None:
         asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())

@@ -1,6 +1,6 @@
 """What an agent leaves in the store for its successor, and the changes that are on their way there.
 
-The agent decides in memory and commits afterwards, in order. No client hears a reply, no counter a run or a permit
+The agent decides in memory and commits afterwards, in order. No client hears a reply, no counter a run or a trial lock
 and no motor a command before it is committed.
 """
 
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control import old_reasons
 from beamloop.control.agent.recent_changes import RecentChange
-from beamloop.control.agent.trial_permit import Permit
+from beamloop.control.agent.trial_lock import TrialLock
 from beamloop.control.instrument import Setting
 from beamloop.control.readable import readable_cell, short_values, shortened
 from beamloop.control.reduction import Reduction
@@ -62,7 +62,7 @@ class LastStop(msgspec.Struct, frozen=True):
         return is_older and command.after != self.id
 
     def may_have_overtaken(self, command: Command) -> bool:
-        """Whether a move leaves open that it is older than this stop. A trial's are guarded by its permit."""
+        """Whether a move leaves open that it is older than this stop. A trial's are guarded by its trial lock."""
         is_undated = command.decisions is None and command.after != self.id
         return is_undated and command.epoch == self.epoch and not trial_behind(command.id)
 
@@ -73,7 +73,8 @@ class PermittedCounter(msgspec.Struct, frozen=True):
     name: str = ""
     next_run: int = 0
     unix_s: float = 0.0
-    run_floor: int = 0  # Earlier counters may have used the runs up to this one.
+    # Earlier counters may have used the runs up to this one.
+    highest_used_run: int = msgspec.field(default=0, name="run_floor")
 
 
 class AgentState(msgspec.Struct):
@@ -114,7 +115,7 @@ class AgentState(msgspec.Struct):
     # How long the readback took to show each of the latest moves, or 0 if it kept to its declared lag.
     readback_delays_s: tuple[float, ...] = ()
     recent_changes: tuple[RecentChange, ...] = ()
-    permit: Permit = Permit()
+    trial_lock: TrialLock = msgspec.field(default=TrialLock(), name="permit")
     counter: PermittedCounter = PermittedCounter()
     first_format: int = 1  # The newest that the build knew which opened the first epoch.
     dispensable: tuple[Domain, ...] = ()  # Every failure domain that a watermark may still call so.
@@ -130,7 +131,7 @@ class AgentState(msgspec.Struct):
     def calls_off_move(self, *, may_be_sent: bool = False) -> bool:
         if (move := self.move) is None:
             return False
-        return self.permit.calls_off(
+        return self.trial_lock.calls_off(
             move, is_begun=may_be_sent or self.told_records == (move.reply.order, False)
         )
 
@@ -165,8 +166,8 @@ def decode_head(entry: bytes | None) -> AgentState:
     """The head that an agent of any release has stored, or that of a new experiment if there is no entry."""
     head = decode_stored(entry or b"{}", AgentState)
     head.move = head.move and old_reasons.coded_decision(head.move)
-    if old_reasons.tells_of_a_stop(head.permit.interruption):
-        head.permit = replace(head.permit, stopped=True)
+    if old_reasons.tells_of_a_stop(head.trial_lock.interruption):
+        head.trial_lock = replace(head.trial_lock, stopped=True)
     return head
 
 

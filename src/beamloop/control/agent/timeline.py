@@ -56,7 +56,9 @@ class Timeline:
     ) -> None:
         self.epoch = epoch
         self.run = mark.run if mark else 0
-        self.run_floor = 0  # Runs up to this one may have been used in a past that the hutch has forgotten.
+        self.highest_used_run = (
+            0  # Runs up to this one may have been used in a past that the hutch has forgotten.
+        )
         self.frame = mark.frame if mark else 0
         self.counts = Counts(config, mark.captured if mark else 0)
         self.inherited_unsaved_from = mark.unsaved_from if mark else None
@@ -76,7 +78,7 @@ class Timeline:
 
     @property
     def next_run(self) -> int:
-        return max(self.run, self.run_floor) + 1
+        return max(self.run, self.highest_used_run) + 1
 
     def count_age_s(self) -> float:
         """Since the counter last rose, by the epoch's clock times. They are all that a predecessor leaves of that."""

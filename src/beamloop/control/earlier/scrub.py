@@ -54,7 +54,7 @@ class EarlierScrub:
         ]
 
     async def opened(self, name: str, quota_bytes: int | None = None) -> Log:
-        """A log that does not vouch for what has been found unreadable. The caller has the turn."""
+        """A log that does not confirm what has been found unreadable. The caller has the turn."""
         log = Log((await self._host.offload(self._folders.open, name)).host, quota_bytes)
         await log.open()
         for experiment, file in list(self._damaged):

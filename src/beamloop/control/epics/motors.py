@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from beamloop.config.instrument import KnobConfig, same_position
 from beamloop.control.epics.channels import DELIVER_WITHIN_S, Channels
-from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record, StopPermit
+from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, ConfirmWrite, Record
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.host import Host
@@ -25,7 +25,7 @@ WAKE_S = 0.2  # An IOC that has hung is given this long to carry out the writes 
 IN_FLIGHT_S = 1.5 * DELIVER_WITHIN_S  # The kernel may count that limit from its first retransmission.
 _READ = (*MOTION_FIELDS, *ALARM_FIELDS)
 
-Permit = Callable[[], Awaitable[None]]
+ConfirmLeadership = Callable[[], Awaitable[None]]
 """Asked just before a write, since a record cannot turn away a deposed agent. It raises unless that may be made."""
 
 
@@ -156,7 +156,9 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
-    async def move(self, targets: Setting, permit: Permit, command: str | None = None) -> None:
+    async def move(
+        self, targets: Setting, confirm_leadership: ConfirmLeadership, command: str | None = None
+    ) -> None:
         """After `Unreachable`, the same `command` may be tried again. No target is then written twice."""
         if command is None or command != self._command:
             self._command, self._written = command, {}
@@ -169,7 +171,7 @@ class EpicsMotors:
                 raise Refused(f"{name} had been moved meanwhile, so the rest of the move was not made.")
         targets = {name: it for name, it in targets.items() if name not in self._written}
         for index, (name, target) in enumerate(targets.items()):
-            await permit()
+            await confirm_leadership()
             if turned := [knob for knob, it in seen.items() if self._motors[knob].has_new_target(it)]:
                 raise Refused(f"{' and '.join(turned)} had been moved meanwhile, so {name} was not moved.")
             # Other records may be coupled to this one, and follow it.
@@ -186,17 +188,17 @@ class EpicsMotors:
     async def stop(
         self,
         stop: object,
-        permit: Permit,
+        confirm_leadership: ConfirmLeadership,
         earlier: Stopping | None = None,
         note: NoteStopping = lambda _: None,
         only: Collection[str] = (),
-        permit_write: StopPermit | None = None,
+        confirm_write: ConfirmWrite | None = None,
     ) -> None:
         """Stops all the records, or those of the knobs in `only`. No record waits for another.
 
-        `earlier` is what the last try at this `stop` has noted, by any agent. `permit` is asked once, and again
-        before each write unless `permit_write` is given for that.
-        Raises `Unreachable` while any is away. One that has come back is stopped only if it moves or holds a target.
+        `earlier` is what the last try at this `stop` has noted, by any agent. `confirm_leadership` is asked once, and
+        again before each write unless `confirm_write` is given for that. Raises `Unreachable` while any is away. One
+        that has come back is stopped only if it moves or holds a target.
         """
         if stop != self._stop:
             all_answer = earlier is None and self._host.now() <= self._read_at + LONGEST_GAP_S
@@ -206,9 +208,9 @@ class EpicsMotors:
         names = [name for name in self._records if name in wanted]
         refusals = list(earlier.refusals if earlier else ())
         if due := [name for name in names if self._records[name].connected]:
-            await permit()
+            await confirm_leadership()
         self._answers_since = {name: it for name, it in self._answers_since.items() if name in due}
-        each, again = permit_write or (lambda _: permit()), earlier is not None
+        each, again = confirm_write or (lambda _: confirm_leadership()), earlier is not None
         heard = await asyncio.gather(*(self._stop_one(it, each, refusals, again=again) for it in due))
         left = tuple(name for name in names if name not in compress(due, heard))
         note(Stopping(left, tuple(refusals)))
@@ -217,16 +219,18 @@ class EpicsMotors:
         if refusals:
             raise Refused(" ".join(refusals))
 
-    async def _stop_one(self, name: str, permit: StopPermit, refusals: list[str], *, again: bool) -> bool:
+    async def _stop_one(
+        self, name: str, confirm_leadership: ConfirmWrite, refusals: list[str], *, again: bool
+    ) -> bool:
         """Whether the record was reached. One that has just woken may yet begin a target from another connection."""
         record, began = self._records[name], self._host.now()
         try:
             if not again:
                 target = self._motors[name].heading_for
-                await record.stop(permit)
+                await record.stop(confirm_leadership)
                 self._braking_from[name] = target
             elif await self._needs_another_stop(name):
-                await record.stop(permit)
+                await record.stop(confirm_leadership)
                 return True
         except Refused as error:
             refusals.append(str(error))

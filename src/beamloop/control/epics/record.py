@@ -33,7 +33,7 @@ _HELD = (0, 1)  # Stop and Pause, of SPMG.
 _BUSY = 2  # Of STUP, while the driver's status is awaited.
 _HOLDS_A_TARGET = "It holds a target, and will move there once it is enabled. Set its VAL back to its LVAL."
 
-StopPermit = Callable[[str], Awaitable[None]]
+ConfirmWrite = Callable[[str], Awaitable[None]]
 """Asked with the field's name just before a stop writes to it. It raises unless that write may be made."""
 
 
@@ -136,23 +136,23 @@ class Record:
         except Unreachable as error:
             raise Refused(f"The record did not confirm the move. {error}") from None
 
-    async def stop(self, permit: StopPermit) -> None:
+    async def stop(self, confirm_leadership: ConfirmWrite) -> None:
         """Halts the motor, and takes back a target that the record has stored but not begun.
 
         `Unreachable` means that the stop may not have arrived, and `Refused` that the motor runs on or will move later.
         """
-        await self._withdraw_target(permit)
-        await self._write_stop(permit)
+        await self._withdraw_target(confirm_leadership)
+        await self._write_stop(confirm_leadership)
 
-    async def halt(self, permit: StopPermit) -> None:
+    async def halt(self, confirm_leadership: ConfirmWrite) -> None:
         """Like `stop`, but it writes no target. So it is `Refused` for as long as the record holds one."""
         if await self.heading_for() is not None:
-            await self._write_stop(permit)
+            await self._write_stop(confirm_leadership)
         if await self.holds_a_target():
             raise Refused(f"{self.name} holds a target that it has not begun.")
 
-    async def _write_stop(self, permit: StopPermit) -> None:
-        await permit("STOP")
+    async def _write_stop(self, confirm_leadership: ConfirmWrite) -> None:
+        await confirm_leadership("STOP")
         try:
             if self._channels.writable(f"{self.name}.STOP"):
                 await self._write("STOP", 1)
@@ -165,7 +165,7 @@ class Record:
             if locked or await self._disabled():
                 raise Refused(f"{self.name} is disabled, so it ignored the stop. Stop it at its controller.")
 
-    async def _withdraw_target(self, permit: StopPermit) -> None:
+    async def _withdraw_target(self, confirm_leadership: ConfirmWrite) -> None:
         """Raises only without the permit, or where a write to `STOP` would halt nothing and might start the motor."""
         try:
             if not await self.holds_a_target():
@@ -177,7 +177,7 @@ class Record:
             return
         if disabled:
             self._require_access("VAL", _HOLDS_A_TARGET)
-        await permit("VAL")
+        await confirm_leadership("VAL")
         with suppress(BeamloopError):
             await self.write_target(harmless)
 

@@ -1,10 +1,10 @@
-"""The witness's entries, and the one history that they make. Pure.
+"""The control log's entries, and the one history that they make. Pure.
 
 An agent has one entry under way at a time. It proves its office before its first entry, which precedes its first
 watermark. So only a term's last entry can be one that was never committed, and the next term's first entry then has
 the same sequence number and replaces it.
 
-Each opening of the store fences off all earlier agents, and goes on from the witness as it then is. Entries beyond
+Each opening of the store fences off all earlier agents, and goes on from the control log as it then is. Entries beyond
 that point which turn up later, as from the archive after the hutch was restored, are of another past and stay apart.
 So are whole openings between it and the one that it follows.
 """
@@ -29,8 +29,8 @@ SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
 OPENED_KEY = "agent/opened"  # `Entry.opened`, for the terms of this opening.
 FOLLOWS_KEY = "agent/follows"  # The newest earlier opening that this one knew of.
 APPLIED_KEY = "agent/applied"  # The `place` of the last entry that an opening has written to the store.
-RUN_FLOOR_KEY = "agent/run-floor"  # New runs lie above it.
-COMPARED_KEY = "agent/compared"  # The run floor of the last start that read all that the archive had.
+HIGHEST_USED_RUN_KEY = "agent/run-floor"  # New runs lie above it.
+COMPARED_KEY = "agent/compared"  # The highest used run of the last start that read all that the archive had.
 
 MEMBERS_KEY = "members"
 
@@ -64,13 +64,13 @@ class _Chain(NamedTuple):
 
 
 class ControlLogContents:
-    """What has been read from the witness, in any order and any number of times."""
+    """What has been read from the control log, in any order and any number of times."""
 
     def __init__(self) -> None:
         self._kept: dict[Follows | None, Marked] = {}  # By the edge nodes.
         self.highest_term = self.last_opened = 0
         self.began_s = math.inf  # The earliest Unix time that any past has noted.
-        self.run_floors: dict[int, float] = {}  # Of every past, with the Unix time of each leap, or 0.
+        self.highest_used_runs: dict[int, float] = {}  # Of every past, with the Unix time of each leap, or 0.
 
         self.members = MemberList()  # Of every past.
         self.has_entries = False  # Of any past.
@@ -99,7 +99,7 @@ class ControlLogContents:
 
     @property
     def has_forgotten(self) -> bool:
-        """Whether an edge node has seen entries that the witness no longer has, as after a backup was put back."""
+        """Whether an edge node has seen entries that the control log no longer has, as after a backup was put back."""
         return not _follows(self.kept, self._chain().entries)
 
     @property
@@ -144,8 +144,8 @@ class ControlLogContents:
         self.highest_term = max(self.highest_term, entry.term)
         self.last_opened = max(self.last_opened, entry.opened)
         self.began_s = min([self.began_s, *_dates_in(entry)])
-        if floor := int(entry.writes.get(RUN_FLOOR_KEY, 0)):
-            self.run_floors[floor] = self.run_floors.get(floor) or entry.unix_s
+        if used_up_to := int(entry.writes.get(HIGHEST_USED_RUN_KEY, 0)):
+            self.highest_used_runs[used_up_to] = self.highest_used_runs.get(used_up_to) or entry.unix_s
         if entry.sequence:
             self._entries[entry.place], self.has_entries = entry, True
         elif mark := entry.writes.get(WATERMARK_KEY):

@@ -1,6 +1,6 @@
 """A second record of the epoch map and the commands, in the edge nodes' two-copy log.
 
-Each change is witnessed before it is committed, so the witness knows all that the store ever held.
+Each change is logged before it is committed, so the control log knows all that the store ever held.
 """
 
 import asyncio
@@ -39,8 +39,8 @@ _ENTRIES_A_TURN = 500  # Then the other tasks run: an agent must renew its lease
 
 
 def as_records(entry: Entry) -> Records:
-    rows = np.frombuffer(msgspec.msgpack.encode(entry), ROW_TYPE[Kind.WITNESS])
-    return Records(Kind.WITNESS, Author.AGENT, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
+    rows = np.frombuffer(msgspec.msgpack.encode(entry), ROW_TYPE[Kind.CONTROL_LOG])
+    return Records(Kind.CONTROL_LOG, Author.AGENT, rows, np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]))
 
 
 _DECODER = msgspec.msgpack.Decoder(Entry)
@@ -84,8 +84,8 @@ class ControlLog:
         return self._testimony, await self._with_most(self._read_all, patience_s, whole)
 
     def unread(self, batches: BatchSet) -> BatchSet:
-        """Those of them that belong to the witness, and that `gather` has not brought."""
-        return of_streams(batches, lambda stream: stream_kind(stream) == Kind.WITNESS) - self._read
+        """Those of them that belong to the control log, and that `gather` has not brought."""
+        return of_streams(batches, lambda stream: stream_kind(stream) == Kind.CONTROL_LOG) - self._read
 
     async def read_archive(self, archives: Sequence[Node]) -> None:
         """Add what only they hold. No edge node has checked that, so it is for exports, and never for an agent."""
@@ -176,7 +176,7 @@ class ControlLog:
 
     async def _read_all(self, node: Node) -> None:
         self._hear(node, await self.keepers.ask(node.name))
-        async with aclosing(follow(self._host, node, self._read, [Kind.WITNESS])) as deliveries:
+        async with aclosing(follow(self._host, node, self._read, [Kind.CONTROL_LOG])) as deliveries:
             async for delivery in deliveries:
                 for count, (batch, records) in enumerate(delivery.batches, 1):
                     if count % _ENTRIES_A_TURN == 0:

@@ -1,9 +1,9 @@
 """What to do about a past that the hutch may have forgotten.
 
 If all of the hutch's disks are rolled back, nothing there shows it. Only files that were copied do: see `origin`. So
-when no edge node has been running, the archive is asked, and what it has of the witness is waited for. But the archive
-may be away, or behind, and the runs of a forgotten past must not be used again. Nobody knows how many there were. So at
-every such start, whatever the archive says, those that the time would allow are left out.
+when no edge node has been running, the archive is asked, and what it has of the control log is waited for. But the
+archive may be away, or behind, and the runs of a forgotten past must not be used again. Nobody knows how many there
+were. So at every such start, whatever the archive says, those that the time would allow are left out.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ ASK_EVERY_S = 0.1
 # Without a date to count from, so much time is taken to have passed, plus the clock's place in a cycle. So a later
 # start from the same folders still leaps further. A clock that never came round would use up the run numbers.
 UNKNOWN_TIME_S, CYCLE_S = 86_400.0, 100 * 86_400.0
-HIGHEST_FLOOR = RUN_LIMIT - (1 << 25)
+HIGHEST_LEAP = RUN_LIMIT - (1 << 25)
 
 
 def archives_of(host: Host, cluster: Cluster) -> list[Node]:
@@ -33,9 +33,9 @@ def archives_of(host: Host, cluster: Cluster) -> list[Node]:
 
 
 async def caught_up_with_archive(
-    host: Host, cluster: Cluster, witness: ControlLog, *, every_node: bool = True
+    host: Host, cluster: Cluster, control_log: ControlLog, *, every_node: bool = True
 ) -> bool:
-    """Whether this agent has read all that the archive holds of the witness. It waits while the edge gets that.
+    """Whether this agent has read all that the archive holds of the control log. It waits while the edge gets that.
 
     Without `every_node`, one failure domain of the archive may be silent, since the others hold its second copies.
     """
@@ -47,9 +47,9 @@ async def caught_up_with_archive(
             silent = [name for name, held in answers.items() if not held]
             are_enough = len(silent) < len(answers) and enough_answered(silent, failure_domains(archives))
             archived = BatchSet.union(held.batches for held in answers.values() if held)
-            if witness.unread(archived):
-                await witness.gather()
-            if witness.unread(archived):
+            if control_log.unread(archived):
+                await control_log.gather()
+            if control_log.unread(archived):
                 lacking = archived - BatchSet.union(
                     it.batches for it in (await hutch.holdings()).values() if it
                 )
@@ -70,4 +70,4 @@ def highest_possible_run(run: int, then_unix_s: float, now_unix_s: float, chance
     place_s = chance * CYCLE_S if now_unix_s <= then_unix_s else now_unix_s % CYCLE_S
     is_dated = 0 < then_unix_s < now_unix_s
     elapsed_s = now_unix_s - then_unix_s if is_dated else UNKNOWN_TIME_S + place_s
-    return max(run, min(run + round(RUNS_A_SECOND * elapsed_s), HIGHEST_FLOOR))
+    return max(run, min(run + round(RUNS_A_SECOND * elapsed_s), HIGHEST_LEAP))

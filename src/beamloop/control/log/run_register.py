@@ -40,7 +40,8 @@ _TRIES = 8
 class AskRun(Message, frozen=True):
     id: str = ""  # Of a series.
     rearmed: bool = False
-    floor: int | None = None  # From an agent: the runs up to this one may have been used.
+    # From an agent: the runs up to this one may have been used.
+    used_up_to: int | None = msgspec.field(default=None, name="floor")
     runs: dict[str, int] = {}  # Valid ones. An agent repeats those of its newest series.
     enter: int = 0  # The run to give the series.
     in_place_of: int = 0  # An entry of it that never became valid.
@@ -50,7 +51,7 @@ class KnownRun(Message, frozen=True):
     name: str
     run: int  # Of that series. 0 if it has none.
     highest: int
-    has_floor: bool
+    knows_used_runs: bool = msgspec.field(name="has_floor")
     runs: dict[str, int]
     is_valid: bool = False  # It has been told so of `run`.
     entered_unix_s: dict[int, float] = {}  # By run.
@@ -92,7 +93,7 @@ class RunReplica:
     def __init__(self, host: Host, router: Router, counted_run: Callable[[], int]) -> None:
         self._host, self._counted_run = host, counted_run
         self._entries: _Entries | None = None
-        self._floor: int | None = None
+        self._used_up_to: int | None = None
         self._valid: dict[str, int] = {}  # Of its entries.
         self._turn = asyncio.Lock()
         router.call(AskRun, self._answer)
@@ -111,8 +112,8 @@ class RunReplica:
     async def _take(self, request: AskRun) -> KnownRun:
         async with self._turn:
             entries = self._entries = self._entries or await self._host.offload(self._load)
-            if request.floor is not None:
-                self._floor = max(self._floor or 0, request.floor)
+            if request.used_up_to is not None:
+                self._used_up_to = max(self._used_up_to or 0, request.used_up_to)
             run = chosen_run(request, entries.runs)
             if (
                 request.enter > entries.highest
@@ -132,14 +133,14 @@ class RunReplica:
                 for name, it in entries.runs.items()
                 if it in (self._valid.get(name), request.runs.get(name))
             }
-            known = max(entries.highest, self._floor or 0)
+            known = max(entries.highest, self._used_up_to or 0)
             told = {name: it for name, it in entries.runs.items() if it == run}
             told |= [*entries.runs.items()][-SERIES_KEPT:]
             return KnownRun(
                 self._host.name,
                 run,
                 max(known, self._counted_run()),
-                self._floor is not None and self._counted_run() <= known,
+                self._used_up_to is not None and self._counted_run() <= known,
                 told,
                 0 < run == chosen_run(request, self._valid),
                 dict([*entries.entered_unix_s.items()][-SERIES_KEPT:]),
@@ -181,23 +182,24 @@ class RunRegister:
         for caller in self._callers.ever():
             caller.close()
 
-    async def tell_floor(self, floor: int, runs: dict[str, int]) -> None:
+    async def tell_used_runs(self, used_up_to: int, runs: dict[str, int]) -> None:
         """Raises `Unreachable` unless two nodes have heard it."""
-        await self._ask(AskRun(floor=floor, runs=runs))
+        await self._ask(AskRun(used_up_to=used_up_to, runs=runs))
 
     async def newest_series(self) -> list[str]:
         """The ids of those that have runs. Raises `Unreachable` unless two nodes answer."""
         return list({name: None for it in (await self._ask(AskRun())).values() for name in it.runs})
 
-    async def run_for(self, series: Named, above: int, floor: int | None) -> int:
-        """The series' run. A new one lies above `above`, and above the `floor` that an agent has given, if any has.
+    async def run_for(self, series: Named, above: int, used_up_to: int | None) -> int:
+        """The series' run. A new one lies above `above`, and above the `used_up_to` that an agent has given, if any
+        has.
 
         Raises `Unreachable` if too few nodes answer. It is safe to ask again.
         """
         declined, failing = 0, set[str]()  # The nodes that answer, but have failed to enter a run.
         for _ in range(_TRIES):
             answers = await self._ask(AskRun(series.id, series.rearmed))
-            if floor is None and not any(it.has_floor for it in answers.values()):
+            if used_up_to is None and not any(it.knows_used_runs for it in answers.values()):
                 raise Unreachable("The edge nodes may lack some runs, and no agent has said which are free.")
             run = known = max(it.run for it in answers.values())
             if any(it.is_valid and it.run == run for it in answers.values()):
@@ -207,7 +209,7 @@ class RunRegister:
             if not self._suffice(able := [name for name in answers if name not in failing], 0):
                 break
             if known <= declined or not self._suffice(able, known):
-                run = max(self.highest, above, floor or 0) + 1
+                run = max(self.highest, above, used_up_to or 0) + 1
                 while not self._suffice(able, run):
                     run += 1
             answers = await self._ask(AskRun(series.id, series.rearmed, enter=run, in_place_of=known))

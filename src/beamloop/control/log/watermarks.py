@@ -3,7 +3,7 @@
 A watermark comes forty times a second, and only the newest matters. So a keeper appends it to a small file of its own,
 and not to the log. That sync runs beside those of the frames below it, which results must wait for anyway.
 
-A watermark holds only if no boundary below it is missing. So it names the entry of the witness that it follows.
+A watermark holds only if no boundary below it is missing. So it names the entry of the control log that it follows.
 
 A keeper also remembers the highest term that it has heard of, and no agent of a lower one can commit. A lease could
 not ensure that: after a move to another machine there may be two stores, each with an agent that holds its lease.
@@ -53,7 +53,7 @@ T = TypeVar("T")
 
 
 class Follows(NamedTuple):
-    """The last entry of the witness before a watermark."""
+    """The last entry of the control log before a watermark."""
 
     opened: int  # See `Entry`.
     sequence: int

@@ -23,6 +23,7 @@ from beamloop.control.log.contents import MEMBERS_KEY
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.watermarks import WatermarkQuorum
 from beamloop.control.members import rules
+from beamloop.control.members.logged import keep_logged, reconciled
 from beamloop.control.members.protocol import (
     TOLD_ROLES,
     AddNode,
@@ -35,7 +36,6 @@ from beamloop.control.members.protocol import (
     TellMembers,
 )
 from beamloop.control.members.upgrading import common_format
-from beamloop.control.members.witnessed import keep_witnessed, reconciled
 from beamloop.control.store import open_store
 from beamloop.control.unknown_fields import UnknownFields, decode_stored
 from beamloop.errors import BeamloopError, Refused
@@ -56,9 +56,9 @@ ANSWER_WITHIN_S = 1.5
 class MembershipDriver:
     """`progress` says what each change that is under way waits for."""
 
-    def __init__(self, host: Host, cluster: Cluster, stack: ExitStack, witness: ControlLog) -> None:
+    def __init__(self, host: Host, cluster: Cluster, stack: ExitStack, control_log: ControlLog) -> None:
         self.progress: dict[str, Progress] = {}
-        self._host, self._cluster, self._stack, self._witness = host, cluster, stack, witness
+        self._host, self._cluster, self._stack, self._control_log = host, cluster, stack, control_log
         self._members = host.membership.members
         # A store that was lost stays sealed until every edge node answers, so a dead one is retired past the seal.
         self._store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
@@ -81,7 +81,7 @@ class MembershipDriver:
             if self._host.earlier_folders:
                 tasks.create_task(keep_level(self._host, self._cluster))
                 tasks.create_task(self._keep_checking_the_retired())
-            tasks.create_task(keep_witnessed(self._members, self._witness))
+            tasks.create_task(keep_logged(self._members, self._control_log))
             await self._keep_stepping()
 
     async def _keep_stepping(self) -> NoReturn:
@@ -187,13 +187,15 @@ class MembershipDriver:
         return await self._store.commit({MEMBERS_KEY: stored}, writes)
 
     async def _recall(self) -> None:
-        """What the witness has beyond both the edge nodes and the store is of a past that the hutch has forgotten."""
-        known, witnessed = self._members.known, self._witness.members
-        if reconciled(self._cluster, known, witnessed, {}) == known:
+        """What the control log has beyond both the edge nodes and the store is of a past that the hutch has
+        forgotten.
+        """
+        known, logged = self._members.known, self._control_log.members
+        if reconciled(self._cluster, known, logged, {}) == known:
             return
-        await self._witness.gather()
+        await self._control_log.gather()
         answers, stored = await self._tell_all(), await self._read_store()
-        changed = reconciled(self._cluster, self._members.known, witnessed, answers)
+        changed = reconciled(self._cluster, self._members.known, logged, answers)
         if await self._write_store(stored, changed):
             self._members.learn(changed)
 

@@ -15,7 +15,7 @@ MAX_COMMIT_BYTES = 1 << 20
 HEARTBEAT_S = 0.15  # A watch that has nothing to report says so this often.
 
 SEAL_KEY = "sealed"
-# Viewers are shown nothing without this key. Results are not witnessed, so it is removed when a seal is.
+# Viewers are shown nothing without this key. Results are not logged, so it is removed when a seal is.
 RESULTS_HEAD_KEY = "results/head"
 
 Writes: TypeAlias = Mapping[str, bytes | None]

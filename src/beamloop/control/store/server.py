@@ -1,7 +1,7 @@
 """Serves a database to the store's clients. Nothing is answered from a copy that is not known to be current.
 
-A disk that was rolled back looks healthy. So whenever a database cannot vouch for its past, a seal is written before
-any client is answered. While the seal is there, only an agent that restores the store from the witness is served.
+A disk that was rolled back looks healthy. So whenever a database cannot confirm its past, a seal is written before
+any client is answered. While the seal is there, only an agent that restores the store from the control log is served.
 """
 
 import asyncio
@@ -42,18 +42,18 @@ class Database(Protocol):
     def doubted(self) -> bool:
         """Whether it may have forgotten commits since `trust` was last called. True at first."""
 
-    async def vouched_for(self) -> bool:
+    async def confirmed_current(self) -> bool:
         """Whether another node serves the same entries and has no doubt."""
 
     def trust(self) -> None: ...
 
 
 class StoreServer:
-    def __init__(self, database: Database, router: Router, random: Random, *, witnessed: bool) -> None:
-        """Without a witness there is nothing to compare with, and the store never seals itself."""
+    def __init__(self, database: Database, router: Router, random: Random, *, logged: bool) -> None:
+        """Without a control log there is nothing to compare with, and the store never seals itself."""
         self._database = database
         self._random = random
-        self._witnessed = witnessed
+        self._logged = logged
         self._sealing = asyncio.Lock()
         router.call(StoreRead, self._read)
         router.call(StoreCommit, self._commit)
@@ -63,11 +63,11 @@ class StoreServer:
         """Have a doubt cleared while other nodes can do that. By the time a client asks, they may be gone."""
         while True:
             await asyncio.sleep(ASK_PEERS_EVERY_S)
-            if self._witnessed and self._database.doubted():
+            if self._logged and self._database.doubted():
                 with suppress(BeamloopError):
                     await self._database.confirm()
                     async with self._sealing:
-                        if self._database.doubted() and await self._database.vouched_for():
+                        if self._database.doubted() and await self._database.confirmed_current():
                             self._database.trust()
 
     async def _read(self, request: StoreRead, _: memoryview) -> Answer:
@@ -113,7 +113,7 @@ class StoreServer:
         await self._database.confirm()
         async with self._sealing:
             if self._database.doubted():
-                needs_seal = self._witnessed and not await self._database.vouched_for()
+                needs_seal = self._logged and not await self._database.confirmed_current()
                 if needs_seal and not await self._database.commit({}, {SEAL_KEY: self._random.randbytes(8)}):
                     raise Refused("It has lost its entries, and is being sealed.")
                 self._database.trust()

@@ -82,7 +82,7 @@ class SingleDatabase:
     def doubted(self) -> bool:
         return self._doubted
 
-    async def vouched_for(self) -> bool:
+    async def confirmed_current(self) -> bool:
         return False
 
     def trust(self) -> None:

@@ -1,6 +1,6 @@
 """The store's entries in an SQLite file, with a write-ahead log that is synced at every commit.
 
-A damaged file is set aside. The store then starts empty, and is rebuilt from the witness.
+A damaged file is set aside. The store then starts empty, and is rebuilt from the control log.
 """
 
 import logging

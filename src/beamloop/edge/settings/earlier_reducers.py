@@ -1,7 +1,7 @@
 """Builds reducers from what epochs have stored, for frames whose settings a node's own files do not give.
 
 The epoch map says what each frame's reducer was made from, and the two-copy log has its files. If the store does not
-answer, the map comes from the witness. The node refuses such frames while it builds that reducer. If it cannot, it
+answer, the map comes from the control log. The node refuses such frames while it builds that reducer. If it cannot, it
 takes them with the reducer of its files and keeps their pixels, since saving never waits for long.
 """
 
@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 KEPT_FOR_S = 10.0  # After its last use. A reducer can take hundreds of megabytes.
 AGAIN_AFTER_S = 10.0
 READ_WITHIN_S = 3.0
-WITNESS_AFTER_S = 0.5
+CONTROL_LOG_AFTER_S = 0.5
 
 
 class NotRecalled(Exception):
@@ -145,8 +145,8 @@ class EarlierReducers:
         return Described(setup, known.geometries[setup.geometry], contents)
 
     async def _read_map(self) -> EpochMap:
-        """The epoch map of the control store or of the witness, whichever gives it first."""
-        sources = [asyncio.create_task(self._stored_map()), asyncio.create_task(self._witnessed_map())]
+        """The epoch map of the control store or of the control log, whichever gives it first."""
+        sources = [asyncio.create_task(self._stored_map()), asyncio.create_task(self._logged_map())]
         try:
             for answer in asyncio.as_completed(sources, timeout=READ_WITHIN_S):
                 with suppress(BeamloopError):
@@ -162,9 +162,9 @@ class EarlierReducers:
         with closing(open_store(self._host, self._cluster)) as store:
             return dict(await store.scan(PREFIX))
 
-    async def _witnessed_map(self) -> dict[str, bytes]:
-        await asyncio.sleep(WITNESS_AFTER_S)
-        with closing(ControlLog(self._host, self._cluster.nodes("edge"))) as witness:
-            testimony, _ = await witness.gather()
+    async def _logged_map(self) -> dict[str, bytes]:
+        await asyncio.sleep(CONTROL_LOG_AFTER_S)
+        with closing(ControlLog(self._host, self._cluster.nodes("edge"))) as control_log:
+            testimony, _ = await control_log.gather()
         writes = (it for entry in testimony.after(0) for it in entry.writes.items())
         return {key: value for key, value in writes if key.startswith(PREFIX)}

@@ -70,54 +70,65 @@ class CrystalSample:
                 break
         return tagged / indexed if indexed else 1.0
 
-    async def refresh(self, books: Sequence[EpochEntries], source: "StretchReader") -> None:
+    async def refresh(self, entries_by_epoch: Sequence[EpochEntries], source: "StretchReader") -> None:
         """Raises `Unreachable` if no edge node gives an outcome that counts. What was read until then is kept."""
         known_share = self.tag_share()
-        await self._refresh(books, source)
+        await self._refresh(entries_by_epoch, source)
         if self.tag_share() < known_share / 2:  # A rare tag needs a larger share of the frames.
-            await self._refresh(books, source)
+            await self._refresh(entries_by_epoch, source)
 
-    async def _refresh(self, books: Sequence[EpochEntries], source: "StretchReader") -> None:
-        before = {book.epoch.number: progress(book) for book in books}
-        chosen, share, is_all = self._choose(books)
+    async def _refresh(self, entries_by_epoch: Sequence[EpochEntries], source: "StretchReader") -> None:
+        before = {epoch_entries.epoch.number: progress(epoch_entries) for epoch_entries in entries_by_epoch}
+        chosen, share, is_all = self._choose(entries_by_epoch)
         left = iter(chosen)
 
         async def read_some() -> None:
-            for book, number in left:
-                known = self.stretches.get(key := (book.epoch.number, number))
-                if not (known and known.share == share and self._is_unchanged(known, book, number)):
+            for epoch_entries, number in left:
+                known = self.stretches.get(key := (epoch_entries.epoch.number, number))
+                if not (known and known.share == share and self._is_unchanged(known, epoch_entries, number)):
                     spotted = -(-SPOTTED // len(chosen))
-                    self.stretches[key] = await source.read(book, number, self._tag, share, spotted)
+                    self.stretches[key] = await source.read(epoch_entries, number, self._tag, share, spotted)
                     await asyncio.sleep(REST_S)
 
         readers = (read_some() for _ in range(STRETCHES_AT_ONCE))
         for error in filter(None, await asyncio.gather(*readers, return_exceptions=True)):
             raise error
-        self.stretches = {(key := (book.epoch.number, n)): self.stretches[key] for book, n in chosen}
+        self.stretches = {
+            (key := (epoch_entries.epoch.number, n)): self.stretches[key] for epoch_entries, n in chosen
+        }
         self._read_at = before
         counts = [it.indexed for it in self.stretches.values()] if is_all else [n for _, n in before.values()]
         self.indexed = sum(counts)
 
-    def _is_unchanged(self, known: Stretch, book: EpochEntries, number: int) -> bool:
-        if known.digest != indexing_digest(book.epoch):
+    def _is_unchanged(self, known: Stretch, epoch_entries: EpochEntries, number: int) -> bool:
+        if known.digest != indexing_digest(epoch_entries.epoch):
             return False
-        if self._read_at.get(book.epoch.number) == progress(book):  # Its slices may be compressed.
+        if self._read_at.get(epoch_entries.epoch.number) == progress(
+            epoch_entries
+        ):  # Its slices may be compressed.
             return True
-        size = _windows_a_stretch(book) * book.grid.window_slices
-        return bool(mergeable_by_slice(book, number * size, (number + 1) * size).sum() == known.indexed)
+        size = _windows_a_stretch(epoch_entries) * epoch_entries.grid.window_slices
+        return bool(
+            mergeable_by_slice(epoch_entries, number * size, (number + 1) * size).sum() == known.indexed
+        )
 
-    def _choose(self, books: Sequence[EpochEntries]) -> tuple[list[tuple[EpochEntries, int]], float, bool]:
+    def _choose(
+        self, entries_by_epoch: Sequence[EpochEntries]
+    ) -> tuple[list[tuple[EpochEntries, int]], float, bool]:
         """The stretches, the share of the frames in each, and whether those are all stretches."""
-        sizes = [-(-len(book.windows) // _windows_a_stretch(book)) for book in books]
-        frames = sum(progress(book)[1] for book in books) * self.tag_share()
+        sizes = [
+            -(-len(epoch_entries.windows) // _windows_a_stretch(epoch_entries))
+            for epoch_entries in entries_by_epoch
+        ]
+        frames = sum(progress(epoch_entries)[1] for epoch_entries in entries_by_epoch) * self.tag_share()
         share = _power_of_two(MAX_FRAMES / max(frames, 1))
         of_stretches = max(share, _power_of_two(2 * ENOUGH_STRETCHES / max(sum(sizes), 1)))
         of_stretches = min(of_stretches, _power_of_two(MAX_STRETCHES / max(sum(sizes), 1)))
         chosen = [
-            (book, number)
-            for book, size in zip(books, sizes, strict=True)
+            (epoch_entries, number)
+            for epoch_entries, size in zip(entries_by_epoch, sizes, strict=True)
             for number in np.flatnonzero(
-                sample_keys(book.epoch.number, 0, size) < of_stretches * _KEYS
+                sample_keys(epoch_entries.epoch.number, 0, size) < of_stretches * _KEYS
             ).tolist()
         ]
         return chosen, min(share / of_stretches, 1.0), of_stretches == 1
@@ -131,16 +142,18 @@ class StretchReader:
     log: LogClient
     ranges: RangeReader
 
-    async def read(self, book: EpochEntries, number: int, tag: str, share: float, spotted: int) -> Stretch:
-        epoch, size = book.epoch, _windows_a_stretch(book)
-        first_frame, places, entries = book.first_frame_of_window(number * size), [], []
-        for window in book.windows[number * size : (number + 1) * size]:
-            page = await book.loaded_page(window)
+    async def read(
+        self, epoch_entries: EpochEntries, number: int, tag: str, share: float, spotted: int
+    ) -> Stretch:
+        epoch, size = epoch_entries.epoch, _windows_a_stretch(epoch_entries)
+        first_frame, places, entries = epoch_entries.first_frame_of_window(number * size), [], []
+        for window in epoch_entries.windows[number * size : (number + 1) * size]:
+            page = await epoch_entries.loaded_page(window)
             own = np.flatnonzero(
                 counts_as_hit(page) & ~lacks_pixels(page) & (page["status"] == Status.INDEXED)
             )
-            own = own[are_kept(own + book.first_frame_of_window(window), book.left_out)]
-            places.append(own + book.first_frame_of_window(window))
+            own = own[are_kept(own + epoch_entries.first_frame_of_window(window), epoch_entries.left_out)]
+            places.append(own + epoch_entries.first_frame_of_window(window))
             entries.append(page[own])
         frames, indexed = np.concatenate(places), np.concatenate(entries, dtype=ENTRY)
         stretch = Stretch(epoch.indexing.version, share, len(frames), digest=indexing_digest(epoch))
@@ -149,16 +162,16 @@ class StretchReader:
             frames, indexed = frames[wanted], indexed[wanted]
         stretch.tagged = len(frames)
         # Another run's keys, since under load only the hits with the lowest of this run's are indexed.
-        keys = sample_keys(epoch.run ^ 0x5A5A5, first_frame, size * book.grid.window_frames)
+        keys = sample_keys(epoch.run ^ 0x5A5A5, first_frame, size * epoch_entries.grid.window_frames)
         taken = (keys[frames - first_frame] < share * _KEYS) & (indexed["marks"] & Mark.LOST.value == 0)
         if taken.any():
-            await self._fill(stretch, book, frames[taken], indexed[taken], spotted)
+            await self._fill(stretch, epoch_entries, frames[taken], indexed[taken], spotted)
         return stretch
 
     async def _fill(
-        self, stretch: Stretch, book: EpochEntries, frames: Table, entries: Table, spotted: int
+        self, stretch: Stretch, epoch_entries: EpochEntries, frames: Table, entries: Table, spotted: int
     ) -> None:
-        epoch, counts = book.epoch, entries["n_crystals"].astype(np.int64)
+        epoch, counts = epoch_entries.epoch, entries["n_crystals"].astype(np.int64)
         starts, found = np.cumsum(counts) - counts, np.zeros(len(frames), bool)
         crystals = np.zeros(counts.sum(), ORIENTED)
 
@@ -179,7 +192,9 @@ class StretchReader:
 
         held = await self.ranges.locate(AskRange(epoch.run, int(frames[0]), int(frames[-1]) + 1))
         await self.ranges.read({name: of_streams(it, _is_of_outcomes) for name, it in held.items()}, take)
-        if not found.all() and (self.ranges.silent or book.epoch.indexing.version != stretch.version):
+        if not found.all() and (
+            self.ranges.silent or epoch_entries.epoch.indexing.version != stretch.version
+        ):
             raise Unreachable("No edge node gave some outcomes.")
         geometry_ev = crystals["photon_ev"] = self.reader.geometry_of(epoch).photon_ev or np.nan
         with_peaks = np.flatnonzero(found)[:spotted]
@@ -211,13 +226,13 @@ class StretchReader:
         return await asyncio.gather(*(fetch(*it) for it in entries[["stream", "sequence", "row"]].tolist()))
 
 
-def progress(book: EpochEntries) -> tuple[int, int]:
+def progress(epoch_entries: EpochEntries) -> tuple[int, int]:
     """The epoch's `indexing_digest`, and its indexed frames that can be merged."""
-    return indexing_digest(book.epoch), mergeable(book)
+    return indexing_digest(epoch_entries.epoch), mergeable(epoch_entries)
 
 
-def _windows_a_stretch(book: EpochEntries) -> int:
-    return -(-STRETCH_FRAMES // book.grid.window_frames)
+def _windows_a_stretch(epoch_entries: EpochEntries) -> int:
+    return -(-STRETCH_FRAMES // epoch_entries.grid.window_frames)
 
 
 def _is_of_outcomes(stream: int) -> bool:

@@ -51,7 +51,7 @@ class _Question:
     """One aim for one data set, with its last answer."""
 
     aim: Aim
-    book: EpochEntries  # Any of the data set.
+    epoch_entries: EpochEntries  # Any of the data set.
     asked_at: float = 0.0
     due_at: float = 0.0
     progress: list[tuple[int, int]] | None = None  # Of the data set's epochs, when it was last worked out.
@@ -80,14 +80,14 @@ class CompletenessService:
         self,
         host: Host,
         cluster: Cluster,
-        accounts: LedgerState,
+        ledger_state: LedgerState,
         edge_log: LogClient,
         active: Callable[[], bool],
         merging: Callable[[], bool],
     ) -> None:
         self._host = host
         self._edges = cluster.nodes("edge")
-        self._accounts = accounts
+        self._ledger_state = ledger_state
         self._edge_log = edge_log
         self._active, self._merging = active, merging
         self._questions: OrderedDict[Hashable, _Question] = OrderedDict()
@@ -104,13 +104,15 @@ class CompletenessService:
         router.call(predicting.Predicted, self._take)
 
     async def _answer(self, query: CompletenessQuery, _: memoryview) -> CompletenessAnswer:
-        tally, aim, now = self._accounts.tally, query.aim, self._host.now()
-        if not self._active() or tally.unread or not 0 <= query.epoch < len(tally.books):
+        join, aim, now = self._ledger_state.join, query.aim, self._host.now()
+        if not self._active() or join.unread or not 0 <= query.epoch < len(join.entries_by_epoch):
             raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
-        book = tally.books[query.epoch]
-        books = (data_set := self._data_set(book)).books
-        labels = dict.fromkeys(label for each in books or [book] for label in each.epoch.tagging.labels)
-        tags = tuple(label for label in labels if count_of_tag(books, label, INCLUDED))
+        epoch_entries = join.entries_by_epoch[query.epoch]
+        entries_by_epoch = (data_set := self._data_set(epoch_entries)).entries_by_epoch
+        labels = dict.fromkeys(
+            label for each in entries_by_epoch or [epoch_entries] for label in each.epoch.tagging.labels
+        )
+        tags = tuple(label for label in labels if count_of_tag(entries_by_epoch, label, INCLUDED))
         if aim.tag and aim.tag not in labels:
             raise InputError(
                 f"This data set has no tag {aim.tag!r}. Its tags are: {', '.join(tags or labels) or 'none'}."
@@ -118,17 +120,17 @@ class CompletenessService:
         key = data_set.key, data_set.left_out, aim
         if key not in self._questions and len(self._asked_lately(now)) >= MAX_QUESTIONS:
             raise InputError(TOO_MANY_QUESTIONS.format(MAX_QUESTIONS, WANTED_FOR_S))
-        question = self._questions.setdefault(key, _Question(aim, book))
+        question = self._questions.setdefault(key, _Question(aim, epoch_entries))
         self._questions.move_to_end(key)
-        question.book, question.asked_at = book, now
+        question.epoch_entries, question.asked_at = epoch_entries, now
         if len(self._questions) > MAX_QUESTIONS:
             self._questions.popitem(last=False)
         self._asked.set()
-        if books and question.cell != cell_for(books, tally):
+        if entries_by_epoch and question.cell != cell_for(entries_by_epoch, join):
             question.progress, question.reason = None, ""
-        if (state := self._state(question, books)) == "current":
+        if (state := self._state(question, entries_by_epoch)) == "current":
             question.as_of = now
-        newest = books[-1] if books else book
+        newest = entries_by_epoch[-1] if entries_by_epoch else epoch_entries
         predicted, placed_as = question.predicted, question.placed_as
         has_moved = placed_as is None or self._place_of(placed_as) != self._place_of(newest)
         if predicted and predicted.outlook != "enough" and has_moved:
@@ -136,14 +138,14 @@ class CompletenessService:
         return CompletenessAnswer(
             Completeness(
                 newest.epoch.number,
-                book.epoch.setting.get("sample"),
+                epoch_entries.epoch.setting.get("sample"),
                 aim,
                 tags,
                 predicted,
                 round(now - question.as_of, 1) if question.predicted else None,
                 state,
                 question.reason if state == "failed" else "",
-                *self._still_needed(question, predicted, books, query.least_crystals),
+                *self._still_needed(question, predicted, entries_by_epoch, query.least_crystals),
                 data_set.knobs,
             )
         )
@@ -151,36 +153,51 @@ class CompletenessService:
     def _asked_lately(self, now: float) -> list[_Question]:
         return [it for it in self._questions.values() if now < it.asked_at + WANTED_FOR_S]
 
-    def _data_set(self, book: EpochEntries) -> DataSet:
-        books = [each for each in self._accounts.tally.books if not each.sparse]
-        return data_set_of(book, books, self._accounts.instrument)
+    def _data_set(self, epoch_entries: EpochEntries) -> DataSet:
+        entries_by_epoch = [each for each in self._ledger_state.join.entries_by_epoch if not each.sparse]
+        return data_set_of(epoch_entries, entries_by_epoch, self._ledger_state.instrument)
 
-    def _place_of(self, book: EpochEntries) -> Hashable:
+    def _place_of(self, epoch_entries: EpochEntries) -> Hashable:
         """Where the detector stood."""
-        return self._accounts.tally.reader.geometry_text(book.epoch), distance_of(book.epoch)
+        return self._ledger_state.join.reader.geometry_text(epoch_entries.epoch), distance_of(
+            epoch_entries.epoch
+        )
 
     def _placed_as(self, sample: CrystalSample) -> EpochEntries | None:
         """The epoch of the newest crystals. None if the detector has moved, and too few have met it where it is."""
-        books = [
-            self._accounts.tally.books[number]
+        entries_by_epoch = [
+            self._ledger_state.join.entries_by_epoch[number]
             for (number, _), stretch in sample.stretches.items()
             for _ in stretch.crystals[:LEAST_AT_A_DISTANCE]
         ]
-        places = list(map(self._place_of, books))
-        return books[-1] if places.count(places[-1]) >= min(LEAST_AT_A_DISTANCE, len(places)) else None
+        places = list(map(self._place_of, entries_by_epoch))
+        return (
+            entries_by_epoch[-1]
+            if places.count(places[-1]) >= min(LEAST_AT_A_DISTANCE, len(places))
+            else None
+        )
 
-    def _state(self, question: _Question, books: Sequence[EpochEntries]) -> State:
-        if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
+    def _state(self, question: _Question, entries_by_epoch: Sequence[EpochEntries]) -> State:
+        if any(
+            epoch_entries.findings.earlier[0] > epoch_entries.totals["refined"]
+            for epoch_entries in entries_by_epoch
+        ):
             return "indexing_again"
-        unchanged = question.progress == list(map(progress, books))
+        unchanged = question.progress == list(map(progress, entries_by_epoch))
         if question.reason:
             return "failed"
-        if not any(book.totals["indexed"] for book in books) or (unchanged and not question.predicted):
+        if not any(epoch_entries.totals["indexed"] for epoch_entries in entries_by_epoch) or (
+            unchanged and not question.predicted
+        ):
             return "no_crystals"
-        if question.aim.tag and not count_of_tag(books, question.aim.tag, INDEXED):
+        if question.aim.tag and not count_of_tag(entries_by_epoch, question.aim.tag, INDEXED):
             return "no_crystals"
         if self._host.now() > self._centre_heard_at + CENTRE_SILENT_AFTER_S and not (
-            unchanged and all(book.totals["refined"] == book.totals["hits"] for book in books)
+            unchanged
+            and all(
+                epoch_entries.totals["refined"] == epoch_entries.totals["hits"]
+                for epoch_entries in entries_by_epoch
+            )
         ):
             return "centre_silent"
         return "current" if unchanged else "working"
@@ -189,19 +206,19 @@ class CompletenessService:
         self,
         question: _Question,
         predicted: Prediction | None,
-        books: Sequence[EpochEntries],
+        entries_by_epoch: Sequence[EpochEntries],
         least_crystals: int,
     ) -> tuple[int | None, Interval | None]:
-        accounts = self._accounts
-        if predicted is None or predicted.crystals_needed is None or not books:
+        ledger_state = self._ledger_state
+        if predicted is None or predicted.crystals_needed is None or not entries_by_epoch:
             return None, None
-        accounts.fold()
+        ledger_state.fold()
         more: float = max(predicted.crystals_needed, least_crystals) - predicted.crystals
         if math.isinf(more := more * question.tag_share_ratio if more > 0 else more):
             return None, None
         target = max(1, round((predicted.crystals + more) * question.frames_a_crystal))
-        expected = indexed_and_expected(books, accounts.judge)[1]
-        return target, beam_time_needed_s(books[-1], accounts.judge, target - expected)
+        expected = indexed_and_expected(entries_by_epoch, ledger_state.judge)[1]
+        return target, beam_time_needed_s(entries_by_epoch[-1], ledger_state.judge, target - expected)
 
     async def run(self) -> NoReturn:
         while True:
@@ -222,15 +239,15 @@ class CompletenessService:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _renew(self, question: _Question) -> None:
-        data_set = self._data_set(question.book)
-        books, began = data_set.books, self._host.now()
-        state, reached = self._state(question, books), list(map(progress, books))
+        data_set = self._data_set(question.epoch_entries)
+        entries_by_epoch, began = data_set.entries_by_epoch, self._host.now()
+        state, reached = self._state(question, entries_by_epoch), list(map(progress, entries_by_epoch))
         # While epochs are indexed again, the last figures stand, as those of a result do.
         if state in ("current", "no_crystals") or (state == "indexing_again" and question.predicted):
             return
-        if not books or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
+        if not entries_by_epoch or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
             return
-        cell = cell_for(books, self._accounts.tally)  # It may be corrected during the reading.
+        cell = cell_for(entries_by_epoch, self._ledger_state.join)  # It may be corrected during the reading.
         key = data_set.key, data_set.left_out, question.aim.tag
         sample = self._samples.setdefault(key, CrystalSample(question.aim.tag))
         self._samples.move_to_end(key)
@@ -238,7 +255,9 @@ class CompletenessService:
             self._samples.popitem(last=False)
         edges = self._host.membership.members.known.read(self._edges)
         with closing(RangeReader(self._host, edges)) as ranges:
-            await sample.refresh(books, StretchReader(self._accounts.tally.reader, self._edge_log, ranges))
+            await sample.refresh(
+                entries_by_epoch, StretchReader(self._ledger_state.join.reader, self._edge_log, ranges)
+            )
         if data_set.left_out != key[1]:  # It changed during the reading.
             self._samples.pop(key, None)
             return
@@ -260,7 +279,7 @@ class CompletenessService:
         question.progress, question.cell, question.as_of = reached, cell, began
 
     async def _job_for(self, aim: Aim, cell: str, sample: CrystalSample, total: int) -> predicting.Job:
-        reader, books = self._accounts.tally.reader, self._accounts.tally.books
+        reader, entries_by_epoch = self._ledger_state.join.reader, self._ledger_state.join.entries_by_epoch
         geometries: dict[str, int] = {}
         crystals: dict[int, list[bytes]] = {}
         for (number, _), stretch in sample.stretches.items():
@@ -268,7 +287,7 @@ class CompletenessService:
                 crystals.setdefault(number, []).append(stretch.crystals.tobytes())
         parts, masks = [], dict[str, bytes]()
         for number, pieces in crystals.items():
-            epoch = books[number].epoch
+            epoch = entries_by_epoch[number].epoch
             text = reader.geometry_text(epoch) or reader.geometry_of(epoch).text()
             place = geometries.setdefault(text, len(geometries))
             if mask := epoch.setup.files.get("mask.npy", "") if epoch.setup else "":
@@ -280,7 +299,7 @@ class CompletenessService:
         return predicting.Job(aim, cell, [*geometries], parts, some, total, masks)
 
     async def _fetch_mask(self, name: str) -> bytes:
-        if (batches := self._accounts.map.files.get(name)) is None:
+        if (batches := self._ledger_state.map.files.get(name)) is None:
             raise Corrupt(f"The epoch map lacks the mask {name}.")
         return await self._host.offload(zstandard.compress, await fetch_file(self._edge_log, name, batches))
 

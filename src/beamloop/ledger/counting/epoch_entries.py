@@ -5,7 +5,8 @@ is done with, and `settle` makes them agree with the entries again. A page is na
 index is its place among the summaries, which differs from its number only in a sparse epoch: see `window_order`.
 
 Remote coverage is a function of the records that only rises with them, so it survives the loss of every ledger.
-A slice with every frame settled is finished by that alone. One that lacks frames takes a pledge, which is a record too.
+A slice with every frame settled is finished by that alone. One that lacks frames takes an expiry record, which is a
+record too.
 """
 
 import asyncio
@@ -61,7 +62,7 @@ class Findings(msgspec.Struct):
     dark: bytes = b""  # `EpochEntries.dark`, without the zeros at its end.
 
 
-class SavedBook(msgspec.Struct, frozen=True):
+class SavedEntries(msgspec.Struct, frozen=True):
     epoch: Epoch
     captured: int
     slices: list[bytes]  # Compressed, `CHUNK_SLICES` in each.
@@ -107,26 +108,30 @@ class EpochEntries:
             pages.revise(epoch.number, epoch.indexing.version)
 
     @classmethod
-    def restored(cls, saved: SavedBook, grid: Grid, pages: PageCache) -> "EpochEntries":
-        book = cls(saved.epoch, grid, pages)
-        book.captured, book.findings = saved.captured, saved.findings
-        book.tags = TagCounts(len(saved.epoch.tagging.labels), saved.tags)
-        book._open, book._chunks = None, list(saved.slices)
-        book._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
-        book._order = None if saved.windows is None else WindowOrder(saved.windows)
-        book._totals = _sums(book._slices)
-        book._totals[0] = book.captured
-        book._near_misses += book._notes["near_misses"].sum(axis=0)
-        for index in np.flatnonzero(book.slices["included"] >= book._most_of_a_slice)[-1:].tolist():
-            book.full_until = book.first_frame_of(index) + int(book.slices["included"][index])
-        book._find_answered(np.arange(len(book.slices)))
-        return book
+    def restored(cls, saved: SavedEntries, grid: Grid, pages: PageCache) -> "EpochEntries":
+        epoch_entries = cls(saved.epoch, grid, pages)
+        epoch_entries.captured, epoch_entries.findings = saved.captured, saved.findings
+        epoch_entries.tags = TagCounts(len(saved.epoch.tagging.labels), saved.tags)
+        epoch_entries._open, epoch_entries._chunks = None, list(saved.slices)
+        epoch_entries._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
+        epoch_entries._order = None if saved.windows is None else WindowOrder(saved.windows)
+        epoch_entries._totals = _sums(epoch_entries._slices)
+        epoch_entries._totals[0] = epoch_entries.captured
+        epoch_entries._near_misses += epoch_entries._notes["near_misses"].sum(axis=0)
+        for index in np.flatnonzero(epoch_entries.slices["included"] >= epoch_entries._most_of_a_slice)[
+            -1:
+        ].tolist():
+            epoch_entries.full_until = epoch_entries.first_frame_of(index) + int(
+                epoch_entries.slices["included"][index]
+            )
+        epoch_entries._find_answered(np.arange(len(epoch_entries.slices)))
+        return epoch_entries
 
-    def saved(self) -> SavedBook:
+    def saved(self) -> SavedEntries:
         self._renew_chunks()
         findings = msgspec.structs.replace(self.findings)
         windows = list(self.windows) if self.sparse else None
-        return SavedBook(
+        return SavedEntries(
             self.epoch,
             self.captured,
             self._chunks[:],

@@ -1,6 +1,6 @@
-"""The join of records to the epoch map: batches and the map go in, books come out. No I/O.
+"""Assigns saved frames to epochs, and counts them. No I/O.
 
-A row waits until its frame lies below the watermark and its page is in memory. It is then folded into the book of
+A row waits until its frame lies below the watermark and its page is in memory. It is then folded into the entries of
 the epoch that holds its frame number. Nothing else about a row, least of all when it arrived, chooses its epoch.
 Rows that the map does not hold never keep out those that it does: see `aside`.
 """
@@ -16,7 +16,7 @@ from beamloop.ledger.counting import kernels, plots
 from beamloop.ledger.counting.batch_group import BatchGroup
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.columns import Columns
-from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedBook
+from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedEntries
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.ledger.counting.frame_classifier import FrameClassifier, may_lack_beam
 from beamloop.ledger.counting.page_cache import MAX_UNSAVED_BYTES, PLOTS_PAGE, PageCache
@@ -55,21 +55,23 @@ class EpochJoin:
         self.pages = PageCache(grid)
         self.vectors = RecentVectors()
         self.rings = RecentRings(grid.rate_hz)
-        self.books: list[EpochEntries] = []  # `books[n].epoch.number == n`.
+        self.entries_by_epoch: list[EpochEntries] = []  # `entries_by_epoch[n].epoch.number == n`.
         self.by_place: list[EpochEntries] = []  # The same, in the order of their frames.
-        self.columns = Columns(self.books)  # As of the last fold, or later.
+        self.columns = Columns(self.entries_by_epoch)  # As of the last fold, or later.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.pixels_expired = Place(-1, 0)  # No sender holds the pixels of a frame before this any more.
         self.aside = Strays()
         self.unread: set[int] | None = (
-            None  # While `ledger.recovery.catch_up` reads, the epochs whose books are not to be trusted.
+            None  # While `ledger.recovery.catch_up` reads, the epochs whose entries are not to be trusted.
         )
         self.waiting_bytes = 0
         self._unsaved_bytes = 0
         self._frontier = Place(-1, 0)
         self._arrived: dict[tuple[Kind, int], list[Lot]] = {}
         self._parcels: list[BatchGroup] = []
-        self._pledges: list[tuple[BatchId, ExpiryRecord]] = []  # Those whose slices the map has not reached.
+        self._expiry_records: list[
+            tuple[BatchId, ExpiryRecord]
+        ] = []  # Those whose slices the map has not reached.
         self._of_later_versions = BatchSet()  # Set aside until the map brings a new indexing version.
         self._revised = False  # It has brought one since they were last taken.
         self._gap_filled = False  # It has brought an epoch for frames that it had passed.
@@ -107,21 +109,21 @@ class EpochJoin:
             self._of_later_versions, self._revised = BatchSet(), False
         return reached
 
-    def restore(self, saved: SavedBook) -> EpochEntries:
-        """Books come in order, before the map."""
-        self._add(book := EpochEntries.restored(saved, self.grid, self.pages))
+    def restore(self, saved: SavedEntries) -> EpochEntries:
+        """Epochs come in order, before the map."""
+        self._add(epoch_entries := EpochEntries.restored(saved, self.grid, self.pages))
         self._touched.add(saved.epoch.number)
         self._young.add(saved.epoch.number)
-        return book
+        return epoch_entries
 
     def take(self, batch: BatchId, records: Records) -> None:
         self.take_lot(Lot.of(batch, records))
 
     def take_lot(self, lot: Lot) -> None:
-        if (records := lot.records).kind == Kind.WITNESS:
+        if (records := lot.records).kind == Kind.CONTROL_LOG:
             if records.run == Author.LEDGER:
-                self._pledges.append((lot.batches[0], pledge := ExpiryRecord.read(records)))
-                self.expired = max(self.expired, pledge.expired)
+                self._expiry_records.append((lot.batches[0], expiry_record := ExpiryRecord.read(records)))
+                self.expired = max(self.expired, expiry_record.expired)
         elif len(records.rows):
             self._arrived.setdefault((records.kind, records.run), []).append(lot)
             self.waiting_bytes += records.rows.nbytes + records.details.nbytes
@@ -132,29 +134,29 @@ class EpochJoin:
         """Take in the epochs that are new or have changed, and the watermark of the same instant."""
         revised = set()
         for epoch in epochs:
-            if epoch.number == len(self.books):
+            if epoch.number == len(self.entries_by_epoch):
                 self._add(EpochEntries(epoch, self.grid, self.pages))
                 self._gap_filled |= bool(epoch.out_of_turn)
                 self._young.add(epoch.number)
                 if self.unread is not None:
                     self.unread.add(epoch.number)
-            _require_same(book := self.books[epoch.number], epoch)
-            if epoch.indexing.version > book.epoch.indexing.version:
-                book.revise(epoch)
-                self._note_energies(book, np.zeros(0, np.float32))
+            _require_same(epoch_entries := self.entries_by_epoch[epoch.number], epoch)
+            if epoch.indexing.version > epoch_entries.epoch.indexing.version:
+                epoch_entries.revise(epoch)
+                self._note_energies(epoch_entries, np.zeros(0, np.float32))
                 revised.add(epoch.number)
-            elif epoch.indexing.version == book.epoch.indexing.version and (
-                epoch.end_frame is not None or book.epoch.end_frame is None
+            elif epoch.indexing.version == epoch_entries.epoch.indexing.version and (
+                epoch.end_frame is not None or epoch_entries.epoch.end_frame is None
             ):
-                book.epoch = epoch
+                epoch_entries.epoch = epoch
             if epoch.end_frame is not None:
-                book.capture(epoch.end_frame - epoch.first_frame)
+                epoch_entries.capture(epoch.end_frame - epoch.first_frame)
             self._touched.add(epoch.number)
         if revised:
             self.vectors.forget(revised)
             self._revised = True
-        if self.books:
-            newest = self.books[-1]
+        if self.entries_by_epoch:
+            newest = self.entries_by_epoch[-1]
             if watermark and watermark.run == newest.epoch.run and newest.epoch.end_frame is None:
                 newest.capture(watermark.frame - newest.epoch.first_frame)
             self._frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
@@ -162,55 +164,61 @@ class EpochJoin:
 
     def expire(self, place: Place) -> None:
         self.expired = max(self.expired, place)
-        for book, expired in self.young_books(self.expired):
-            if expired > book.expired:
-                book.expired = expired
-                self._touched.add(book.epoch.number)
-            if book.epoch.end_frame is not None and book.expired == book.captured:
-                self._young.remove(book.epoch.number)
+        for epoch_entries, expired in self.young_entries(self.expired):
+            if expired > epoch_entries.expired:
+                epoch_entries.expired = expired
+                self._touched.add(epoch_entries.epoch.number)
+            if epoch_entries.epoch.end_frame is not None and epoch_entries.expired == epoch_entries.captured:
+                self._young.remove(epoch_entries.epoch.number)
 
     def expire_pixels(self, place: Place) -> None:
         """Pixels of hits before this place that have not been saved count as lost from now on."""
         self.pixels_expired = place = max(self.pixels_expired, place)
         begun = (self.by_place[index].epoch for index in range(self._index_at(*place), -1, -1))
         last = next((it.number for it in begun if not it.out_of_turn), -1)
-        for book in self.books[self._first_awaiting_pixels : last + 1]:
-            epoch = book.epoch
+        for epoch_entries in self.entries_by_epoch[self._first_awaiting_pixels : last + 1]:
+            epoch = epoch_entries.epoch
             within = epoch.number == last and epoch.run == place.run
-            if book.expire_pixels(place.frame - epoch.first_frame if within else sys.maxsize):
+            if epoch_entries.expire_pixels(place.frame - epoch.first_frame if within else sys.maxsize):
                 self._touched.add(epoch.number)
         self._first_awaiting_pixels = max(last, 0)
 
     def awaits_pixels(self) -> bool:
         """Whether any hit is counted whose pixels may yet come."""
-        young = self.books[self._first_awaiting_pixels :]
-        return any(book.awaited_pixels for book in young)
+        young = self.entries_by_epoch[self._first_awaiting_pixels :]
+        return any(epoch_entries.awaited_pixels for epoch_entries in young)
 
     def by_epoch(self, run: int, frames: Table) -> dict[int, Table] | None:
         """These frames, by the epoch that holds them. None while the map has not reached them all."""
         if len(frames) and Place(run, int(frames.max())) >= self._frontier:
             return None
-        books = (self.locate(run, frame) for frame in frames.tolist())
-        numbers = np.array([book.epoch.number if book else -1 for book in books])
+        entries_by_epoch = (self.locate(run, frame) for frame in frames.tolist())
+        numbers = np.array(
+            [epoch_entries.epoch.number if epoch_entries else -1 for epoch_entries in entries_by_epoch]
+        )
         return {number: frames[numbers == number] for number in set(numbers.tolist()) - {-1}}
 
-    def young_books(self, place: Place) -> Iterator[tuple[EpochEntries, int]]:
-        """The books that have not expired as a whole, each with the number of its frames before this place.
+    def young_entries(self, place: Place) -> Iterator[tuple[EpochEntries, int]]:
+        """The epochs that have not expired as a whole, each with the number of its frames before this place.
 
         Unread ones are left out, since the frames that they lack may well be saved.
         """
         for number in sorted(self._young.difference(self.unread or ())):
-            epoch = (book := self.books[number]).epoch
+            epoch = (epoch_entries := self.entries_by_epoch[number]).epoch
             if (epoch.run, epoch.first_frame) > place:
                 return
-            before = book.captured if epoch.run < place.run else place.frame - epoch.first_frame
-            yield book, min(before, book.captured)
+            before = epoch_entries.captured if epoch.run < place.run else place.frame - epoch.first_frame
+            yield epoch_entries, min(before, epoch_entries.captured)
 
     def fold(self) -> Changes:
         """Fold every row that need not wait."""
         self._parcels += map(BatchGroup.of, self._arrived.values())
         self._arrived = {}
-        self._pledges = [(batch, pledge) for batch, pledge in self._pledges if not self._honour(pledge)]
+        self._expiry_records = [
+            (batch, expiry_record)
+            for batch, expiry_record in self._expiry_records
+            if not self._honour(expiry_record)
+        ]
         for parcel in self._parcels:
             self._fold_parcel(parcel)
         self._parcels = self.aside.make_room([it for it in self._parcels if len(it.waiting)], self._frontier)
@@ -218,16 +226,16 @@ class EpochJoin:
         self._unsaved_bytes = self.pages.unsaved_bytes
         touched, self._touched = sorted(self._touched), set()
         self.columns.outdate(touched)
-        return {number: self.books[number].settle() for number in touched}
+        return {number: self.entries_by_epoch[number].settle() for number in touched}
 
-    def wrote(self, book: EpochEntries, number: int, places: kernels.Places) -> None:
-        book.wrote(number, places)
-        self._touched.add(book.epoch.number)
+    def wrote(self, epoch_entries: EpochEntries, number: int, places: kernels.Places) -> None:
+        epoch_entries.wrote(number, places)
+        self._touched.add(epoch_entries.epoch.number)
 
     def unfolded(self) -> BatchSet:
         """The batches taken of which some row may still be waiting, in memory or for its indexing version."""
         arrived = [batch for lots in self._arrived.values() for lot in lots for batch in lot.batches]
-        arrived += [batch for batch, _ in self._pledges]
+        arrived += [batch for batch, _ in self._expiry_records]
         arrived += [batch for parcel in self._parcels for batch in parcel.batches]
         return BatchSet.of(arrived) | self._of_later_versions
 
@@ -236,27 +244,31 @@ class EpochJoin:
         return any(parcel.first < self._frontier for parcel in self._parcels)
 
     def locate(self, run: int, frame: int) -> EpochEntries | None:
-        """The book that holds this frame for good."""
+        """The epoch that holds this frame for good."""
         index = self._index_at(run, frame)
-        book = self.by_place[index] if index >= 0 else None
-        if book and book.epoch.run == run and frame < book.epoch.first_frame + book.captured:
-            return book
+        epoch_entries = self.by_place[index] if index >= 0 else None
+        if (
+            epoch_entries
+            and epoch_entries.epoch.run == run
+            and frame < epoch_entries.epoch.first_frame + epoch_entries.captured
+        ):
+            return epoch_entries
         return None
 
-    def _honour(self, pledge: ExpiryRecord) -> bool:
+    def _honour(self, expiry_record: ExpiryRecord) -> bool:
         """Finish its slices as far as they have begun. Returns whether all have."""
         begun = True
-        for number, first, end in pledge.finished:
-            if number >= len(self.books):
+        for number, first, end in expiry_record.finished:
+            if number >= len(self.entries_by_epoch):
                 begun = False
-            elif pledge.is_about(self.books[number].epoch):
-                begun &= self.books[number].finish_numbered(first, end)
+            elif expiry_record.is_about(self.entries_by_epoch[number].epoch):
+                begun &= self.entries_by_epoch[number].finish_numbered(first, end)
                 self._touched.add(number)
         return begun
 
-    def _add(self, book: EpochEntries) -> None:
-        self.books.append(book)
-        insort(self.by_place, book, key=lambda it: it.epoch.place)
+    def _add(self, epoch_entries: EpochEntries) -> None:
+        self.entries_by_epoch.append(epoch_entries)
+        insort(self.by_place, epoch_entries, key=lambda it: it.epoch.place)
 
     def _index_at(self, run: int, frame: int) -> int:
         return bisect_right(self.by_place, (run, frame), key=lambda it: it.epoch.place) - 1
@@ -285,38 +297,40 @@ class EpochJoin:
         frames = parcel.rows["frame"][parcel.waiting]
         left, start = [], 0
         while start < len(frames) and (parcel.run, frame := int(frames[start])) < self._frontier:
-            if (book := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
+            if (epoch_entries := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
                 end = self._strays_end(parcel.run, frames, start)
                 self.aside.note_passed(parcel, parcel.waiting[start:end])
                 start = end
                 continue
-            if book.sparse and self.pages.crowded:
+            if epoch_entries.sparse and self.pages.crowded:
                 # Frames that are scattered over a leap take a page each, so they wait for the next checkpoint.
-                end = int(np.searchsorted(frames, book.epoch.first_frame + book.captured))
+                end = int(np.searchsorted(frames, epoch_entries.epoch.first_frame + epoch_entries.captured))
                 left.append(parcel.waiting[start:end])
                 start = end
                 continue
-            first, size = book.epoch.first_frame, self.grid.window_frames
+            first, size = epoch_entries.epoch.first_frame, self.grid.window_frames
             number = (frame - first) // size
-            end = int(np.searchsorted(frames, first + min((number + 1) * size, book.captured)))
-            page, drawn = book.page(number), book.page(PLOTS_PAGE)
+            end = int(np.searchsorted(frames, first + min((number + 1) * size, epoch_entries.captured)))
+            page, drawn = epoch_entries.page(number), epoch_entries.page(PLOTS_PAGE)
             if page is None or drawn is None:
                 left.append(parcel.waiting[start:end])
-            elif len(chosen := self._without_later_versions(parcel, parcel.waiting[start:end], book)):
+            elif len(
+                chosen := self._without_later_versions(parcel, parcel.waiting[start:end], epoch_entries)
+            ):
                 places = parcel.rows["frame"][chosen] - (first + number * size)
-                firsts = self._fold_page(book, number, page, places, parcel, chosen)
-                self.wrote(book, number, places)
-                self._draw(book, drawn, parcel, firsts)
+                firsts = self._fold_page(epoch_entries, number, page, places, parcel, chosen)
+                self.wrote(epoch_entries, number, places)
+                self._draw(epoch_entries, drawn, parcel, firsts)
             start = end
         parcel.waiting = np.concatenate([*left, parcel.waiting[start:]])
 
     def _without_later_versions(
-        self, parcel: BatchGroup, chosen: kernels.Places, book: EpochEntries
+        self, parcel: BatchGroup, chosen: kernels.Places, epoch_entries: EpochEntries
     ) -> kernels.Places:
         """Sets aside the outcomes of an indexing version that the map lacks. That of another past never comes."""
         if parcel.kind != Kind.OUTCOMES:
             return chosen
-        later = outcome_version(parcel.rows.take(chosen)) > book.epoch.indexing.version
+        later = outcome_version(parcel.rows.take(chosen)) > epoch_entries.epoch.indexing.version
         if not later.any():
             return chosen
         for stream, sequence in np.unique(parcel.origins[["stream", "sequence"]][chosen[later]]).tolist():
@@ -325,7 +339,7 @@ class EpochJoin:
 
     def _fold_page(
         self,
-        book: EpochEntries,
+        epoch_entries: EpochEntries,
         number: int,
         page: Table,
         places: kernels.Places,
@@ -335,44 +349,53 @@ class EpochJoin:
         """Returns those of `chosen` that are their frame's first record, or its first lattice."""
         records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
         if parcel.kind in FRAME_KINDS:
-            q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
-            marks = self.reader.marks(records, book.epoch, q)
-            book.findings.conflicts += kernels.fold_rows(
-                page, places, records, origins, marks, book.epoch, news
+            q, origins = self.reader.vectors(records, epoch_entries.epoch), parcel.origins.take(chosen)
+            marks = self.reader.marks(records, epoch_entries.epoch, q)
+            epoch_entries.findings.conflicts += kernels.fold_rows(
+                page, places, records, origins, marks, epoch_entries.epoch, news
             )
             if (no_jet := marks & Mark.NO_JET.value != 0).any():
-                book.note_dark(number, places[no_jet & (news != 0) & may_lack_beam(records.rows)])
-            self._note_energies(book, records.rows["photon_ev"])
-            book.findings.jet_unknown += count_jet_unknown(records.rows["flags"].compress(news))
-            if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
+                epoch_entries.note_dark(number, places[no_jet & (news != 0) & may_lack_beam(records.rows)])
+            self._note_energies(epoch_entries, records.rows["photon_ev"])
+            epoch_entries.findings.jet_unknown += count_jet_unknown(records.rows["flags"].compress(news))
+            if (key := (epoch_entries.epoch.number, number)) in self.vectors or not self._is_history(
+                epoch_entries, number
+            ):
                 self.vectors.keep(key, page, places, origins, records.rows, q)
         else:
-            kernels.fold_outcomes(page, places, records.rows, book.epoch.indexing.version, news)
+            kernels.fold_outcomes(page, places, records.rows, epoch_entries.epoch.indexing.version, news)
         return chosen.compress(news)
 
-    def _note_energies(self, book: EpochEntries, photon_ev: Table) -> None:
-        book.findings.energies = book.findings.energies.with_frames(
-            photon_ev, lambda: self.reader.geometry_of(book.epoch).photon_ev
+    def _note_energies(self, epoch_entries: EpochEntries, photon_ev: Table) -> None:
+        epoch_entries.findings.energies = epoch_entries.findings.energies.with_frames(
+            photon_ev, lambda: self.reader.geometry_of(epoch_entries.epoch).photon_ev
         )
 
-    def _is_history(self, book: EpochEntries, window: int) -> bool:
+    def _is_history(self, epoch_entries: EpochEntries, window: int) -> bool:
         """Its hits would push the newest ones out of the recent vectors."""
-        is_newest = book is self.books[-1] and window >= len(book.windows) - RECENT_WINDOWS
-        return self.is_unread(book.epoch.number) and not is_newest
+        is_newest = (
+            epoch_entries is self.entries_by_epoch[-1]
+            and window >= len(epoch_entries.windows) - RECENT_WINDOWS
+        )
+        return self.is_unread(epoch_entries.epoch.number) and not is_newest
 
-    def _draw(self, book: EpochEntries, drawn: Table, parcel: BatchGroup, firsts: kernels.Places) -> None:
+    def _draw(
+        self, epoch_entries: EpochEntries, drawn: Table, parcel: BatchGroup, firsts: kernels.Places
+    ) -> None:
         if parcel.kind in FRAME_KINDS:
             firsts = firsts[parcel.rows["flags"][firsts] & RowFlag.HIT.value != 0]
         if not len(firsts):
             return
-        self.pages.wrote((book.epoch.number, PLOTS_PAGE))
+        self.pages.wrote((epoch_entries.epoch.number, PLOTS_PAGE))
         if parcel.kind in FRAME_KINDS:
             some = firsts[:: -(-len(firsts) // MAX_HITS_DRAWN)]
-            plots.draw_peaks(drawn, parcel.records(some), self.reader, book.epoch.at_version(0))
+            plots.draw_peaks(drawn, parcel.records(some), self.reader, epoch_entries.epoch.at_version(0))
             return
-        findings, before = book.findings, int(drawn["cell"].sum())
+        findings, before = epoch_entries.findings, int(drawn["cell"].sum())
         findings.cells_superseded = False
-        plots.draw_crystals(drawn, parcel.records(firsts).details, plots.axes_of(self.reader, book.epoch))
+        plots.draw_crystals(
+            drawn, parcel.records(firsts).details, plots.axes_of(self.reader, epoch_entries.epoch)
+        )
         # Looked for again each time that the histograms have grown by a few percent.
         if int(16 * np.log1p(drawn["cell"].sum())) > int(16 * np.log1p(before)):
             findings.second_form_share = plots.second_form_share(drawn)
@@ -381,13 +404,13 @@ class EpochJoin:
             findings.newest_crystals = parcel.records(firsts[-1:]).details.tobytes()
 
 
-def _require_same(book: EpochEntries, epoch: Epoch) -> None:
-    """A book from a checkpoint is older than the map, and may be from another history."""
-    known = book.epoch
+def _require_same(epoch_entries: EpochEntries, epoch: Epoch) -> None:
+    """An epoch from a checkpoint is older than the map, and may be from another history."""
+    known = epoch_entries.epoch
     same = (known.kind, known.run, known.first_frame) == (epoch.kind, epoch.run, epoch.first_frame)
     same &= known.tagging == epoch.tagging
     if epoch.end_frame is not None:
-        open_end = max(known.first_frame + book.captured, epoch.end_frame)
+        open_end = max(known.first_frame + epoch_entries.captured, epoch.end_frame)
         same &= epoch.end_frame == (open_end if known.end_frame is None else known.end_frame)
     if not same:
         raise Corrupt(f"epoch {epoch.number} is not the one that was counted")

@@ -1,6 +1,6 @@
-"""Gives up on absent frames once their resend window has passed, and pledges that where it would show.
+"""Gives up on absent frames once their resend window has passed, and records that where it would show.
 
-While no frame is absent, nothing is written. No fresh result ever waits for a pledge.
+While no frame is absent, nothing is written. No fresh result ever waits for an expiry record.
 
 Not heard is not missing. A log that is followed may be behind by any time, so the nodes are asked what they hold.
 """
@@ -27,34 +27,36 @@ from beamloop.storage.client import LogClient
 from beamloop.storage.copies import enough_answered
 
 LOOK_EVERY_S = 0.1
-PLEDGE_EVERY_S = 0.5  # Restoring the control store reads every pledge, so they are kept few.
+EXPIRY_RECORD_EVERY_S = 0.5  # Restoring the control store reads every expiry record, so they are kept few.
 HOLDINGS_TIMEOUT_S = 0.5
 ASK_AGAIN_S = 3.0
 
 
-async def keep_expiring(accounts: LedgerState, edge_log: LogClient, active: Callable[[], bool]) -> NoReturn:
+async def keep_expiring(
+    ledger_state: LedgerState, edge_log: LogClient, active: Callable[[], bool]
+) -> NoReturn:
     stranded = StrandedRows(edge_log)
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
-        if (place := accounts.past_resending()) is None:
+        if (place := ledger_state.past_resending()) is None:
             continue
-        if not leaves_frames_missing(accounts.tally, place):
-            accounts.tally.expire(place)
-        if active() and pledge_due(accounts.tally, place):
-            sure = not leaves_frames_missing(accounts.tally, place) or await _has_all_saved(
-                accounts, edge_log, stranded
+        if not leaves_frames_missing(ledger_state.join, place):
+            ledger_state.join.expire(place)
+        if active() and expiry_record_due(ledger_state.join, place):
+            sure = not leaves_frames_missing(ledger_state.join, place) or await _has_all_saved(
+                ledger_state, edge_log, stranded
             )
-            accounts.fold()  # The frames may have just come.
-            if not sure or accounts.tally.waits_for_pages():
-                place = accounts.tally.expired
-            if not (pledge := pledge_due(accounts.tally, place)):
+            ledger_state.fold()  # The frames may have just come.
+            if not sure or ledger_state.join.waits_for_pages():
+                place = ledger_state.join.expired
+            if not (expiry_record := expiry_record_due(ledger_state.join, place)):
                 continue
             with suppress(Unreachable):
-                await edge_log.save(pledge.records())
-            await asyncio.sleep(PLEDGE_EVERY_S - LOOK_EVERY_S)
+                await edge_log.save(expiry_record.records())
+            await asyncio.sleep(EXPIRY_RECORD_EVERY_S - LOOK_EVERY_S)
 
 
-async def _has_all_saved(accounts: LedgerState, edge_log: LogClient, stranded: StrandedRows) -> bool:
+async def _has_all_saved(ledger_state: LedgerState, edge_log: LogClient, stranded: StrandedRows) -> bool:
     """Whether this ledger has taken every frame that was acknowledged when it asked.
 
     Such a frame is on two nodes, so one may be silent. A batch that only one node shows may be among them, and counts
@@ -67,44 +69,54 @@ async def _has_all_saved(accounts: LedgerState, edge_log: LogClient, stranded: S
         return False
     unread = of_kind(BatchSet.union(held.batches for held in holdings.values() if held), *FRAME_KINDS)
     unread -= BatchSet.union(held.deferred for held in holdings.values() if held)
-    if not (unread := await _still_unread(accounts, unread - stranded.replaced)):
+    if not (unread := await _still_unread(ledger_state, unread - stranded.replaced)):
         return True
     rows = await stranded.save_again(unread)
-    return bool(rows) and not await _still_unread(accounts, (unread | rows) - stranded.replaced)
+    return bool(rows) and not await _still_unread(ledger_state, (unread | rows) - stranded.replaced)
 
 
-async def _still_unread(accounts: LedgerState, unread: BatchSet) -> BatchSet:
+async def _still_unread(ledger_state: LedgerState, unread: BatchSet) -> BatchSet:
     """Wait a while for these batches to count. Returns those that do not."""
     with suppress(TimeoutError):
         async with asyncio.timeout(ASK_AGAIN_S):
-            while unread := unread - accounts.reports.accepted - accounts.following.deferred:
+            while unread := unread - ledger_state.reports.accepted - ledger_state.following.deferred:
                 await asyncio.sleep(LOOK_EVERY_S / 4)
     return unread
 
 
-def leaves_frames_missing(tally: EpochJoin, place: Place) -> bool:
+def leaves_frames_missing(join: EpochJoin, place: Place) -> bool:
     """Whether expiring up to this place would make more frames missing, at once or when their slice ends."""
-    for book, frames in tally.young_books(place):
-        slices = book.slices[book.expired_slices : -(-frames // book.grid.slice_frames)]
-        if frames > book.expired and (book.sparse or (slices["included"] < slices["captured"]).any()):
+    for epoch_entries, frames in join.young_entries(place):
+        slices = epoch_entries.slices[
+            epoch_entries.expired_slices : -(-frames // epoch_entries.grid.slice_frames)
+        ]
+        if frames > epoch_entries.expired and (
+            epoch_entries.sparse or (slices["included"] < slices["captured"]).any()
+        ):
             return True
     return False
 
 
-def _has_answered(book: EpochEntries) -> bool:
-    return bool(book.answered)
+def _has_answered(epoch_entries: EpochEntries) -> bool:
+    return bool(epoch_entries.answered)
 
 
-def pledge_due(tally: EpochJoin, place: Place) -> ExpiryRecord | None:
-    place = max(place, tally.expired)
-    young = {book: book.slices_within(frames) for book, frames in tally.young_books(place)}
+def expiry_record_due(join: EpochJoin, place: Place) -> ExpiryRecord | None:
+    place = max(place, join.expired)
+    young = {
+        epoch_entries: epoch_entries.slices_within(frames)
+        for epoch_entries, frames in join.young_entries(place)
+    }
     finished = []
-    answered = np.flatnonzero(tally.columns.of(_has_answered, bool)).tolist()
-    for book in (tally.books[number] for number in answered if not tally.is_unread(number)):
-        end, ranges = young.get(book, book.expired_slices), list[tuple[int, int]]()
-        extend_ranges(ranges, np.array(sorted(book.slice_number(it) for it in book.answered if it < end)))
-        finished += [(book.epoch.number, *each) for each in ranges]
-    if not finished and not leaves_frames_missing(tally, place):
+    answered = np.flatnonzero(join.columns.of(_has_answered, bool)).tolist()
+    for epoch_entries in (join.entries_by_epoch[number] for number in answered if not join.is_unread(number)):
+        end, ranges = young.get(epoch_entries, epoch_entries.expired_slices), list[tuple[int, int]]()
+        extend_ranges(
+            ranges,
+            np.array(sorted(epoch_entries.slice_number(it) for it in epoch_entries.answered if it < end)),
+        )
+        finished += [(epoch_entries.epoch.number, *each) for each in ranges]
+    if not finished and not leaves_frames_missing(join, place):
         return None
-    epochs = (tally.books[number].epoch for number, _, _ in finished)
+    epochs = (join.entries_by_epoch[number].epoch for number, _, _ in finished)
     return ExpiryRecord(place, finished, starts={it.number: Place(it.run, it.first_frame) for it in epochs})

@@ -1,7 +1,7 @@
 """A ledger's own record in the two-copy log: what it has concluded from the passing of time.
 
 No frame's record can tell that an absent frame is no longer expected. So that is saved and counted like any record,
-and only then shown. Pledges only add to each other, so their order does not matter.
+and only then shown. Expiry records only add to each other, so their order does not matter.
 """
 
 from collections.abc import AsyncIterator, Iterable
@@ -32,7 +32,7 @@ class ExpiryRecord(msgspec.Struct, frozen=True, tag="pledge-1"):
 
     @classmethod
     def read(cls, records: Records) -> "ExpiryRecord":
-        """One that cannot be read pledges nothing."""
+        """One that cannot be read records nothing."""
         try:
             return msgspec.msgpack.decode(records.rows.tobytes(), type=cls)
         except msgspec.DecodeError:
@@ -43,8 +43,8 @@ class ExpiryRecord(msgspec.Struct, frozen=True, tag="pledge-1"):
 
 
 def own_records(content: msgspec.Struct) -> Records:
-    rows = np.frombuffer(msgspec.msgpack.encode(content), ROW_TYPE[Kind.WITNESS])
-    return Records(Kind.WITNESS, Author.LEDGER, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
+    rows = np.frombuffer(msgspec.msgpack.encode(content), ROW_TYPE[Kind.CONTROL_LOG])
+    return Records(Kind.CONTROL_LOG, Author.LEDGER, rows, np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]))
 
 
 async def read_own(host: Host, nodes: Iterable[Node]) -> AsyncIterator[Records]:
@@ -52,7 +52,7 @@ async def read_own(host: Host, nodes: Iterable[Node]) -> AsyncIterator[Records]:
     read = BatchSet()
     for node in nodes:
         with suppress(Unreachable):
-            async with aclosing(follow(host, node, read.copy(), [Kind.WITNESS])) as deliveries:
+            async with aclosing(follow(host, node, read.copy(), [Kind.CONTROL_LOG])) as deliveries:
                 async for batches, caught_up in deliveries:
                     for batch, records in batches:
                         read.add(batch)

@@ -75,17 +75,17 @@ class LaneWatch:
                 (records.run, records.rows["lane"].copy(), records.rows["frame"].astype(np.int64))
             )
 
-    def look(self, books: Sequence[EpochEntries], *, caught_up: bool) -> None:
+    def look(self, entries_by_epoch: Sequence[EpochEntries], *, caught_up: bool) -> None:
         """Call it every `LOOK_EVERY_S`. A ledger that has not `caught_up` cannot tell what is absent."""
-        if not caught_up or not books:
+        if not caught_up or not entries_by_epoch:
             self._arrived, self._dark = [], {}
             return
-        newest = books[-1]
+        newest = entries_by_epoch[-1]
         frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
         if not self._frontiers or frontier > self._frontiers[-1]:
             self._frontiers.append(frontier)
             self._looks += 1
-        self._hear(books)
+        self._hear(entries_by_epoch)
         named, self._dark = self._dark, {}
         silent = [n for n, it in self._lanes.items() if self._looks - it.heard_at >= BUSY_PATIENCE_LOOKS]
         for number, lane in list(self._lanes.items()):
@@ -93,12 +93,12 @@ class LaneWatch:
             is_plain = number in silent and (
                 lane.share >= BUSY_SHARE
                 or number in named
-                or (len(silent) == 1 and self._explains_all(books, lane))
+                or (len(silent) == 1 and self._explains_all(entries_by_epoch, lane))
             )
             if silence < patience and not is_plain:
                 continue
             first = self._frontiers[-min(silence, len(self._frontiers))]
-            absent = _absent_share(books, first, self._frontiers[-1 - ON_THEIR_WAY_LOOKS])
+            absent = _absent_share(entries_by_epoch, first, self._frontiers[-1 - ON_THEIR_WAY_LOOKS])
             # Other losses vary by chance, so a silence that may be chance too needs a plainer rise among them.
             part = 0.75 if lane.absent_before and silence < patience and number not in named else 0.5
             is_missed = absent - lane.absent_before >= (1 - lane.absent_before) * lane.share * part
@@ -118,14 +118,18 @@ class LaneWatch:
             "the detector's frames are absent. Check that the sender runs, and that it reaches the edge nodes."
         )
 
-    def _explains_all(self, books: Sequence[EpochEntries], lane: _Lane) -> bool:
+    def _explains_all(self, entries_by_epoch: Sequence[EpochEntries], lane: _Lane) -> bool:
         """Whether no frame was absent before it fell silent, and not many more than its share since."""
         places = list(self._frontiers)
         first = places[max(len(places) - 2 - (self._looks - lane.heard_at), 0)]
-        since = _absent_share(books, first, places[-1 - ON_THEIR_WAY_LOOKS])
-        return first > places[0] and not _absent_share(books, places[0], first) and since <= 3 * lane.share
+        since = _absent_share(entries_by_epoch, first, places[-1 - ON_THEIR_WAY_LOOKS])
+        return (
+            first > places[0]
+            and not _absent_share(entries_by_epoch, places[0], first)
+            and since <= 3 * lane.share
+        )
 
-    def _hear(self, books: Sequence[EpochEntries]) -> None:
+    def _hear(self, entries_by_epoch: Sequence[EpochEntries]) -> None:
         if not self._arrived:
             return
         newest: dict[int, tuple[int, int]] = {}
@@ -157,7 +161,7 @@ class LaneWatch:
         # Only a loss that has lasted is expected to go on.
         agos = (ON_THEIR_WAY_LOOKS + looks for looks in (BEFORE_LOOKS, BEFORE_LOOKS // 2, 0))
         places = [self._frontiers[max(len(self._frontiers) - 1 - ago, 0)] for ago in agos]
-        halves = [_absent_share(books, first, end) for first, end in pairwise(places)]
+        halves = [_absent_share(entries_by_epoch, first, end) for first, end in pairwise(places)]
         absent = min(sum(halves) / 2, 2 * min(halves))
         for lane in map(self._lanes.__getitem__, heard):
             lane.share = lane.frames / total
@@ -165,18 +169,18 @@ class LaneWatch:
                 lane.absent_before = absent
 
 
-def _absent_share(books: Sequence[EpochEntries], first: Place, end: Place) -> float:
+def _absent_share(entries_by_epoch: Sequence[EpochEntries], first: Place, end: Place) -> float:
     """The absent share of the frames in the slices that end after `first`, and not after `end`. Leaps are left out."""
     captured = included = 0
-    for book in (it for it in reversed(books) if not it.epoch.out_of_turn):
-        run, begin = book.epoch.run, book.epoch.first_frame
-        if (run, begin + book.captured) <= first:
+    for epoch_entries in (it for it in reversed(entries_by_epoch) if not it.epoch.out_of_turn):
+        run, begin = epoch_entries.epoch.run, epoch_entries.epoch.first_frame
+        if (run, begin + epoch_entries.captured) <= first:
             break
-        if book.sparse or (run, begin) >= end:
+        if epoch_entries.sparse or (run, begin) >= end:
             continue
-        width = book.grid.slice_frames
+        width = epoch_entries.grid.slice_frames
         low = max(first.frame - begin, 0) // width if run == first.run else 0
-        high = None if (run, begin + book.captured) <= end else (end.frame - begin) // width
-        captured += int(book.slices["captured"][low:high].sum())
-        included += int(book.slices["included"][low:high].sum())
+        high = None if (run, begin + epoch_entries.captured) <= end else (end.frame - begin) // width
+        captured += int(epoch_entries.slices["captured"][low:high].sum())
+        included += int(epoch_entries.slices["included"][low:high].sum())
     return 1 - included / captured if captured else 0.0

@@ -29,14 +29,19 @@ class Redrawing:
         self._reader, self._log = reader, log
         self._kept: OrderedDict[tuple[int, ...], Table] = OrderedDict()
 
-    async def peaks_of(self, book: EpochEntries) -> Table:
+    async def peaks_of(self, epoch_entries: EpochEntries) -> Table:
         """One PLOTS, without cells."""
-        epoch = book.epoch
+        epoch = epoch_entries.epoch
         if (
-            key := (epoch.number, epoch.indexing.version, book.included, book.totals["disputed"])
+            key := (
+                epoch.number,
+                epoch.indexing.version,
+                epoch_entries.included,
+                epoch_entries.totals["disputed"],
+            )
         ) in self._kept:
             return self._kept[key]
-        drawn, wanted = np.zeros(1, PLOTS), await _spread_hits(book)
+        drawn, wanted = np.zeros(1, PLOTS), await _spread_hits(epoch_entries)
         async with aclosing(self._log.fetch_many(list(wanted))) as lots:
             async for found in lots:
                 for parcel in parcels_of(found):
@@ -53,16 +58,18 @@ class Redrawing:
         return drawn
 
 
-async def _spread_hits(book: EpochEntries) -> dict[BatchId, list[int]]:
+async def _spread_hits(epoch_entries: EpochEntries) -> dict[BatchId, list[int]]:
     """The frames of the stored hits in some of its batches."""
     batches: dict[BatchId, list[int]] = {}
-    places = np.unique(np.flatnonzero(book.slices["included"]) // book.grid.window_slices).tolist()
-    numbers = [book.windows[place] for place in places]
+    places = np.unique(
+        np.flatnonzero(epoch_entries.slices["included"]) // epoch_entries.grid.window_slices
+    ).tolist()
+    numbers = [epoch_entries.windows[place] for place in places]
     for number in numbers[:: len(numbers) // MOST_WINDOWS + 1]:
-        page = await book.loaded_page(number)
+        page = await epoch_entries.loaded_page(number)
         stored = page["marks"] & (Mark.STORED_HIT | Mark.LOST).value == Mark.STORED_HIT.value
         hits = np.flatnonzero(stored & (page["facts"] & Fact.DISPUTED.value == 0))
-        frames = (book.first_frame_of_window(number) + hits).tolist()
+        frames = (epoch_entries.first_frame_of_window(number) + hits).tolist()
         for frame, *batch in zip(
             frames, page["stream"][hits].tolist(), page["sequence"][hits].tolist(), strict=True
         ):

@@ -147,7 +147,7 @@ def are_candidates(entries: Any) -> Any:
 
 
 def candidates_in(counts: Any) -> Any:
-    """The candidates of each SLICE, or in a book's totals."""
+    """The candidates of each SLICE, or in an epoch's totals."""
     return counts["hits"] - counts["recovered"] + counts["to_recheck"]
 
 

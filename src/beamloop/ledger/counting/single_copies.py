@@ -36,26 +36,28 @@ BRIEF_SAVE_S = 0.5  # To save it, if its frames count either way. Results are st
 
 
 class SingleCopies:
-    def __init__(self, host: Host, accounts: LedgerState, edge_log: LogClient) -> None:
-        self._host, self._accounts, self._edge_log = host, accounts, edge_log
+    def __init__(self, host: Host, ledger_state: LedgerState, edge_log: LogClient) -> None:
+        self._host, self._ledger_state, self._edge_log = host, ledger_state, edge_log
         self._seen = BatchSet()  # Those that were on one node at the last look.
         self._place: Place | None = None  # No sender held pixels of frames before it then.
         self._read = BatchSet()  # The keys of `_hits`.
         self._counted = BatchSet()  # Those of them whose frames all counted when they were read.
         self._hits: dict[BatchId, dict[int, Table]] = {}  # The frames of its stored hits, by epoch.
-        self._epochs: set[int] = set()  # Those whose books were last told of any.
+        self._epochs: set[int] = set()  # Those whose entries were last told of any.
         self._held: dict[str, BatchSet] = {}  # What each node held alone when it last answered.
         self._out_of_reach = BatchSet()  # Those that only silent nodes hold.
         self._newly_heard = False  # A node has given its first answer, so its batches need a second look.
 
     async def counted_without(self, single: BatchSet) -> BatchSet:
         """Those of these batches whose frames all count by other records, such as rows that went ahead."""
-        accounts, wanted = self._accounts, of_kind(single, Kind.FRAMES)
-        while wanted - accounts.reports.accepted and of_kind(accounts.following.deferred, Kind.ROWS):
+        ledger_state, wanted = self._ledger_state, of_kind(single, Kind.FRAMES)
+        while wanted - ledger_state.reports.accepted and of_kind(ledger_state.following.deferred, Kind.ROWS):
             await asyncio.sleep(LOOK_EVERY_S)
-        accounts.fold()
+        ledger_state.fold()
         found = wanted & self._counted
-        if wanted - found and any(book.totals["rows_alone"] for book in accounts.tally.books):
+        if wanted - found and any(
+            epoch_entries.totals["rows_alone"] for epoch_entries in ledger_state.join.entries_by_epoch
+        ):
             async for batch, records in self._tables_anywhere(wanted - found):
                 if await self._all_count(records):
                     found.add(batch)
@@ -87,7 +89,7 @@ class SingleCopies:
                     to_count -= BatchSet.of(tables)
                     for batch, records in tables.items():
                         await self._note(batch, records)
-        self._tell_books()
+        self._tell_entries_by_epoch()
         return to_count
 
     async def _read_portion(self, wanted: BatchSet) -> dict[BatchId, Records]:
@@ -112,43 +114,49 @@ class SingleCopies:
         return None
 
     async def run(self) -> NoReturn:
-        tally = self._accounts.tally
+        join = self._ledger_state.join
         while True:
-            place = self._accounts.past_sending_pixels()
-            unheard = self._held and any(name not in self._held for name in self._accounts.following.nodes)
-            if asked := tally.awaits_pixels() or bool(self._epochs or unheard or self._newly_heard):
+            place = self._ledger_state.past_sending_pixels()
+            unheard = self._held and any(
+                name not in self._held for name in self._ledger_state.following.nodes
+            )
+            if asked := join.awaits_pixels() or bool(self._epochs or unheard or self._newly_heard):
                 place = await self._look(place)
-                self._tell_books()
+                self._tell_entries_by_epoch()
             if place:
-                epochs = (tally.books[number].epoch for number in self._epochs)
-                tally.expire_pixels(min([place, *(Place(it.run, it.first_frame) for it in epochs)]))
+                epochs = (join.entries_by_epoch[number].epoch for number in self._epochs)
+                join.expire_pixels(min([place, *(Place(it.run, it.first_frame) for it in epochs)]))
             await asyncio.sleep(ASK_EVERY_S if asked else LOOK_EVERY_S)
 
-    def _tell_books(self) -> None:
-        tally, found = self._accounts.tally, defaultdict[int, list[Table]](list)
+    def _tell_entries_by_epoch(self) -> None:
+        join, found = self._ledger_state.join, defaultdict[int, list[Table]](list)
         for batch, hits in self._hits.items():
             for number, frames in hits.items():
                 found[number].append(frames[:0] if batch in self._out_of_reach else frames)
         told, self._epochs = self._epochs, set(found)
         for number in told | self._epochs:
-            if tally.books[number].set_single_copies(np.concatenate([np.zeros(0, np.int64), *found[number]])):
-                tally.touch(number)
+            if join.entries_by_epoch[number].set_single_copies(
+                np.concatenate([np.zeros(0, np.int64), *found[number]])
+            ):
+                join.touch(number)
 
     async def _look(self, place: Place | None) -> Place | None:
         """Returns the `place` of the look before, if all that the nodes held alone then has been read or copied."""
-        accounts, answers = self._accounts, await self._edge_log.holdings()
-        holdings = {name: it for name, it in answers.items() if it and name in accounts.following.nodes}
+        ledger_state, answers = self._ledger_state, await self._edge_log.holdings()
+        holdings = {name: it for name, it in answers.items() if it and name in ledger_state.following.nodes}
         # One that is trimmed has its pixels in the archive, so they are not lost either.
         known = self._held | {name: of_kind(it.batches, Kind.FRAMES) for name, it in holdings.items()}
-        taken = accounts.reports.counted() | accounts.following.deferred
+        taken = ledger_state.reports.counted() | ledger_state.following.deferred
         self._newly_heard = bool(holdings.keys() - self._held.keys())
-        self._held = {name: its - taken for name, its in known.items() if name in accounts.following.nodes}
+        self._held = {
+            name: its - taken for name, its in known.items() if name in ledger_state.following.nodes
+        }
         single = BatchSet.union(self._held.values())
         self._out_of_reach = single - BatchSet.union(self._held[name] for name in holdings)
         self._seen, lasting = single, single & self._seen  # Most have their second copy a moment later.
         for batch in self._read - single:
             del self._hits[batch]
-        self._tell_books()  # Reading may take long, and copies that are gone must not be claimed meanwhile.
+        self._tell_entries_by_epoch()  # Reading may take long, and copies that are gone must not be claimed meanwhile.
         self._read, self._counted = self._read & single, self._counted & single
         for name, held in holdings.items():
             with suppress(BeamloopError):
@@ -157,28 +165,28 @@ class SingleCopies:
         before, self._place = self._place, place
         # Two silent nodes may be cut off with a lane, and be saving its pixels.
         enough = enough_answered(
-            [name for name in accounts.following.nodes if name not in holdings], dispensable=()
+            [name for name in ledger_state.following.nodes if name not in holdings], dispensable=()
         )
-        all_known = not self._newly_heard and all(name in self._held for name in accounts.following.nodes)
+        all_known = not self._newly_heard and all(name in self._held for name in ledger_state.following.nodes)
         return before if enough and all_known and not lasting - self._read else None
 
     async def _note(self, batch: BatchId, records: Records) -> None:
         frames = records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0]
-        if (hits := self._accounts.tally.by_epoch(records.run, frames)) is not None:
+        if (hits := self._ledger_state.join.by_epoch(records.run, frames)) is not None:
             self._hits[batch] = hits
             self._read.add(batch)
             if await self._all_count(records):
                 self._counted.add(batch)
 
     async def _all_count(self, records: Records) -> bool:
-        tally = self._accounts.tally
-        if not (placed := tally.by_epoch(records.run, records.rows["frame"])):
+        join = self._ledger_state.join
+        if not (placed := join.by_epoch(records.run, records.rows["frame"])):
             return False
         for number, frames in placed.items():
-            book = tally.books[number]
-            windows, places = np.divmod(frames - book.epoch.first_frame, tally.grid.window_frames)
+            epoch_entries = join.entries_by_epoch[number]
+            windows, places = np.divmod(frames - epoch_entries.epoch.first_frame, join.grid.window_frames)
             for window in np.unique(windows).tolist():
-                page = await book.loaded_page(window)
+                page = await epoch_entries.loaded_page(window)
                 if not (page["marks"][places[windows == window]] & Mark.INCLUDED.value).all():
                     return False
         return True
@@ -196,7 +204,7 @@ class SingleCopies:
         self, name: str, held: BatchSet, wanted: BatchSet
     ) -> AsyncGenerator[tuple[BatchId, Records], None]:
         """Those of the `wanted` batches that this node holds."""
-        if not (wanted := wanted & held) or not (node := self._accounts.following.nodes.get(name)):
+        if not (wanted := wanted & held) or not (node := self._ledger_state.following.nodes.get(name)):
             return
         async with aclosing(follow(self._host, node, held - wanted, [Kind.FRAMES])) as deliveries:
             async for delivery in deliveries:

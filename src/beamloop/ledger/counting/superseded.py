@@ -1,7 +1,7 @@
 """Counts an epoch under an indexing version that it has left behind, from the records on the edge nodes.
 
-An epoch shows such a version's figures until the new one has answered every hit. The ledger's books count only the new
-one, so after a loss of the control store the old figures are counted here, in a book of their own.
+An epoch shows such a version's figures until the new one has answered every hit. The ledger's entries count only the
+new one, so after a loss of the control store the old figures are counted here, in an epoch of their own.
 """
 
 import asyncio
@@ -27,27 +27,33 @@ FRAMES_AT_ONCE = 20_000  # Rounded up to whole windows. Only their entries are i
 
 
 class Superseded(NamedTuple):
-    """An epoch's counts and intervals under one version. The book has no entries, and there is no verdict."""
+    """An epoch's counts and intervals under one version. No single frames are kept, and there is no verdict."""
 
-    book: EpochEntries
+    epoch_entries: EpochEntries
     shown: Shown
     tags: list[TagResult]
 
 
 async def count_version(
-    ranges: RangeReader, reader: FrameClassifier, config: VerdictConfig, book: EpochEntries, version: int
+    ranges: RangeReader,
+    reader: FrameClassifier,
+    config: VerdictConfig,
+    epoch_entries: EpochEntries,
+    version: int,
 ) -> Superseded:
-    """Count the epoch of `book` with the outcomes of `version`, as far as the nodes of `ranges` answer."""
-    epoch, grid = book.epoch.at_version(version), book.grid
-    tally, review = EpochJoin(grid, reader), VerdictState(grid, config)
-    tally.pages.cannot_save = True
+    """Count the epoch of `epoch_entries` with the outcomes of `version`, as far as the nodes of `ranges` answer."""
+    epoch, grid = epoch_entries.epoch.at_version(version), epoch_entries.grid
+    join, review = EpochJoin(grid, reader), VerdictState(grid, config)
+    join.pages.cannot_save = True
     # A tally numbers its epochs from 0.
-    tally.apply_map([replace(epoch, number=0, end_frame=(end := epoch.first_frame + book.captured))], None)
-    (own,) = tally.books
+    join.apply_map(
+        [replace(epoch, number=0, end_frame=(end := epoch.first_frame + epoch_entries.captured))], None
+    )
+    (own,) = join.entries_by_epoch
     review.update(own, [])
     step = (
-        max(book.captured, 1)
-        if book.sparse
+        max(epoch_entries.captured, 1)
+        if epoch_entries.sparse
         else -(-FRAMES_AT_ONCE // grid.window_frames) * grid.window_frames
     )
     for first in range(epoch.first_frame, end, step):
@@ -56,10 +62,10 @@ async def count_version(
         for parcel in (BatchGroup.of([lot]) for lot in lots if lot.records.run == epoch.run):
             frames = parcel.rows["frame"]
             inside = np.flatnonzero((first <= frames) & (frames < request.end_frame))
-            tally.take(parcel.batches[0], parcel.records(inside))
-        changed = np.array(tally.fold().get(0, []), np.int64)
+            join.take(parcel.batches[0], parcel.records(inside))
+        changed = np.array(join.fold().get(0, []), np.int64)
         review.update(own, changed[own.slices["included"][changed] > 0].tolist())
-        tally.pages.resident.clear()
+        join.pages.resident.clear()
         await asyncio.sleep(0)
     review.catch_up(0)
     report, tag_review = review.report(0), review.tags_of(0)

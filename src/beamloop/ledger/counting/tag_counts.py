@@ -23,7 +23,7 @@ class TagCounts:
         return self._windows.tobytes()
 
     def recount(self, place: int, page: Table) -> None:
-        """`place` is that of the page's window among the book's summaries."""
+        """`place` is that of the page's window among the epoch's summaries."""
         if not len(self.totals):
             return
         if place >= len(self._windows):

@@ -1,8 +1,8 @@
 """Which of an epoch's one-second windows have summaries, and where those lie.
 
 Normally all do, in order. An epoch that holds a leap of the counter is *sparse*: a window gets its place only when a
-record or a pledge first names it, so the gap costs nothing. Places then differ from ledger to ledger, and only the
-windows' numbers may be stored or told to others.
+record or an expiry record first names it, so the gap costs nothing. Places then differ from ledger to ledger, and only
+the windows' numbers may be stored or told to others.
 """
 
 from collections.abc import Iterable

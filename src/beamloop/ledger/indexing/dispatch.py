@@ -3,7 +3,7 @@
 Every hit that the scheduler has chosen is in exactly one place until its outcome is counted: in a broker's account
 (first while its vectors are fetched, which is brief, and then outstanding), waiting to be sent again, or answered and
 due to be checked. None of that is durable, and none needs to be: a successor finds the same hits without an outcome in
-its books.
+its entries.
 """
 
 import asyncio
@@ -41,7 +41,7 @@ from beamloop.refine.protocol import (
 from beamloop.storage.batch import select_rows
 
 ROUND_S = 0.01  # Between two looks for room and work.
-CONFIRM_S = 15.0  # An outcome that is not in the books by then is taken for lost, and its hit is sent again.
+CONFIRM_S = 15.0  # An outcome that is not counted by then is taken for lost, and its hit is sent again.
 # Unless a verdict waits, a broker that holds this share of its credit gets more only so often, in larger orders.
 WELL_STOCKED, TOP_UP_EVERY_S = 0.75, 0.04
 # Likewise, an outcome may wait for its save for this share of what a hit costs.
@@ -204,7 +204,7 @@ class Dispatcher:
                         continue
                     for epoch, frames, priority in self._choose(broker, began):
                         self._pace.allowed -= len(frames)
-                        run = self._review.samples[epoch].book.epoch.run
+                        run = self._review.samples[epoch].epoch_entries.epoch.run
                         if frames := self._not_outstanding(run, frames):
                             order = Order(epoch, frames, priority)
                             tasks.create_task(self._send(broker, run, order, broker.add(run, order)))
@@ -264,14 +264,21 @@ class Dispatcher:
         self._urgent = urgent
         for number in before:
             if number not in urgent and (sample := self._review.samples.get(number)):
-                book = sample.book
-                end_frame = book.first_frame_of(len(book.slices))
-                end_frame = end_frame if book.epoch.end_frame is None else book.epoch.end_frame
+                epoch_entries = sample.epoch_entries
+                end_frame = epoch_entries.first_frame_of(len(epoch_entries.slices))
+                end_frame = (
+                    end_frame if epoch_entries.epoch.end_frame is None else epoch_entries.epoch.end_frame
+                )
                 for broker in self._brokers:
                     broker.connection.send(
-                        Rerank(book.epoch.run, book.epoch.first_frame, end_frame, Priority.SAMPLE)
+                        Rerank(
+                            epoch_entries.epoch.run,
+                            epoch_entries.epoch.first_frame,
+                            end_frame,
+                            Priority.SAMPLE,
+                        )
                     )
-                    for lot in dict.fromkeys(broker.hits[book.epoch.run].values()):
+                    for lot in dict.fromkeys(broker.hits[epoch_entries.epoch.run].values()):
                         if lot.epoch == number:
                             broker.amend(lot, Priority.SAMPLE, lot.bytes_each)
 

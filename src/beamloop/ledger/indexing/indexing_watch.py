@@ -24,13 +24,13 @@ class RemoteAge:
         self._unanswered = 0  # The slice after the newest that has an answer.
         self._waiting: int | None = None  # That hit's slice.
 
-    def age_s(self, book: EpochEntries, edge_age_s: float, now: float) -> float:
-        if book.epoch.end_frame is not None or not book.epoch.has_cell:
+    def age_s(self, epoch_entries: EpochEntries, edge_age_s: float, now: float) -> float:
+        if epoch_entries.epoch.end_frame is not None or not epoch_entries.epoch.has_cell:
             return edge_age_s
-        slices, end = book.slices, book.newest_full_slice + 1
+        slices, end = epoch_entries.slices, epoch_entries.newest_full_slice + 1
         first = max(self._unanswered, end - RECENT_SLICES)
-        if book.epoch.number != self._epoch:
-            self._epoch, self._unanswered, self._waiting, first = book.epoch.number, 0, None, 0
+        if epoch_entries.epoch.number != self._epoch:
+            self._epoch, self._unanswered, self._waiting, first = epoch_entries.epoch.number, 0, None, 0
         if len(answered := np.flatnonzero(slices["refined"][first:])):
             first = self._unanswered = first + int(answered[-1]) + 1
             self._waiting = None
@@ -43,20 +43,25 @@ class RemoteAge:
             self._waiting = first + int(with_hits[0])
         if self._waiting is None:
             return edge_age_s
-        age_s = self._clock.age_s(book.epoch.run, book.first_frame_of(self._waiting) + 1, now)
+        age_s = self._clock.age_s(
+            epoch_entries.epoch.run, epoch_entries.first_frame_of(self._waiting) + 1, now
+        )
         if math.isinf(age_s):  # The clock does not reach back so far.
-            age_s = edge_age_s + (end - self._waiting) * book.slice_s
+            age_s = edge_age_s + (end - self._waiting) * epoch_entries.slice_s
         return round(max(age_s, edge_age_s), 4)
 
 
-def unavailable_alarm(said_at: Mapping[int, float], books: Sequence[EpochEntries], now: float) -> str:
+def unavailable_alarm(
+    said_at: Mapping[int, float], entries_by_epoch: Sequence[EpochEntries], now: float
+) -> str:
     """`said_at` has, by epoch, when workers last said that they cannot run its indexer."""
     if not (numbers := sorted(number for number, at in said_at.items() if now < at + UNAVAILABLE_SHOWN_S)):
         return ""
     return (
-        f"indexing: the workers cannot run `{books[numbers[0]].epoch.indexing.indexer}`, the indexer of epoch "
-        f"{numbers[0]}, so its hits wait. It is not installed, or refuses that epoch's cell: their logs say which. "
-        "Mend it and restart them. Or name another in the cluster file, restart the agents, and run: beamloop reindex"
+        f"indexing: the workers cannot run `{entries_by_epoch[numbers[0]].epoch.indexing.indexer}`, the indexer of "
+        f"epoch {numbers[0]}, so its hits wait. It is not installed, or refuses that epoch's cell: their logs say "
+        "which. Mend it and restart them. Or name another in the cluster file, restart the agents, and run: "
+        "beamloop reindex"
     )
 
 
@@ -69,7 +74,11 @@ class IndexingWatch:
         self._since = math.inf  # Hits have waited, with no outcome, from this time on.
 
     def look(self, unfinished: Iterable[EpochEntries], now: float) -> None:
-        totals = {book.epoch.number: book.totals for book in unfinished if book.epoch.has_cell}
+        totals = {
+            epoch_entries.epoch.number: epoch_entries.totals
+            for epoch_entries in unfinished
+            if epoch_entries.epoch.has_cell
+        }
         answered = {number: answered_in(it) for number, it in totals.items()}
         refined = {number: count for number, count in answered.items() if count}
         self._waiting = sum(map(candidates_in, totals.values())) - sum(answered.values())

@@ -1,6 +1,6 @@
 """Decides which hits to send next, at the moment when there is room for them.
 
-There is no queue: the backlog is the saved hits that have no outcome, read from the ledger's books. In order of
+There is no queue: the backlog is the saved hits that have no outcome, read from the ledger's entries. In order of
 urgency:
 
 1. the current epoch until its verdict is settled, and the epoch that it is compared with if that one's sample is thin;
@@ -85,7 +85,7 @@ class Scheduler:
 
     def has_work(self, besides: Container[int] = ()) -> bool:
         samples = (it for number, it in self._review.samples.items() if number not in besides)
-        return any(it.has_waiting() and it.book.epoch.has_cell for it in samples)
+        return any(it.has_waiting() and it.epoch_entries.epoch.has_cell for it in samples)
 
     def urgent_epochs(self) -> list[int]:
         """The epochs that a verdict is waiting for."""
@@ -93,7 +93,7 @@ class Scheduler:
         if current is None:
             return []
         sample = review.samples[current]
-        beam_s = np.count_nonzero(sample.tallies["frames"][-RECENT_SLICES:]) * sample.book.slice_s
+        beam_s = np.count_nonzero(sample.tallies["frames"][-RECENT_SLICES:]) * sample.epoch_entries.slice_s
         settled = review.last_verdict(current).yield_ != "undecided" and not _is_thin(sample)
         if settled or (beam_s > URGENT_S and not _is_thin(sample)):
             return []
@@ -112,7 +112,7 @@ class Scheduler:
         return number if self._can_index(number) else None
 
     def _can_index(self, number: int | None) -> TypeGuard[int]:
-        return number in self._review.samples and self._review.samples[number].book.epoch.has_cell
+        return number in self._review.samples and self._review.samples[number].epoch_entries.epoch.has_cell
 
     def _inherited(self, room: int) -> list[Order]:
         """After a failover, the holes in the two samples of the current verdict."""
@@ -171,7 +171,7 @@ def _spread(sample: Sample, room: int, hits_a_slice: int) -> list[int]:
     waiting = sample.waiting
     oldest = max(len(waiting) - RECENT_SLICES, 0)
     indices = oldest + np.flatnonzero(waiting[oldest:] > 0)
-    hits, waiting = candidates_in(sample.book.slices.take(indices)), waiting[indices]
+    hits, waiting = candidates_in(sample.epoch_entries.slices.take(indices)), waiting[indices]
     # Among equals the newest goes first: its peaks are still in memory.
     thinnest = np.lexsort((-indices, -waiting / hits))[: SLICES_AT_ONCE + room // hits_a_slice]
     columns = (column[thinnest].tolist() for column in (indices, waiting, hits))

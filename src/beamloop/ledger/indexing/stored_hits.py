@@ -50,8 +50,8 @@ class _Round:
 class StoredHits:
     """Finds the vectors of hits in the ring, and refills that from the edge nodes."""
 
-    def __init__(self, tally: EpochJoin, edge_log: LogClient) -> None:
-        self._tally = tally
+    def __init__(self, join: EpochJoin, edge_log: LogClient) -> None:
+        self._join = join
         self._edge_log = edge_log
         self._fetching: dict[BatchId, _Round] = {}
         self._gathering: _Round | None = None
@@ -60,56 +60,68 @@ class StoredHits:
         self._pages_asked: deque[Key] = deque(maxlen=4 * AHEAD_PAGES)
 
     async def vectors(self, epoch: int, frames: list[int], /) -> Hits:
-        book = self._tally.books[epoch]
-        offsets = np.array(frames) - book.epoch.first_frame
-        hits, batches = self._recent(book, offsets)
+        epoch_entries = self._join.entries_by_epoch[epoch]
+        offsets = np.array(frames) - epoch_entries.epoch.first_frame
+        hits, batches = self._recent(epoch_entries, offsets)
         if rounds := self._ask_for(batches):
             for each in rounds:
-                each.pages.update((epoch, it) for it in set((offsets // book.grid.window_frames).tolist()))
+                each.pages.update(
+                    (epoch, it) for it in set((offsets // epoch_entries.grid.window_frames).tolist())
+                )
             wait_s = max(it.starts_at for it in rounds) + PATIENCE_S - asyncio.get_running_loop().time()
             if wait_s > 0:
                 await asyncio.wait([it.task for it in rounds], timeout=wait_s)
-                hits, _ = self._recent(book, offsets)
+                hits, _ = self._recent(epoch_entries, offsets)
         return hits
 
     def read_ahead(self, epoch: int, frame: int, /) -> None:
-        book = self._tally.books[epoch]
-        place = book.slice_of(frame) // book.grid.window_slices
+        epoch_entries = self._join.entries_by_epoch[epoch]
+        place = epoch_entries.slice_of(frame) // epoch_entries.grid.window_slices
         if self._read_ahead_of == (epoch, place):
             return
         hits = peaks = 0
-        for number in book.windows[place + 1 : place + 1 + AHEAD_PAGES]:
+        for number in epoch_entries.windows[place + 1 : place + 1 + AHEAD_PAGES]:
             if hits >= AHEAD_HITS or peaks >= AHEAD_PEAKS:
                 break
-            if (page := book.page(number)) is None:
+            if (page := epoch_entries.page(number)) is None:
                 return
             places = np.flatnonzero(are_candidates(page) & (page["status"] == 0))
             hits, peaks = hits + len(places), peaks + int(page["n_peaks"][places].sum())
             if (key := (epoch, number)) not in self._pages_asked:
                 self._pages_asked.append(key)
-                absent = places[~self._tally.vectors.get(key, page, places)[0]]
+                absent = places[~self._join.vectors.get(key, page, places)[0]]
                 for each in self._ask_for(_batches_of(page, absent)):
                     each.pages.add(key)
         self._read_ahead_of = epoch, place
 
-    def _recent(self, book: EpochEntries, offsets: Places) -> tuple[Hits, list[BatchId]]:
+    def _recent(self, epoch_entries: EpochEntries, offsets: Places) -> tuple[Hits, list[BatchId]]:
         """The hits whose vectors are at hand, in the order given, and the batches of the others."""
-        numbers, places = np.divmod(offsets, book.grid.window_frames)
+        numbers, places = np.divmod(offsets, epoch_entries.grid.window_frames)
         known, counts = np.zeros(len(offsets), bool), np.zeros(len(offsets), np.int64)
         starts, pieces, batches = counts.copy(), [np.zeros((0, 3), np.float32)], []
         for number in sorted(set(numbers.tolist())):
-            if (page := book.page(number)) is None:
+            if (page := epoch_entries.page(number)) is None:
                 continue
             here = np.flatnonzero(numbers == number)
-            found, q = self._tally.vectors.get((book.epoch.number, number), page, places[here])
+            found, q = self._join.vectors.get((epoch_entries.epoch.number, number), page, places[here])
             known[here], counts[here] = found, page["n_peaks"][places[here]] * found
             starts[here] = sum(map(len, pieces)) + np.cumsum(counts[here]) - counts[here]
             pieces.append(q)
             if not found.all():
                 batches += _batches_of(page, places[here[~found]])
         q = pieces[-1] if len(pieces) <= 2 else spans_of(np.concatenate(pieces), starts, counts)
-        frames, cell = offsets[known] + book.epoch.first_frame, self._tally.reader.cell_of(book.epoch)
-        hits = Hits(book.epoch.run, cell, frames.tolist(), counts[known].tolist(), q, book.epoch.indexing)
+        frames, cell = (
+            offsets[known] + epoch_entries.epoch.first_frame,
+            self._join.reader.cell_of(epoch_entries.epoch),
+        )
+        hits = Hits(
+            epoch_entries.epoch.run,
+            cell,
+            frames.tolist(),
+            counts[known].tolist(),
+            q,
+            epoch_entries.epoch.indexing,
+        )
         return hits, list(dict.fromkeys(batches))
 
     def _ask_for(self, batches: list[BatchId]) -> list[_Round]:
@@ -145,16 +157,16 @@ class StoredHits:
 
     async def _keep(self, parcel: BatchGroup, pages: list[Key]) -> None:
         """All their hits in these pages, since the next order is likely to ask for the rest."""
-        tally, frames = self._tally, parcel.rows["frame"][parcel.waiting]
+        join, frames = self._join, parcel.rows["frame"][parcel.waiting]
         for epoch, number in pages:
-            book = tally.books[epoch]
-            first_frame = book.first_frame_of_window(number)
-            low, high = np.searchsorted(frames, [first_frame, first_frame + book.grid.window_frames])
+            epoch_entries = join.entries_by_epoch[epoch]
+            first_frame = epoch_entries.first_frame_of_window(number)
+            low, high = np.searchsorted(frames, [first_frame, first_frame + epoch_entries.grid.window_frames])
             if low < high:
-                page, chosen = await book.loaded_page(number), parcel.waiting[low:high]
+                page, chosen = await epoch_entries.loaded_page(number), parcel.waiting[low:high]
                 records, origins = parcel.records(chosen), parcel.origins.take(chosen)
-                q = tally.reader.vectors(records, book.epoch)
-                tally.vectors.keep(
+                q = join.reader.vectors(records, epoch_entries.epoch)
+                join.vectors.keep(
                     (epoch, number), page, frames[low:high] - first_frame, origins, records.rows, q
                 )
 

@@ -69,13 +69,13 @@ class LogFollower:
         are_heard = 2 * len(down) <= len(self.nodes) or self.enough_without(down)
         return are_heard and waited_for <= current and not self._full()
 
-    def vouch(self, batches: BatchSet) -> None:
-        self._repeat.update(self._reports.vouch(batches))
+    def accept_single_copy(self, batches: BatchSet) -> None:
+        self._repeat.update(self._reports.accept_single_copy(batches))
 
     def await_again(self, batches: BatchSet) -> None:
         """Take these counted batches anew, from the first node that reports them."""
         self._reports.accepted -= batches
-        self._reports.vouch(batches)
+        self._reports.accept_single_copy(batches)
         self._repeat.update(self._heard_at)
 
     def take_deferred(self, batches: Iterable[tuple[BatchId, Records]]) -> None:
@@ -91,7 +91,7 @@ class LogFollower:
 
     def undefer(self) -> None:
         """Take what is left of the deferred batches from any node that comes to report them."""
-        self._reports.vouch(self.deferred)
+        self._reports.accept_single_copy(self.deferred)
         self.deferred, self.deferred_news = BatchSet(), BatchSet()
         self._repeat.update(self._heard_at)
 

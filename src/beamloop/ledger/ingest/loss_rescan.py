@@ -35,38 +35,45 @@ RECOUNT_WITHIN_S = 3.0
 class LossRescan:
     """Its steps raise `Unreachable` if a node does not answer, and may be repeated."""
 
-    def __init__(self, host: Host, nodes: Sequence[Node], accounts: LedgerState) -> None:
+    def __init__(self, host: Host, nodes: Sequence[Node], ledger_state: LedgerState) -> None:
         self._host = host
         self._nodes = nodes
-        self._accounts = accounts
+        self._ledger_state = ledger_state
 
     async def find_duplicates(self, skipped: BatchSet) -> None:
         """Count again every other batch that has a record of a lost frame."""
-        accounts, duplicates = self._accounts, BatchSet()
+        ledger_state, duplicates = self._ledger_state, BatchSet()
         lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
-        for book in accounts.tally.books[:]:
-            for number in [book.windows[place] for place in np.flatnonzero(book.marked(Mark.LOST)).tolist()]:
-                places = np.flatnonzero((await book.loaded_page(number))["marks"] & Mark.LOST.value)
-                lost[book.epoch.run].update((places + book.first_frame_of_window(number)).tolist())
+        for epoch_entries in ledger_state.join.entries_by_epoch[:]:
+            for number in [
+                epoch_entries.windows[place]
+                for place in np.flatnonzero(epoch_entries.marked(Mark.LOST)).tolist()
+            ]:
+                places = np.flatnonzero((await epoch_entries.loaded_page(number))["marks"] & Mark.LOST.value)
+                lost[epoch_entries.epoch.run].update(
+                    (places + epoch_entries.first_frame_of_window(number)).tolist()
+                )
         if lost:
             async for batch, records in self._read(FRAME_KINDS, skipped):
                 if not lost[records.run].isdisjoint(records.rows["frame"].tolist()):
                     duplicates.add(batch)
-            accounts.following.await_again(duplicates := duplicates & accounts.reports.accepted)
+            ledger_state.following.await_again(duplicates := duplicates & ledger_state.reports.accepted)
             with suppress(TimeoutError):
                 async with asyncio.timeout(RECOUNT_WITHIN_S):
-                    while duplicates - (accounts.reports.accepted - accounts.tally.unfolded()):
+                    while duplicates - (ledger_state.reports.accepted - ledger_state.join.unfolded()):
                         await asyncio.sleep(RECOUNT_WITHIN_S / 100)
 
     async def forget_lost_outcomes(self, held: BatchSet) -> None:
         """Their hits are then indexed again. A hit whose own batch is not `held` cannot be, and keeps its outcome."""
-        accounts, tally, read = self._accounts, self._accounts.tally, BatchSet()
-        size = tally.grid.window_frames
+        ledger_state, join, read = self._ledger_state, self._ledger_state.join, BatchSet()
+        size = join.grid.window_frames
         # By epoch and window: for each frame, a bit for each status of which an outcome is stored.
         stored = {
-            (book.epoch.number, number): np.zeros(min(size, book.captured - number * size), np.uint8)
-            for book in tally.books
-            for number in book.windows
+            (epoch_entries.epoch.number, number): np.zeros(
+                min(size, epoch_entries.captured - number * size), np.uint8
+            )
+            for epoch_entries in join.entries_by_epoch
+            for number in epoch_entries.windows
         }
         async for batch, records in self._read([Kind.OUTCOMES], BatchSet()):
             read.add(batch)
@@ -74,21 +81,23 @@ class LossRescan:
             for (frame, status), version in zip(
                 records.rows[["frame", "status"]].tolist(), versions, strict=True
             ):
-                if (book := tally.locate(records.run, frame)) and book.epoch.indexing.version == version:
-                    number, place = divmod(frame - book.epoch.first_frame, size)
-                    if (bits := stored.get((book.epoch.number, number))) is not None:
+                if (
+                    epoch_entries := join.locate(records.run, frame)
+                ) and epoch_entries.epoch.indexing.version == version:
+                    number, place = divmod(frame - epoch_entries.epoch.first_frame, size)
+                    if (bits := stored.get((epoch_entries.epoch.number, number))) is not None:
                         bits[place : place + 1] |= 1 << status
         for (epoch, number), bits in stored.items():
-            book = tally.books[epoch]
-            if len(places := _forget(await book.loaded_page(number), bits, held)):
-                tally.wrote(book, number, places)
-                accounts.fold()
+            epoch_entries = join.entries_by_epoch[epoch]
+            if len(places := _forget(await epoch_entries.loaded_page(number), bits, held)):
+                join.wrote(epoch_entries, number, places)
+                ledger_state.fold()
         # Outcomes that have arrived since the logs were read were forgotten too.
-        accounts.following.await_again(of_kind(accounts.reports.accepted, Kind.OUTCOMES) - read)
+        ledger_state.following.await_again(of_kind(ledger_state.reports.accepted, Kind.OUTCOMES) - read)
 
     async def mark_lost_pixels(self, gone: BatchSet, held: BatchSet) -> None:
         """Give `Fact.PIXELS_LOST` to exactly those hits whose every whole record lay in the batches that are `gone`."""
-        tally = self._accounts.tally
+        join = self._ledger_state.join
         lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
         if gone:
             async for batch, records in self._read([Kind.FRAMES], held - gone):
@@ -97,20 +106,24 @@ class LossRescan:
             async for _, records in self._read([Kind.FRAMES], gone):
                 lost[records.run].difference_update(_hits_in(records))
         by_run = {run: np.sort(np.fromiter(frames, np.int64)) for run, frames in lost.items()}
-        for book in tally.books[:]:
-            frames, marked = by_run.get(book.epoch.run, np.zeros(0, np.int64)), set()
-            if book.totals["without_pixels"] > book.totals["rows_alone"]:
-                slices = np.flatnonzero(book.slices["without_pixels"] > book.slices["rows_alone"])
-                marked = set((slices // tally.grid.window_slices).tolist())
-            for place, number in enumerate(book.windows[:] if marked or len(frames) else ()):
-                first = book.first_frame_of_window(number)
-                end = min(first + tally.grid.window_frames, book.epoch.first_frame + book.captured)
+        for epoch_entries in join.entries_by_epoch[:]:
+            frames, marked = by_run.get(epoch_entries.epoch.run, np.zeros(0, np.int64)), set()
+            if epoch_entries.totals["without_pixels"] > epoch_entries.totals["rows_alone"]:
+                slices = np.flatnonzero(
+                    epoch_entries.slices["without_pixels"] > epoch_entries.slices["rows_alone"]
+                )
+                marked = set((slices // join.grid.window_slices).tolist())
+            for place, number in enumerate(epoch_entries.windows[:] if marked or len(frames) else ()):
+                first = epoch_entries.first_frame_of_window(number)
+                end = min(
+                    first + join.grid.window_frames, epoch_entries.epoch.first_frame + epoch_entries.captured
+                )
                 its = frames[slice(*np.searchsorted(frames, [first, end]))] - first
                 if (len(its) or place in marked) and len(
-                    changed := _mark(await book.loaded_page(number), its)
+                    changed := _mark(await epoch_entries.loaded_page(number), its)
                 ):
-                    tally.wrote(book, number, changed)
-                    self._accounts.fold()
+                    join.wrote(epoch_entries, number, changed)
+                    self._ledger_state.fold()
 
     async def _read(self, kinds: Sequence[Kind], skipped: BatchSet) -> AsyncIterator[tuple[BatchId, Records]]:
         read = skipped.copy()

@@ -31,15 +31,15 @@ log = logging.getLogger(__name__)
 LOOK_EVERY_S = 4.0
 
 
-async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: LossRescan) -> NoReturn:
-    reports, suspects, surveyed = accounts.reports, BatchSet(), BatchSet()
+async def watch_for_losses(ledger_state: LedgerState, edge_log: LogClient, survey: LossRescan) -> NoReturn:
+    reports, suspects, surveyed = ledger_state.reports, BatchSet(), BatchSet()
     away = BatchSet()  # Only in the archive when the logs were last read, so they may yet hold a duplicate.
     lost_frames = 0  # When the outcomes were last surveyed.
     without_pixels: BatchSet | None = None  # As last marked. A checkpoint may hold other marks.
 
     async def ask_edge_nodes() -> Collection[Holdings | None]:
         answers = await edge_log.holdings()
-        accounts.copy_places.hear([*accounts.following.nodes.values()], answers)
+        ledger_state.copy_places.hear([*ledger_state.following.nodes.values()], answers)
         return answers.values()
 
     await ask_edge_nodes()  # So that the first results already say where the copies lie.
@@ -47,8 +47,8 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
         # Before the holdings, so that a frame that is found again after them brings on another survey.
-        books = accounts.tally.books if reports.lost else []
-        lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in books)
+        entries_by_epoch = ledger_state.join.entries_by_epoch if reports.lost else []
+        lost_now = sum(int(epoch_entries.marked(Mark.LOST).sum()) for epoch_entries in entries_by_epoch)
         holdings = await ask_edge_nodes()
         if not all(holdings):
             suspects = BatchSet()
@@ -56,12 +56,12 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
         on_edge = BatchSet.union(held.batches for held in holdings if held)
         absent = counted - on_edge - BatchSet.union(held.archived for held in holdings if held)
         reports.lost, suspects = absent & suspects, absent
-        if newly_lost := (reports.lost & reports.accepted) - accounts.tally.unfolded():
+        if newly_lost := (reports.lost & reports.accepted) - ledger_state.join.unfolded():
             log.error("%d counted batches are on no edge node", len(newly_lost))
-            await _mark_all(accounts, newly_lost)
-            accounts.following.await_again(newly_lost)
+            await _mark_all(ledger_state, newly_lost)
+            ledger_state.following.await_again(newly_lost)
             lost_now = -1  # It was counted before these, which may all be found again by the next look.
-        await _fail_superseded(accounts)
+        await _fail_superseded(ledger_state)
         unsurveyed = reports.lost - surveyed - reports.accepted
         back = away & on_edge
         with suppress(BeamloopError):
@@ -87,23 +87,29 @@ async def watch_for_losses(accounts: LedgerState, edge_log: LogClient, survey: L
                     without_pixels = gone
 
 
-async def _mark_all(accounts: LedgerState, batches: BatchSet) -> None:
-    for book in accounts.tally.books[::-1]:
-        for number in book.windows[::-1]:
-            places = mark_lost(await book.loaded_page(number), batches, book.epoch.indexing.version)
+async def _mark_all(ledger_state: LedgerState, batches: BatchSet) -> None:
+    for epoch_entries in ledger_state.join.entries_by_epoch[::-1]:
+        for number in epoch_entries.windows[::-1]:
+            places = mark_lost(
+                await epoch_entries.loaded_page(number), batches, epoch_entries.epoch.indexing.version
+            )
             if len(places):
-                accounts.tally.wrote(book, number, places)
-                accounts.fold()
+                ledger_state.join.wrote(epoch_entries, number, places)
+                ledger_state.fold()
 
 
-async def _fail_superseded(accounts: LedgerState) -> None:
+async def _fail_superseded(ledger_state: LedgerState) -> None:
     """A lost hit cannot be indexed again, so it fails under its epoch's new version."""
-    for book in [it for it in accounts.tally.books if accounts.reports.lost and it.epoch.superseded]:
-        for place in [] if book.final else np.flatnonzero(book.marked(Mark.LOST)).tolist():
-            page = await book.loaded_page(number := book.windows[place])
-            if len(places := mark_lost(page, accounts.reports.lost, book.epoch.indexing.version)):
-                accounts.tally.wrote(book, number, places)
-                accounts.fold()
+    for epoch_entries in [
+        it for it in ledger_state.join.entries_by_epoch if ledger_state.reports.lost and it.epoch.superseded
+    ]:
+        for place in [] if epoch_entries.final else np.flatnonzero(epoch_entries.marked(Mark.LOST)).tolist():
+            page = await epoch_entries.loaded_page(number := epoch_entries.windows[place])
+            if len(
+                places := mark_lost(page, ledger_state.reports.lost, epoch_entries.epoch.indexing.version)
+            ):
+                ledger_state.join.wrote(epoch_entries, number, places)
+                ledger_state.fold()
 
 
 def mark_lost(page: Table, batches: BatchSet, version: int = 0) -> np.ndarray:

@@ -13,7 +13,7 @@ from beamloop.storage.batchset import BatchSet
 class TwoCopyQuorum:
     def __init__(self, accepted: BatchSet) -> None:
         self.accepted = accepted
-        self.vouched = BatchSet()
+        self.needs_one_copy = BatchSet()
         self.lost = BatchSet()  # Counted once, and now on no node.
         self._once = BatchSet()
         self._first_from: defaultdict[str, BatchSet] = defaultdict(BatchSet)
@@ -23,22 +23,22 @@ class TwoCopyQuorum:
         if batch in self.accepted:
             return False
         if batch in self._once:
-            return batch not in self._first_from[node] or batch in self.vouched
+            return batch not in self._first_from[node] or batch in self.needs_one_copy
         self._once.add(batch)
         self._first_from[node].add(batch)
-        return batch in self.vouched
+        return batch in self.needs_one_copy
 
-    def vouch(self, batches: BatchSet) -> list[str]:
+    def accept_single_copy(self, batches: BatchSet) -> list[str]:
         """Accept these on one report. Returns the nodes that must repeat theirs."""
-        self.vouched = (self.vouched | batches) - self.accepted
+        self.needs_one_copy = (self.needs_one_copy | batches) - self.accepted
         self._once -= self.accepted
         for node, first in self._first_from.items():
             self._first_from[node] = first - self.accepted
-        return [node for node, first in self._first_from.items() if first & self.vouched]
+        return [node for node, first in self._first_from.items() if first & self.needs_one_copy]
 
     def counted(self) -> BatchSet:
         """What this ledger or an earlier one has counted."""
-        return self.accepted | self.vouched
+        return self.accepted | self.needs_one_copy
 
     def single(self) -> BatchSet:
         """What only one node has reported."""
@@ -46,4 +46,4 @@ class TwoCopyQuorum:
 
     def owed(self) -> BatchSet:
         """What was published, and has not arrived here."""
-        return self.vouched - self.accepted - self.lost
+        return self.needs_one_copy - self.accepted - self.lost

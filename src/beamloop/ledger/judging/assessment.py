@@ -25,15 +25,15 @@ class Shown(NamedTuple):
 
 
 def remote_result(
-    book: EpochEntries,
+    epoch_entries: EpochEntries,
     pending: int,
     index_rate: Interval | None,
     yield_: Interval | None,
     resolution_a: Interval | None,
 ) -> RemoteResult:
-    totals = book.totals
+    totals = epoch_entries.totals
     unanswered = totals["hits"] - totals["refined"]
     pending = min(pending, unanswered)
-    covered = coverage(totals["covered"], book.captured, closed=book.fixed)
+    covered = coverage(totals["covered"], epoch_entries.captured, closed=epoch_entries.fixed)
     counts = totals["refined"], pending, unanswered - pending, totals["indexed"]
     return RemoteResult(covered, *counts, index_rate, yield_, resolution_a)

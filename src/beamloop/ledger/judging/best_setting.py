@@ -24,20 +24,20 @@ LOOK_EVERY_S = 0.25
 Setting = Mapping[str, float | str]
 
 
-def sample_of(book: EpochEntries) -> tuple[object, str]:
-    return book.epoch.setting.get("sample"), cell_name(book.epoch.cell)
+def sample_of(epoch_entries: EpochEntries) -> tuple[object, str]:
+    return epoch_entries.epoch.setting.get("sample"), cell_name(epoch_entries.epoch.cell)
 
 
-def _is_steady(book: EpochEntries) -> bool:
-    return book.epoch.kind == "steady"
+def _is_steady(epoch_entries: EpochEntries) -> bool:
+    return epoch_entries.epoch.kind == "steady"
 
 
-def _is_of_a_trial(book: EpochEntries) -> bool:
-    return trial_behind(book.epoch.cause) is not None
+def _is_of_a_trial(epoch_entries: EpochEntries) -> bool:
+    return trial_behind(epoch_entries.epoch.cause) is not None
 
 
-def _has_won(book: EpochEntries) -> bool:
-    return has_won(book.epoch.cause)
+def _has_won(epoch_entries: EpochEntries) -> bool:
+    return has_won(epoch_entries.epoch.cause)
 
 
 def never_best(epochs: Sequence[Epoch], tolerances: Mapping[str, float]) -> set[int]:
@@ -70,13 +70,13 @@ class BestSetting:
 
     def __init__(
         self,
-        tally: EpochJoin,
+        join: EpochJoin,
         review: VerdictState,
         hutch: HutchReview | None,
         tolerances: Mapping[str, float],
     ) -> None:
         self._tolerances = tolerances
-        self._tally, self._review, self._ranking = tally, review, hutch or review
+        self._join, self._review, self._ranking = join, review, hutch or review
         self._known: tuple[object, int | None] = None, None
         # Of a long shift, by sample: the epoch up to which a search is due, and what the last one found.
         self._wanted: dict[object, EpochEntries] = {}
@@ -84,28 +84,35 @@ class BestSetting:
         # The last epoch that has won a trial, and `never_best` of those up to it. No later one changes that.
         self._passed_over: tuple[Epoch | None, Table] = None, np.zeros(0, np.int64)
 
-    def newest_steady_like(self, book: EpochEntries) -> int:
+    def newest_steady_like(self, epoch_entries: EpochEntries) -> int:
         """The newest steady epoch of the same sample, or -1."""
-        return int(self._rivals_of(book).max(initial=-1))
+        return int(self._rivals_of(epoch_entries).max(initial=-1))
 
-    def up_to(self, book: EpochEntries) -> int | None:
+    def up_to(self, epoch_entries: EpochEntries) -> int | None:
         """Among this epoch and the earlier ones of its sample. For the newest of a long shift, as last found."""
-        return self._found.get(sample_of(book)) if self._is_searched_for(book) else finish(self._search(book))
+        return (
+            self._found.get(sample_of(epoch_entries))
+            if self._is_searched_for(epoch_entries)
+            else finish(self._search(epoch_entries))
+        )
 
-    async def prepare(self, book: EpochEntries) -> None:
+    async def prepare(self, epoch_entries: EpochEntries) -> None:
         """In a long shift, do in short steps all that the next search up to this epoch can reuse."""
-        if book.epoch.number >= AT_ONCE_EPOCHS and not (
-            self._is_searched_for(book) and sample_of(book) in self._found
+        if epoch_entries.epoch.number >= AT_ONCE_EPOCHS and not (
+            self._is_searched_for(epoch_entries) and sample_of(epoch_entries) in self._found
         ):
-            await _in_steps(self._search(book))
+            await _in_steps(self._search(epoch_entries))
 
-    def _is_searched_for(self, book: EpochEntries) -> bool:
-        return book.epoch.number >= AT_ONCE_EPOCHS and book.epoch.number >= self.newest_steady_like(book)
+    def _is_searched_for(self, epoch_entries: EpochEntries) -> bool:
+        return (
+            epoch_entries.epoch.number >= AT_ONCE_EPOCHS
+            and epoch_entries.epoch.number >= self.newest_steady_like(epoch_entries)
+        )
 
-    def _rivals_of(self, book: EpochEntries) -> Table:
-        columns = self._tally.columns
+    def _rivals_of(self, epoch_entries: EpochEntries) -> Table:
+        columns = self._join.columns
         samples = columns.codes(sample_of)
-        return np.flatnonzero((samples == samples[book.epoch.number]) & columns.of(_is_steady, bool))
+        return np.flatnonzero((samples == samples[epoch_entries.epoch.number]) & columns.of(_is_steady, bool))
 
     async def keep_searching(self) -> NoReturn:
         """Carry out the searches of a long shift in short steps, and have their epochs' results renewed."""
@@ -117,36 +124,48 @@ class BestSetting:
         finally:  # By the next tenure, what was found may be hours old.
             self._found, self._known = {}, (None, None)
 
-    async def _search_up_to(self, book: EpochEntries) -> None:
-        best = await _in_steps(self._search(book))
-        if best != self._found.get(sample_of(book)):
-            self._tally.touch(self.newest_steady_like(book))
-        self._found[sample_of(book)] = best
+    async def _search_up_to(self, epoch_entries: EpochEntries) -> None:
+        best = await _in_steps(self._search(epoch_entries))
+        if best != self._found.get(sample_of(epoch_entries)):
+            self._join.touch(self.newest_steady_like(epoch_entries))
+        self._found[sample_of(epoch_entries)] = best
 
-    def _search(self, book: EpochEntries) -> Search:
-        books, columns, rivals = self._tally.books, self._tally.columns, self._rivals_of(book)
-        competes = np.arange(len(books)) <= book.epoch.number
+    def _search(self, epoch_entries: EpochEntries) -> Search:
+        entries_by_epoch, columns, rivals = (
+            self._join.entries_by_epoch,
+            self._join.columns,
+            self._rivals_of(epoch_entries),
+        )
+        competes = np.arange(len(entries_by_epoch)) <= epoch_entries.epoch.number
         if len(of_trials := np.flatnonzero(columns.of(_is_of_a_trial, bool))):
             won = int(np.flatnonzero(columns.of(_has_won, bool)).max(initial=-1))
-            if (winner := books[won].epoch if won >= 0 else None) != self._passed_over[0]:
-                numbers = never_best([it.epoch for it in books[: won + 1]], self._tolerances)
+            if (winner := entries_by_epoch[won].epoch if won >= 0 else None) != self._passed_over[0]:
+                numbers = never_best([it.epoch for it in entries_by_epoch[: won + 1]], self._tolerances)
                 self._passed_over = winner, np.fromiter(numbers, np.int64)
-            later = books[max(won, of_trials[0]) : of_trials[-1] + 1]
+            later = entries_by_epoch[max(won, of_trials[0]) : of_trials[-1] + 1]
             competes[self._passed_over[1]] = False
             competes[list(passing_epochs({it.epoch.number: it.epoch.cause for it in later}))] = False
         return self._ranking.search_best(rivals[competes[rivals]])
 
-    def so_far(self, book: EpochEntries) -> int | None:
+    def so_far(self, epoch_entries: EpochEntries) -> int | None:
         """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""
-        number = book.epoch.number
-        if book.epoch.kind != "steady" or self._tally.unread or number != self.newest_steady_like(book):
+        number = epoch_entries.epoch.number
+        if (
+            epoch_entries.epoch.kind != "steady"
+            or self._join.unread
+            or number != self.newest_steady_like(epoch_entries)
+        ):
             return None
-        moment = number, book.slice_count // book.grid.window_slices, self._review.last_verdict(number).yield_
-        if book.epoch.end_frame is not None or self._known[0] != moment:
+        moment = (
+            number,
+            epoch_entries.slice_count // epoch_entries.grid.window_slices,
+            self._review.last_verdict(number).yield_,
+        )
+        if epoch_entries.epoch.end_frame is not None or self._known[0] != moment:
             if number >= AT_ONCE_EPOCHS:
-                self._wanted[sample_of(book)] = book
-            self._known = moment, self.up_to(book)
-        return self._known[1] if number < AT_ONCE_EPOCHS else self._found.get(sample_of(book))
+                self._wanted[sample_of(epoch_entries)] = epoch_entries
+            self._known = moment, self.up_to(epoch_entries)
+        return self._known[1] if number < AT_ONCE_EPOCHS else self._found.get(sample_of(epoch_entries))
 
 
 async def _in_steps(search: Search) -> int | None:

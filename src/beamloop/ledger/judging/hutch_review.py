@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger.judging.hutch_sample import FIRST_S, NEAR_S, HutchSample
-from beamloop.ledger.judging.sample import Book
+from beamloop.ledger.judging.sample import SampledEntries
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
 from beamloop.model.records import Table
@@ -34,7 +34,7 @@ ENOUGH_HITS = (
 KEPT_TAILS, TAIL_SLICES = 32, 400
 
 
-class ExpiringBook(Book, Protocol):
+class ExpiringEntries(SampledEntries, Protocol):
     @property
     def expired(self) -> int:
         """How many of its first frames can no longer be resent."""
@@ -69,7 +69,7 @@ class HutchReview:
             centre.grid, config, self._new_sample, own_indexer=True, memory=centre.memory
         )
         self._samples: dict[int, HutchSample] = {}
-        self._books: dict[int, ExpiringBook] = {}
+        self._entries_by_epoch: dict[int, ExpiringEntries] = {}
         self._retired: dict[int, tuple[_Ends, Findings]] = {}
         self._tails: dict[int, tuple[int, Table]] = {}  # With the first slice of each.
         self._unsettled: set[int] = set()  # Epochs with outcomes or slices that are not tallied yet.
@@ -79,25 +79,27 @@ class HutchReview:
         self._restored: set[int] = set()  # Epochs whose sample is in a checkpoint, until their next update.
         self._oldest_sampled = 0
 
-    def update(self, books: Iterable[tuple[ExpiringBook, list[int]]]) -> list[int]:
+    def update(self, entries_by_epoch: Iterable[tuple[ExpiringEntries, list[int]]]) -> list[int]:
         """Call it after the centre's review has had the same changes. Returns the epochs with news from here."""
         news, sampled = sorted(self._unsettled), self._sampled_epochs()
         oldest = sampled[-1] if sampled else 0
         overtaken = [n for n in range(self._oldest_sampled, oldest) if n in self._samples]
         self._oldest_sampled = oldest
-        changes = {n: (self._books[n], list[int]()) for n in news + overtaken}
-        for number, (book, changed) in sorted((changes | {it[0].epoch.number: it for it in books}).items()):
+        changes = {n: (self._entries_by_epoch[n], list[int]()) for n in news + overtaken}
+        for number, (epoch_entries, changed) in sorted(
+            (changes | {it[0].epoch.number: it for it in entries_by_epoch}).items()
+        ):
             is_over = number < oldest and (
-                number not in self._centre.samples or book.expired >= book.captured
+                number not in self._centre.samples or epoch_entries.expired >= epoch_entries.captured
             )
             if number in self._retired or (
                 is_over and number not in self._samples and number not in self._restored
             ):
                 continue
-            self._books[number] = book
-            self._review.update(book, changed)
+            self._entries_by_epoch[number] = epoch_entries
+            self._review.update(epoch_entries, changed)
             self._unsettled.discard(number)
-            if book.epoch.end_frame is not None and number in news:
+            if epoch_entries.epoch.end_frame is not None and number in news:
                 self._review.catch_up(number)
             if not self._review.is_current(number):
                 self._unsettled.add(number)
@@ -108,7 +110,7 @@ class HutchReview:
     def forget(self, number: int) -> None:
         """The epoch has a new indexing version. It is sampled anew only if the current verdict needs it."""
         self._review.forget(number)
-        for known in self._books, self._samples, self._retired, self._tails, self._findings:
+        for known in self._entries_by_epoch, self._samples, self._retired, self._tails, self._findings:
             known.pop(number, None)
         self._restored.discard(number)
         self._unsettled.discard(number)
@@ -117,14 +119,14 @@ class HutchReview:
         """An epoch, and at most `room` of its hits. Those that are never noted stay out of the sample."""
         for number in self._sampled_epochs():
             sample = self._samples.get(number)
-            if sample and sample.book.epoch.has_cell and (frames := sample.choose(room)):
+            if sample and sample.epoch_entries.epoch.has_cell and (frames := sample.choose(room)):
                 return number, frames
         return None
 
     def is_awaited(self, number: int) -> bool:
         """Whether people have just moved to this epoch, and wait for a verdict that rests on the hutch's sample."""
         sample, shown = self._samples.get(number), self._shown.get(number)
-        if sample is None or sample.book.captured > FIRST_S * sample.book.rate_hz:
+        if sample is None or sample.epoch_entries.captured > FIRST_S * sample.epoch_entries.rate_hz:
             return False
         return shown is not None and (shown.indexer, shown.yield_) == ("hutch", "undecided")
 
@@ -202,7 +204,7 @@ class HutchReview:
         """While the centre's verdict on an open epoch is shown, these are worked out only once a window."""
         if (sample := self._samples.get(number)) is None:
             return self._retired[number][1] if number in self._retired else None
-        tallies, is_open = sample.tallies, sample.book.epoch.end_frame is None
+        tallies, is_open = sample.tallies, sample.epoch_entries.epoch.end_frame is None
         window, known = len(sample.waiting) // self._centre.grid.window_slices, self._findings.get(number)
         if (
             known
@@ -212,7 +214,7 @@ class HutchReview:
             and self._shown.get(number, Verdict()).indexer != "hutch"
         ):
             return known[1]
-        near = round(NEAR_S / sample.book.slice_s) or 1
+        near = round(NEAR_S / sample.epoch_entries.slice_s) or 1
         report, recent = self._review.report(number), tallies[-near:]
         result = HutchResult(
             *sample.totals(),
@@ -253,9 +255,9 @@ class HutchReview:
             else:
                 self._restored.add(number)
 
-    def _new_sample(self, book: Book) -> HutchSample:
-        self._restored.discard(book.epoch.number)
-        self._samples[book.epoch.number] = sample = HutchSample(book, self._centre.grid)
+    def _new_sample(self, epoch_entries: SampledEntries) -> HutchSample:
+        self._restored.discard(epoch_entries.epoch.number)
+        self._samples[epoch_entries.epoch.number] = sample = HutchSample(epoch_entries, self._centre.grid)
         return sample
 
     def _sampled_epochs(self) -> list[int]:
@@ -273,12 +275,15 @@ class HutchReview:
         if len(self._tails) > KEPT_TAILS:
             del self._tails[min(self._tails)]
         self._review.retire(number)
-        del self._books[number], self._samples[number], self._findings[number]
+        del self._entries_by_epoch[number], self._samples[number], self._findings[number]
 
     def _ends(self, number: int) -> _Ends:
         if (sample := self._samples.get(number)) is None:
             return self._retired[number][0] if number in self._retired else _Ends()
-        answered, near = with_screened(sample.tallies, "answered"), round(NEAR_S / sample.book.slice_s) or 1
+        answered, near = (
+            with_screened(sample.tallies, "answered"),
+            round(NEAR_S / sample.epoch_entries.slice_s) or 1,
+        )
         first, last = (each.astype(np.uint8).tobytes() for each in (answered[:near], answered[-near:]))
         return _Ends(first, last, len(sample.waiting))
 

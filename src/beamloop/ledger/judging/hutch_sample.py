@@ -12,7 +12,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.judging.hash_order import Integers, next_rows, order_keys
-from beamloop.ledger.judging.sample import Book, Sample
+from beamloop.ledger.judging.sample import Sample, SampledEntries
 from beamloop.model.entries import ENTRY, SLICE, Fact, Grid, Mark
 from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
@@ -34,9 +34,9 @@ _PICK = np.dtype([("row", "<i4"), ("status", "u1"), ("resolution_a", "<f4")])
 class HutchSample(Sample):
     """Tallies an epoch like any sample, but with the hutch's outcomes. None of them is ever in `sent`."""
 
-    def __init__(self, book: Book, grid: Grid) -> None:
+    def __init__(self, epoch_entries: SampledEntries, grid: Grid) -> None:
         super().__init__(
-            book,
+            epoch_entries,
             np.zeros((0, FIRST_HITS), _PICK),
             np.zeros(0, np.int64),  # The fingerprint that each slice had when it was tallied.
             # In its first row, the answered and the indexed hits of the slices that are no longer kept.
@@ -63,11 +63,11 @@ class HutchSample(Sample):
         self._restore(saved)
         indices = self.kept.indices(self._size)
         self._due.update(indices[(self._picks["status"][: len(indices)] == _WANTED).any(axis=1)].tolist())
-        self.refresh(indices[self.book.slices["included"][indices] > 0].tolist())
+        self.refresh(indices[self.epoch_entries.slices["included"][indices] > 0].tolist())
 
     def refresh(self, changed: Iterable[int]) -> None:
-        self._grow(len(slices := self.book.slices))
-        if self.book.epoch.kind != "steady":
+        self._grow(len(slices := self.epoch_entries.slices))
+        if self.epoch_entries.epoch.kind != "steady":
             return
         indices = np.fromiter(changed, np.int64)
         rows = self.kept.rows_of(indices)
@@ -77,24 +77,28 @@ class HutchSample(Sample):
         for index in sorted(self._stale):
             if (row := self.kept.row_of(index)) < 0:
                 self._stale.remove(index)
-            elif (entries := self.book.entries(index)) is not None:
+            elif (entries := self.epoch_entries.entries(index)) is not None:
                 self._count(index, entries)
                 self._counted[row] = _fingerprint(slices, index)
                 self._stale.remove(index)
 
     def choose(self, room: int) -> list[int]:
         """The next frames to index, from the newest slice backwards. Call it again only once they are noted."""
-        book, near, frames = self.book, round(NEAR_S / self.book.slice_s), list[int]()
+        epoch_entries, near, frames = (
+            self.epoch_entries,
+            round(NEAR_S / self.epoch_entries.slice_s),
+            list[int](),
+        )
         self._due = {index for index in self._due if not near <= index < self._size - near}
         for index in sorted(self._due, reverse=True):
             if len(frames) == room:
                 break
-            is_young = book.epoch.end_frame is None and index >= self._size - WAIT_SLICES
-            if is_young and book.slices["included"][index] < self._grid.slice_frames:
+            is_young = epoch_entries.epoch.end_frame is None and index >= self._size - WAIT_SLICES
+            if is_young and epoch_entries.slices["included"][index] < self._grid.slice_frames:
                 continue
             picks, first_frame, left = (
                 self._picks[self.kept.row_of(index)],
-                book.first_frame_of(index),
+                epoch_entries.first_frame_of(index),
                 room - len(frames),
             )
             places = np.flatnonzero(picks["status"] == _WANTED)
@@ -106,12 +110,17 @@ class HutchSample(Sample):
     def note(self, frames: list[int], resolutions_a: Sequence[float | None]) -> None:
         """NaN stands for a hit that was not indexed, and None for no answer. The next `refresh` tallies them."""
         for frame, resolution_a in zip(frames, resolutions_a, strict=True):
-            index = self.book.slice_of(frame)
+            index = self.epoch_entries.slice_of(frame)
             if (row := self.kept.row_of(index)) >= 0:
                 status = (
                     _UNKNOWN if resolution_a is None else _FAILED if math.isnan(resolution_a) else _INDEXED
                 )
-                _note(self._picks[row], frame - self.book.first_frame_of(index), status, resolution_a or 0.0)
+                _note(
+                    self._picks[row],
+                    frame - self.epoch_entries.first_frame_of(index),
+                    status,
+                    resolution_a or 0.0,
+                )
                 self._noted.add(index)
 
     def _keep_rows(self, staying: npt.NDArray[np.bool_]) -> None:
@@ -120,9 +129,9 @@ class HutchSample(Sample):
         super()._keep_rows(staying)
 
     def _count(self, index: int, entries: Table) -> None:
-        first_frame = self.book.first_frame_of(index)
-        keys = order_keys(self.book.epoch.run, first_frame, entries)
-        size = FIRST_HITS if index * self.book.slice_s < FIRST_S else LATER_HITS
+        first_frame = self.epoch_entries.first_frame_of(index)
+        keys = order_keys(self.epoch_entries.epoch.run, first_frame, entries)
+        size = FIRST_HITS if index * self.epoch_entries.slice_s < FIRST_S else LATER_HITS
         own, answered, picked = _pick(self._picks[row := self.kept.row_of(index)], entries, keys, size)
         self._tally(row, first_frame, own, answered)
         if picked > answered.sum():

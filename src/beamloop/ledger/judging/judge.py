@@ -1,4 +1,4 @@
-"""Keeps `VerdictState` in step with the books, and reads each epoch's intervals and verdict from it. No I/O.
+"""Keeps `VerdictState` in step with the epochs' entries, and reads each epoch's intervals and verdict from it. No I/O.
 
 An epoch that can get no more work is retired from the review, and only its last intervals are kept. A late record
 brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
@@ -41,32 +41,38 @@ class Judge:
 
     def __init__(
         self,
-        tally: EpochJoin,
+        join: EpochJoin,
         config: VerdictConfig,
         *,
         at_hutch: bool = False,
         knobs: Mapping[str, KnobConfig] | None = None,
     ) -> None:
         tolerances = {name: knob.tolerance for name, knob in (knobs or {}).items()}
-        self.review = VerdictState(tally.grid, config, memory=KnobMemory(knobs))
+        self.review = VerdictState(join.grid, config, memory=KnobMemory(knobs))
         self.hutch = HutchReview(self.review, config) if at_hutch else None
-        self.best = BestSetting(tally, self.review, self.hutch, tolerances)
+        self.best = BestSetting(join, self.review, self.hutch, tolerances)
         self.retired: dict[int, Assessment] = {}  # Also those that rest.
         self._active: set[int] = set()  # Epochs whose slices have changed since `rest_and_wake`.
         self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.
         self.first_recent = 0  # The older epoch of the verdict that was current when reading began.
-        self.columns = tally.columns
-        self._tally = tally
-        self._books = tally.books
-        self._unjudged: set[int] = set()  # Epochs whose books have changed since the review last saw them.
+        self.columns = join.columns
+        self._join = join
+        self._entries_by_epoch = join.entries_by_epoch
+        self._unjudged: set[int] = set()  # Epochs whose entries have changed since the review last saw them.
         self._restored: set[int] = set()
         self._loading: set[int] = set()  # Epochs whose review is waiting for pages.
         self._pending: dict[int, int] = {}  # As last assessed.
 
     def withhold(self) -> None:
         """Keep all epochs before those of the current verdict from the review. Call it before any `note`."""
-        steady = [book.epoch.number for book in self._books if book.epoch.kind == "steady"]
-        self.first_recent = next((n for n in steady[-2::-1] if _may_have_frames(self._books[n])), 0)
+        steady = [
+            epoch_entries.epoch.number
+            for epoch_entries in self._entries_by_epoch
+            if epoch_entries.epoch.kind == "steady"
+        ]
+        self.first_recent = next(
+            (n for n in steady[-2::-1] if _may_have_frames(self._entries_by_epoch[n])), 0
+        )
         self.withheld = set(range(self.first_recent))
 
     def admit(self, number: int) -> None:
@@ -82,22 +88,22 @@ class Judge:
             _Saved(self.review.checkpoint(number), self.retired.get(number), hutch, resting)
         )
 
-    def restore(self, book: EpochEntries, judged: bytes) -> None:
+    def restore(self, epoch_entries: EpochEntries, judged: bytes) -> None:
         if not judged:
-            self._unjudged.add(book.epoch.number)
+            self._unjudged.add(epoch_entries.epoch.number)
             return
         try:
             saved = msgspec.msgpack.decode(judged, type=_Saved)
-            self.review.restore(book.epoch.number, saved.review)
+            self.review.restore(epoch_entries.epoch.number, saved.review)
             if self.hutch:
-                self.hutch.restore(book.epoch.number, saved.hutch)
+                self.hutch.restore(epoch_entries.epoch.number, saved.hutch)
         except (msgspec.DecodeError, ValueError) as error:
             raise Corrupt(f"its verdicts were written by another release: {error}") from None
-        self._restored.add(book.epoch.number)
+        self._restored.add(epoch_entries.epoch.number)
         if saved.retired:
-            self.retired[book.epoch.number] = saved.retired
+            self.retired[epoch_entries.epoch.number] = saved.retired
         if saved.resting:
-            self.review.resting[book.epoch.number] = book
+            self.review.resting[epoch_entries.epoch.number] = epoch_entries
 
     def is_final(self, number: int) -> bool:
         return number in self.retired and number not in self.review.resting
@@ -111,39 +117,46 @@ class Judge:
         recent = self._first_of_verdict()
         older = sorted(n for n in (*review.samples, *review.resting) if n < recent and n not in self.withheld)
         for place, number in enumerate(n for n in older if n not in stuck):
-            book = self._books[number]
+            epoch_entries = self._entries_by_epoch[number]
             if place < LEAST_AWAKE or (hits < AWAKE_HITS and slices < MOST_AWAKE_SLICES):
-                totals = book.totals
-                hits, slices = hits + candidates_in(totals) - answered_in(totals), slices + book.slice_count
+                totals = epoch_entries.totals
+                hits, slices = (
+                    hits + candidates_in(totals) - answered_in(totals),
+                    slices + epoch_entries.slice_count,
+                )
                 if number in self.retired and woken < WAKES_AT_ONCE:
                     del self.retired[number]
-                    self._tally.touch(number)
+                    self._join.touch(number)
                     woken += 1
-            elif number in review.samples and self._is_idle(book):
-                self._retire(book)
-                review.resting[number] = book
-                self._tally.touch(number)
+            elif number in review.samples and self._is_idle(epoch_entries):
+                self._retire(epoch_entries)
+                review.resting[number] = epoch_entries
+                self._join.touch(number)
         self._active = set()
 
-    def _is_idle(self, book: EpochEntries) -> bool:
-        number = book.epoch.number
-        if number in self._active or book.expired < book.captured or self._tally.is_unread(number):
+    def _is_idle(self, epoch_entries: EpochEntries) -> bool:
+        number = epoch_entries.epoch.number
+        if (
+            number in self._active
+            or epoch_entries.expired < epoch_entries.captured
+            or self._join.is_unread(number)
+        ):
             return False
         return self.review.is_current(number) and not self.review.samples[number].pending.any()
 
-    def _retire(self, book: EpochEntries) -> None:
-        number = book.epoch.number
+    def _retire(self, epoch_entries: EpochEntries) -> None:
+        number = epoch_entries.epoch.number
         self.review.catch_up(number)
-        self.retired[number] = self.assess(book)
+        self.retired[number] = self.assess(epoch_entries)
         self.review.retire(number)
         self._pending.pop(number)
 
-    def _supersede(self, book: EpochEntries) -> None:
+    def _supersede(self, epoch_entries: EpochEntries) -> None:
         """Set aside what was judged of an epoch.
 
         It has a new indexing version. Unless the current verdict needs it, it rests until backfill comes near.
         """
-        review, number = self.review, book.epoch.number
+        review, number = self.review, epoch_entries.epoch.number
         if self.hutch:
             self.hutch.forget(number)
         if number in review.resting and number not in self.retired:
@@ -151,23 +164,27 @@ class Judge:
         if number >= self._first_of_verdict():
             self.retired.pop(number, None)
         elif number in self.retired or number in review.samples:
-            hit_rate, _, verdict, steps = self.retired.get(number) or self.assess(book)
+            hit_rate, _, verdict, steps = self.retired.get(number) or self.assess(epoch_entries)
             self.retired[number] = Assessment(
-                hit_rate, remote_result(book, 0, None, None, None), verdict, steps
+                hit_rate, remote_result(epoch_entries, 0, None, None, None), verdict, steps
             )
             review.retire(number)
-            review.resting[number] = book
+            review.resting[number] = epoch_entries
             self._pending.pop(number, None)
             self._loading.discard(number)
 
     def _first_of_verdict(self) -> int:
         return self.review.reference_of(self.review.current) or 0
 
-    def has_weighed(self, book: EpochEntries) -> bool:
-        """Whether its assessment takes in all that its book holds."""
-        if book.epoch.superseded and answered_in(book.totals) == candidates_in(book.totals):
-            self.review.catch_up(book.epoch.number)
-        return not self.review.is_superseded(book) and self.review.is_current(book.epoch.number)
+    def has_weighed(self, epoch_entries: EpochEntries) -> bool:
+        """Whether its assessment takes in all of its epoch's entries."""
+        if epoch_entries.epoch.superseded and answered_in(epoch_entries.totals) == candidates_in(
+            epoch_entries.totals
+        ):
+            self.review.catch_up(epoch_entries.epoch.number)
+        return not self.review.is_superseded(epoch_entries) and self.review.is_current(
+            epoch_entries.epoch.number
+        )
 
     def note(self, changes: Changes) -> Changes:
         """Returns the changes, with every other epoch whose assessment may differ because of them."""
@@ -177,34 +194,36 @@ class Judge:
             if changes.pop(number) or number not in self._restored:
                 self._unjudged.add(number)
                 self.retired.pop(number, None)
-        for number in (self._tally.unread or set()).intersection(changes):
+        for number in (self._join.unread or set()).intersection(changes):
             # Hours of slices may have just been charted, of which nothing is read yet.
             indices = np.array(changes[number], np.int64)
-            with_frames = self._books[number].slices["included"][indices] > 0
+            with_frames = self._entries_by_epoch[number].slices["included"][indices] > 0
             changes[number] = affected[number] = indices[with_frames].tolist()
         for number in self._unjudged.intersection(changes):
             self._unjudged.remove(number)
-            changes[number] = affected[number] = list(range(self._books[number].slice_count))
+            changes[number] = affected[number] = list(range(self._entries_by_epoch[number].slice_count))
         updated = []
         for number, slices in changes.items():
-            if self.review.is_superseded(self._books[number]):
-                self._supersede(self._books[number])
+            if self.review.is_superseded(self._entries_by_epoch[number]):
+                self._supersede(self._entries_by_epoch[number])
             if number in self.retired and not slices:
                 continue
             self.retired.pop(number, None)
             if slices:
                 self._active.add(number)
-            self.review.update(book := self._books[number], slices)
+            self.review.update(epoch_entries := self._entries_by_epoch[number], slices)
             self._loading.discard(number)
             if not self.review.is_current(number):
                 self._loading.add(number)
-            elif book.final:
-                self._retire(book)
-                if book.epoch.kind == "steady":  # It may have changed which setting is the best.
-                    affected.setdefault(self.best.newest_steady_like(book), [])
+            elif epoch_entries.final:
+                self._retire(epoch_entries)
+                if epoch_entries.epoch.kind == "steady":  # It may have changed which setting is the best.
+                    affected.setdefault(self.best.newest_steady_like(epoch_entries), [])
             updated.append(number)
         if self.hutch:
-            recent = ((self._books[n], slices) for n, slices in changes.items() if n >= self.first_recent)
+            recent = (
+                (self._entries_by_epoch[n], slices) for n, slices in changes.items() if n >= self.first_recent
+            )
             updated += self.hutch.update(recent)
         for each in *updated, *self.review.judged_against_any(updated):
             affected.setdefault(each, [])
@@ -215,9 +234,9 @@ class Judge:
         samples = self.review.samples
         return {n: [] for n, known in self._pending.items() if pending_hits(samples[n].sent) != known}
 
-    def show(self, book: EpochEntries) -> Shown:
-        number, (hit_rate, remote, verdict, steps) = book.epoch.number, self.assess(book)
-        if self.hutch is None or book.epoch.kind != "steady" or not book.epoch.has_cell:
+    def show(self, epoch_entries: EpochEntries) -> Shown:
+        number, (hit_rate, remote, verdict, steps) = epoch_entries.epoch.number, self.assess(epoch_entries)
+        if self.hutch is None or epoch_entries.epoch.kind != "steady" or not epoch_entries.epoch.has_cell:
             return Shown(hit_rate, remote, None, verdict, steps)
         verdict, found = self.hutch.own_verdict(number, verdict), self.hutch.findings(number)
         return Shown(
@@ -251,22 +270,24 @@ class Judge:
     def compare(self, number: int, against: int) -> Verdict:
         return (self.hutch or self.review).verdict(number, against)
 
-    def assess(self, book: EpochEntries) -> Assessment:
+    def assess(self, epoch_entries: EpochEntries) -> Assessment:
         """By the centre's outcomes."""
-        number = book.epoch.number
+        number = epoch_entries.epoch.number
         if kept := self.retired.get(number):
             return kept._replace(verdict=self.review.own_verdict(number))
         report = self.review.report(number)
         self._pending[number] = report.pending
-        if not book.epoch.has_cell:  # Slices without a hit would make up a yield of zero.
+        if not epoch_entries.epoch.has_cell:  # Slices without a hit would make up a yield of zero.
             steps = tuple(step for step in report.jet_steps if step.metric != "yield")
             return Assessment(
-                report.hit_rate, remote_result(book, 0, None, None, None), report.verdict, steps
+                report.hit_rate, remote_result(epoch_entries, 0, None, None, None), report.verdict, steps
             )
-        remote = remote_result(book, report.pending, report.index_rate, report.yield_, report.resolution_a)
+        remote = remote_result(
+            epoch_entries, report.pending, report.index_rate, report.yield_, report.resolution_a
+        )
         return Assessment(report.hit_rate, remote, report.verdict, report.jet_steps)
 
 
-def _may_have_frames(book: EpochEntries) -> bool:
+def _may_have_frames(epoch_entries: EpochEntries) -> bool:
     """With beam and jet. Of an epoch that has not been read yet, only the map tells."""
-    return bool(book.totals["usable"] or (book.captured and not book.included))
+    return bool(epoch_entries.totals["usable"] or (epoch_entries.captured and not epoch_entries.included))

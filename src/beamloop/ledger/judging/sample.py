@@ -51,7 +51,7 @@ class _Saved(msgspec.Struct, frozen=True, array_like=True):
     tag_chunks: list[bytes] = []
 
 
-class Book(Protocol):
+class SampledEntries(Protocol):
     """The ledger's account of one epoch."""
 
     @property
@@ -97,11 +97,11 @@ class Book(Protocol):
 
 
 class Sample:
-    def __init__(self, book: Book, *more_by_row: Table) -> None:
-        self.book = book
+    def __init__(self, epoch_entries: SampledEntries, *more_by_row: Table) -> None:
+        self.epoch_entries = epoch_entries
         self.kept = KeptSlices()
         self._size = 0
-        self._tags = len(book.epoch.tagging.labels)
+        self._tags = len(epoch_entries.epoch.tagging.labels)
         # Tables with a row for each kept slice. The first holds the tallies, and the last ones those of each tag.
         self._by_row = [np.zeros(0, TALLY), *more_by_row, *(np.zeros(0, TALLY) for _ in range(self._tags))]
         self._tag_chunks: dict[int, bytes] = {}  # Of those, compressed, while they have not changed.
@@ -170,15 +170,15 @@ class Sample:
         return first < self._size and bool(self._waiting[first] > 0 or self.oldest_waiting(1))
 
     def is_pending(self, frame: int) -> bool:
-        if (index := self.book.slice_of(frame)) < 0:
+        if (index := self.epoch_entries.slice_of(frame)) < 0:
             return False
-        row, tickets = frame - self.book.first_frame_of(index), self._tickets.get(index, _NO_TICKETS)
+        row, tickets = frame - self.epoch_entries.first_frame_of(index), self._tickets.get(index, _NO_TICKETS)
         place = tickets[row] - self._front if row < len(tickets) else -1
         return bool(place >= 0 and not self._sent[place]["status"])
 
     def pending_among(self, frames: list[int]) -> list[int]:
-        if frames and not self.book.sparse:
-            first, last = self.book.slice_of(min(frames)), self.book.slice_of(max(frames))
+        if frames and not self.epoch_entries.sparse:
+            first, last = self.epoch_entries.slice_of(min(frames)), self.epoch_entries.slice_of(max(frames))
             if not self.pending[max(first, 0) : last + 1].any():
                 return []
         return list(filter(self.is_pending, frames))
@@ -191,9 +191,9 @@ class Sample:
     def adopt(self, saved: bytes) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         self._restore(saved)
-        self.waiting[:] = _unanswered(self.book.slices)
+        self.waiting[:] = _unanswered(self.epoch_entries.slices)
         self._first_waiting = 0
-        slices = self.book.slices[indices := self.kept.indices(self._size)]
+        slices = self.epoch_entries.slices[indices := self.kept.indices(self._size)]
         tallies = self.tallies
         differs = (with_screened(tallies, "unanswered") > 0) | (tallies["frames"] != slices["usable"])
         differs |= (tallies["hits"] != slices["usable_hits"]) | (
@@ -204,18 +204,18 @@ class Sample:
         self._stale.update(indices[differs].tolist())
 
     def refresh(self, changed: Iterable[int]) -> None:
-        self._grow(len(self.book.slices))
+        self._grow(len(self.epoch_entries.slices))
         self._stale.update(changed)
         for index in self._stale & self._tickets.keys():
-            if (entries := self.book.entries(index)) is not None:
+            if (entries := self.epoch_entries.entries(index)) is not None:
                 self._pending[index] = _note_answers(self._sent, self._front, entries, self._tickets[index])
         self._advance_front()
-        touched, slices = np.array(sorted(self._stale), np.int64), self.book.slices
+        touched, slices = np.array(sorted(self._stale), np.int64), self.epoch_entries.slices
         if self.kept.dropped:
             with_tickets = self._stale & self._tickets.keys()
             self._stale = {*touched[self.kept.rows_of(touched) >= 0].tolist(), *with_tickets}
         for index in sorted(self._stale):
-            if (entries := self.book.entries(index)) is not None:
+            if (entries := self.epoch_entries.entries(index)) is not None:
                 self._count(index, entries)
                 self._stale.remove(index)
         self._waiting[touched] = _unanswered(slices.take(touched)) - self._pending[touched]
@@ -223,10 +223,10 @@ class Sample:
 
     def take(self, index: int, count: int) -> list[int]:
         """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk."""
-        if (entries := self.book.entries(index)) is None:
+        if (entries := self.epoch_entries.entries(index)) is None:
             return []
-        first_frame = self.book.first_frame_of(index)
-        keys = order_keys(self.book.epoch.run, first_frame, entries)
+        first_frame = self.epoch_entries.first_frame_of(index)
+        keys = order_keys(self.epoch_entries.epoch.run, first_frame, entries)
         tickets = _at_least(self._tickets.get(index, _NO_TICKETS), len(entries))
         if not len(rows := next_rows(entries, keys, tickets, self._front, count)):
             return []
@@ -271,11 +271,11 @@ class Sample:
             size, tables, chunks = astuple(msgspec.msgpack.decode(zstandard.decompress(saved), type=_Saved))
             parts = [msgspec.msgpack.decode(zstandard.decompress(it), type=list[bytes]) for it in chunks]
             tables += [b"".join(part[tag] for part in parts) for tag in range(self._tags)]
-            self._grow(min(size, len(self.book.slices)))
+            self._grow(min(size, len(self.epoch_entries.slices)))
             for table, data in zip(self._by_row, tables, strict=True):
                 known = np.frombuffer(data, table.dtype).reshape(-1, *table.shape[1:])[: len(self.tallies)]
                 table[: len(known)] = known
-        self._grow(len(self.book.slices))
+        self._grow(len(self.epoch_entries.slices))
 
     def _grow(self, size: int) -> None:
         if size <= self._size:
@@ -325,8 +325,8 @@ class Sample:
         inherited[0] = max(inherited[0], highest)
 
     def _count(self, index: int, entries: Table) -> None:
-        first_frame = self.book.first_frame_of(index)
-        keys = order_keys(self.book.epoch.run, first_frame, entries)
+        first_frame = self.epoch_entries.first_frame_of(index)
+        keys = order_keys(self.epoch_entries.epoch.run, first_frame, entries)
         highest = highest_answered(entries, keys)
         taken, inherited = (reach := self._reach_of(index)).item()
         if highest > taken:
@@ -349,7 +349,7 @@ class Sample:
 
     def _tally(self, row: int, first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
         if (
-            not self.book.epoch.has_cell
+            not self.epoch_entries.epoch.has_cell
         ):  # No lattice can overrule the screen, and no verdict must wait for one.
             entries = entries.copy()
             entries["facts"] &= ~np.uint8(Fact.TO_RECHECK.value)

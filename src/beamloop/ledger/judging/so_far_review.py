@@ -29,8 +29,8 @@ NOW_S, ARRIVING_SLICES = (
 
 def indexed_rate(sample: Sample, evidence: Evidence) -> IndexedRate | None:
     """None while none of the newest hits has an outcome."""
-    book, mean = sample.book, evidence.mean
-    newest = sample.tallies[-round(NOW_S / book.slice_s) - ARRIVING_SLICES : -ARRIVING_SLICES]
+    epoch_entries, mean = sample.epoch_entries, evidence.mean
+    newest = sample.tallies[-round(NOW_S / epoch_entries.slice_s) - ARRIVING_SLICES : -ARRIVING_SLICES]
     if not len(newest) or "yield" not in mean.estimates:
         return None
     indexed = 0.0
@@ -40,9 +40,11 @@ def indexed_rate(sample: Sample, evidence: Evidence) -> IndexedRate | None:
             indexed += int(of_kind["hits"].sum()) * int(of_kind["indexed"].dot(settled)) / answered
         elif of_kind is newest and newest["hits"].any():
             return None
-    yield_, over_s = mean.estimates["yield"], len(newest) * book.slice_s
-    usable_hz = book.totals["usable"] / (
-        len(book.slices) * book.slice_s if book.sparse else book.captured / book.rate_hz
+    yield_, over_s = mean.estimates["yield"], len(newest) * epoch_entries.slice_s
+    usable_hz = epoch_entries.totals["usable"] / (
+        len(epoch_entries.slices) * epoch_entries.slice_s
+        if epoch_entries.sparse
+        else epoch_entries.captured / epoch_entries.rate_hz
     )
     whole = 0.0 if yield_.none_seen else math.exp(yield_.log_value) * usable_hz
     return IndexedRate(round(indexed / over_s, 2), round(whole, 2), round(over_s, 2))
@@ -72,7 +74,7 @@ class SoFarReview:
         self.score(against)
         if self._record is None or self._record[0] != against:
             self._record = against, Record.of([it for n, it in self._shams.items() if n <= against])
-        stay = Stay(history.evidence(number), sample.tallies, sample.book.slice_s)
+        stay = Stay(history.evidence(number), sample.tallies, sample.epoch_entries.slice_s)
         metrics = comparable(history.spans[against].indexed, history.spans[number].indexed, FACTORS)
         return state(stay, self._befores(number), self._record[1], so_far, metrics)
 
@@ -81,7 +83,7 @@ class SoFarReview:
         history, sample = self._history, self._samples.get(number)
         if sample is None or not sample.is_current or not history.is_steady(number):
             return
-        evidence, slice_s = history.evidence(number), sample.book.slice_s
+        evidence, slice_s = history.evidence(number), sample.epoch_entries.slice_s
         if evidence.seconds < max(UNSETTLED_S, (1 + WORTH_SCORING) * self._scored_s.get(number, 0.0)):
             return
         self._scored_s[number] = evidence.seconds

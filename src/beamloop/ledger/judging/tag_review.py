@@ -55,13 +55,13 @@ class TagReview:
         """Call it when the whole epoch has been weighed."""
         if not (tags := len((sample := self._samples[number]).tag_tallies)):
             return
-        totals = sample.book.totals
+        totals = sample.epoch_entries.totals
         counts, then = (totals["usable"], totals["usable_refined"]), self._counts.get(number, (0, 0))
         grown = any(now > (1 + WORTH_WEIGHING) * before for now, before in zip(counts, then, strict=True))
         if (
             grown
-            or sample.book.epoch.end_frame is not None
-            or len(sample.tallies) * sample.book.slice_s < YOUNG_S
+            or sample.epoch_entries.epoch.end_frame is not None
+            or len(sample.tallies) * sample.epoch_entries.slice_s < YOUNG_S
         ):
             self._counts[number] = counts
             self._outdated[number] = self._outdated.get(number, {}) | dict.fromkeys(range(tags))
@@ -137,13 +137,13 @@ class TagReview:
         outdated, sample = self._outdated.get(number), self._samples.get(number)
         if not outdated or sample is None or not sample.is_current:
             return
-        history, tagging, tallies = self._history, sample.book.epoch.tagging, sample.tag_tallies
+        history, tagging, tallies = self._history, sample.epoch_entries.epoch.tagging, sample.tag_tallies
         known = self._of(number) or _Weighed(tagging, [Evidence()] * len(tallies), [{}] * len(tallies))
         self._weighed[number] = weighed = _Weighed(tagging, list(known.evidence), list(known.ratios))
         earlier, steady = self._of(history.reference_of(number)), history.is_steady(number)
         of_all = history.evidence(number)
         shared_steps, dropouts = of_all.steps, (of_all.start.dropouts, of_all.end.dropouts)
-        is_open = sample.book.epoch.end_frame is None
+        is_open = sample.epoch_entries.epoch.end_frame is None
         for tag in list(outdated)[: TAGS_A_LOOK if is_open and not whole else None]:
             del outdated[tag]
             alike = earlier is not None and earlier.tagging == tagging
@@ -153,13 +153,18 @@ class TagReview:
             own = (
                 it
                 for it in known.evidence[tag].steps
-                if (abs(places - it.place) * sample.book.slice_s > 1).all()
+                if (abs(places - it.place) * sample.epoch_entries.slice_s > 1).all()
             )
             lossy = with_own_loss(tallies[tag], sample.tallies)
             tables = sample.kept, lossy, sent_with(sample.sent, tag)
             steps = sorted([*shared_steps, *own], key=lambda step: step.place)
             evidence = weigh_kept(
-                *tables, lessons, steps, sample.book.slice_s, steady=steady, upset_s=history.upset_s(number)
+                *tables,
+                lessons,
+                steps,
+                sample.epoch_entries.slice_s,
+                steady=steady,
+                upset_s=history.upset_s(number),
             )
             # An upset of one tag may not show in all frames.
             if any(jump.held_s and (jump.sudden or jump.chance < RARE_CHANCE) for jump in evidence.jumps):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger.judging.long_epochs import KeptSlices, weigh_kept
-from beamloop.ledger.judging.sample import Book, Sample, compile_kernels, pending_hits
+from beamloop.ledger.judging.sample import Sample, SampledEntries, compile_kernels, pending_hits
 from beamloop.ledger.judging.so_far_review import SoFarReview, indexed_rate
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.model.clock_time import unix_time_of
@@ -80,7 +80,7 @@ class VerdictState:
         self,
         grid: Grid,
         config: VerdictConfig | None = None,
-        new_sample: Callable[[Book], Sample] = Sample,
+        new_sample: Callable[[SampledEntries], Sample] = Sample,
         *,
         own_indexer: bool = False,
         memory: KnobMemory | None = None,
@@ -94,7 +94,7 @@ class VerdictState:
         self._new_sample = new_sample
         self.grid = grid
         self.samples: dict[int, Sample] = {}
-        self.resting: dict[int, Book] = {}  # Epochs with shed hits that have no sample for now.
+        self.resting: dict[int, SampledEntries] = {}  # Epochs with shed hits that have no sample for now.
         self.newest = -1
         self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory)
         self._tags = TagReview(self._history, self.samples, config)
@@ -103,26 +103,28 @@ class VerdictState:
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
 
-    def update(self, book: Book, changed: Collection[int]) -> None:
+    def update(self, epoch_entries: SampledEntries, changed: Collection[int]) -> None:
         """Take in the slices of an epoch that changed. Call it again, changes or not, until `is_current`."""
-        number = book.epoch.number
-        if self.is_superseded(book):
+        number = epoch_entries.epoch.number
+        if self.is_superseded(epoch_entries):
             self.forget(number)
-        self._enter(number, self._span_of(book))
+        self._enter(number, self._span_of(epoch_entries))
         if number not in self.samples:
             self.resting.pop(number, None)
-            self.samples[number], self._weighed[number] = self._new_sample(book), _Weighed()
+            self.samples[number], self._weighed[number] = self._new_sample(epoch_entries), _Weighed()
             known = self._restored.pop(number, None)
             self.samples[number].adopt(known.tallies if known else b"")
         sample, then = self.samples[number], self._weighed[number]
-        sample.book = book
-        is_weighed = then.counts == _counts(book) != (0, 0) and not then.updates_since
-        # Outcomes of its own indexer come without any change of the book.
+        sample.epoch_entries = epoch_entries
+        is_weighed = then.counts == _counts(epoch_entries) != (0, 0) and not then.updates_since
+        # Outcomes of its own indexer come without any change of the epoch's entries.
         if is_weighed and sample.is_current and not changed and not self._own_indexer:
             return
         sample.refresh(changed)
         self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
-        grown = any(abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(book), then.counts, strict=True))
+        grown = any(
+            abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(epoch_entries), then.counts, strict=True)
+        )
         size = len(sample.tallies) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
         overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, size)
         if grown or overdue or not self._history.has_evidence(number):
@@ -132,10 +134,12 @@ class VerdictState:
         """The indexing version of the epoch's sample and evidence."""
         return span.indexed.indexing.version if (span := self._history.spans.get(number)) else 0
 
-    def is_superseded(self, book: Book) -> bool:
+    def is_superseded(self, epoch_entries: SampledEntries) -> bool:
         """Whether its next `update` starts again, under a new indexing version."""
-        number = book.epoch.number
-        return number in self._history.spans and self.version_of(number) != book.epoch.indexing.version
+        number = epoch_entries.epoch.number
+        return (
+            number in self._history.spans and self.version_of(number) != epoch_entries.epoch.indexing.version
+        )
 
     def forget(self, number: int) -> None:
         for known in self.samples, self._weighed, self._restored:
@@ -243,8 +247,8 @@ class VerdictState:
         """The tallied candidates with an outcome in each of these slices. None if all the epoch's hits have one."""
         if (sample := self.samples.get(number)) and (sample.is_current or number >= self.newest - 2):
             return with_screened(sample.tallies_of(first, end), "answered")
-        book = sample.book if sample else self.resting.get(number)
-        return None if book is None else book.slices["usable_refined"][first:end]
+        epoch_entries = sample.epoch_entries if sample else self.resting.get(number)
+        return None if epoch_entries is None else epoch_entries.slices["usable_refined"][first:end]
 
     def catch_up(self, number: int) -> None:
         """Let no update of this epoch be put off any longer."""
@@ -299,21 +303,23 @@ class VerdictState:
             self._outdated.remove(each)
             sample = self.samples[each]
             if sample.is_current or not history.has_evidence(each):
-                self._weighed[each] = _Weighed(_counts(sample.book)) if sample.is_current else _Weighed()
+                self._weighed[each] = (
+                    _Weighed(_counts(sample.epoch_entries)) if sample.is_current else _Weighed()
+                )
                 past = history.lessons_before(each), history.evidence(each).steps
                 steady = history.is_steady(each)
                 tables = sample.kept, sample.tallies, sample.sent
                 evidence = weigh_kept(
-                    *tables, *past, sample.book.slice_s, steady=steady, upset_s=history.upset_s(each)
+                    *tables, *past, sample.epoch_entries.slice_s, steady=steady, upset_s=history.upset_s(each)
                 )
                 history.learn_from(each, evidence)
                 before = history.evidence(history.reference_of(each))
-                slices, slice_s = sample.book.slices, sample.book.slice_s
+                slices, slice_s = sample.epoch_entries.slices, sample.epoch_entries.slice_s
                 dropouts = dropouts_of_stay(
                     slices, sample.kept.spread_of(slices), slice_s, before.end.dropouts
                 )
                 if steady:
-                    ends, dark = sample.kept.ends_of(slices), sample.book.dark
+                    ends, dark = sample.kept.ends_of(slices), sample.epoch_entries.dark
                     evidence = dataclasses.replace(
                         evidence,
                         stoppage=stoppage_of(ends, dark, slice_s, before.stoppage),
@@ -326,16 +332,16 @@ class VerdictState:
         self.newest = max(self.newest, number)
         self._history.enter(number, span)
 
-    def _span_of(self, book: Book) -> Span:
-        epoch, rate_hz, totals = book.epoch, book.rate_hz, book.totals
+    def _span_of(self, epoch_entries: SampledEntries) -> Span:
+        epoch, rate_hz, totals = epoch_entries.epoch, epoch_entries.rate_hz, epoch_entries.totals
         first, last = (
             unix_time_of(epoch.frame_times, epoch.first_frame + offset, rate_hz)
-            for offset in (0, max(book.captured - 1, 0))
+            for offset in (0, max(epoch_entries.captured - 1, 0))
         )
         return Span(
             epoch.kind == "steady",
             epoch.first_frame,
-            (book.included if book.sparse else book.captured) / rate_hz,
+            (epoch_entries.included if epoch_entries.sparse else epoch_entries.captured) / rate_hz,
             epoch.end_frame is None,
             None if first is None or last is None else (first, last),
             epoch.resolution_doubt,
@@ -346,8 +352,8 @@ class VerdictState:
         )
 
 
-def _counts(book: Book) -> tuple[int, int]:
-    totals = book.totals
+def _counts(epoch_entries: SampledEntries) -> tuple[int, int]:
+    totals = epoch_entries.totals
     return totals["usable"], totals["usable_refined"]
 
 

@@ -33,9 +33,9 @@ class AdviceShown:
         if len(self._given) > KEPT:
             del self._given[min(self._given)]
 
-    def added_to(self, result: Result, book: EpochEntries, old: Result | None) -> Result:
+    def added_to(self, result: Result, epoch_entries: EpochEntries, old: Result | None) -> Result:
         """Advice is shown only with the geometry and cell that it was measured on."""
-        epoch = book.epoch
+        epoch = epoch_entries.epoch
         if epoch.kind != "steady":
             return result
         # An epoch that is being read or indexed again carries its published warnings over.
@@ -47,26 +47,37 @@ class AdviceShown:
         candidates = [*own, *(reversed(self._given.values()) if is_open else ()), shown]
         if (advice := next((it for it in candidates if it and it.basis == basis), None)) is None:
             few = result.remote.indexed < FEW_INDEXED * result.remote.hits_refined
-            if self.is_expected and few and is_open and book.captured < AWAITED_S * book.rate_hz:
+            if (
+                self.is_expected
+                and few
+                and is_open
+                and epoch_entries.captured < AWAITED_S * epoch_entries.rate_hz
+            ):
                 warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
             return replace(result, warnings=(*warnings, *[NO_CELL_YET] * (not epoch.has_cell)))
-        if advice.offer or (is_open and self._is_new_guess(book, warnings, old) and not advice.other_forms):
+        if advice.offer or (
+            is_open and self._is_new_guess(epoch_entries, warnings, old) and not advice.other_forms
+        ):
             warnings = tuple(it for it in warnings if not it.startswith("second_cell:"))
         elif advice.other_forms:
             warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
-        newest_unix_s = unix_time_of(epoch.frame_times, epoch.first_frame + book.captured, book.rate_hz)
+        newest_unix_s = unix_time_of(
+            epoch.frame_times, epoch.first_frame + epoch_entries.captured, epoch_entries.rate_hz
+        )
         if advice.newest_unix_s is not UNSET and newest_unix_s is not None:
             advice = with_age(advice, newest_unix_s - advice.newest_unix_s)
         return replace(result, advice=advice, warnings=(*warnings, *advice.warnings))
 
-    def _is_new_guess(self, book: EpochEntries, warnings: tuple[str, ...], old: Result | None) -> bool:
+    def _is_new_guess(
+        self, epoch_entries: EpochEntries, warnings: tuple[str, ...], old: Result | None
+    ) -> bool:
         """Whether the open epoch's counts have only lately begun to suggest a second form."""
         if not self.is_expected or not _names_a_second_form(warnings):
             self._guess_began = -1, 0
             return False
-        if self._guess_began[0] != book.epoch.number:
-            self._guess_began = book.epoch.number, book.captured
-        is_young = book.captured < self._guess_began[1] + CHECK_AWAITED_S * book.rate_hz
+        if self._guess_began[0] != epoch_entries.epoch.number:
+            self._guess_began = epoch_entries.epoch.number, epoch_entries.captured
+        is_young = epoch_entries.captured < self._guess_began[1] + CHECK_AWAITED_S * epoch_entries.rate_hz
         return is_young and not (old and _names_a_second_form(old.warnings))
 
 

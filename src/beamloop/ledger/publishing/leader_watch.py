@@ -32,9 +32,9 @@ LOOKS_TO_BE_SURE = (
 
 class LeaderWatch:
     def __init__(
-        self, host: Host, store: Store, floor: PublishedHighWater, fitness: Callable[[], Fitness]
+        self, host: Host, store: Store, high_water: PublishedHighWater, fitness: Callable[[], Fitness]
     ) -> None:
-        self._host, self._store, self._floor, self._fitness = host, store, floor, fitness
+        self._host, self._store, self._high_water, self._fitness = host, store, high_water, fitness
         self._led_at = -math.inf
         self._version = -1
         self._heard_at = self._heard_before_at = math.inf  # Of the newest commit, and of the one before it.
@@ -50,7 +50,7 @@ class LeaderWatch:
         self._looks = self._looks + 1 if age_s > HAND_OVER_AT_S else 0
         if self._looks < LOOKS_TO_BE_SURE or age_s <= PATIENT_HAND_OVER_AT_S:
             return False
-        version, stored = self._floor.version, await self._store.get(HEAD_KEY)
+        version, stored = self._high_water.version, await self._store.get(HEAD_KEY)
         if stored is None or msgspec.msgpack.decode(stored, type=Head).version > version:
             return False  # It may be this ledger's watch that is behind.
         log.warning("taking over, since the results of %s are turning stale", holder.node)
@@ -61,12 +61,12 @@ class LeaderWatch:
 
         A holder that has yet to publish is catching up, which this ledger would have to do too.
         """
-        floor, now = self._floor, self._host.now()
-        if floor.version != self._version:
-            self._version, self._heard_before_at, self._heard_at = floor.version, self._heard_at, now
-        if floor.progress.term != holder.term or now < self._led_at + PATIENT_FOR_S:
+        high_water, now = self._high_water, self._host.now()
+        if high_water.version != self._version:
+            self._version, self._heard_before_at, self._heard_at = high_water.version, self._heard_at, now
+        if high_water.progress.term != holder.term or now < self._led_at + PATIENT_FOR_S:
             return 0.0
-        result, own = floor.result(floor.newest_epoch), self._fitness()
+        result, own = high_water.result(high_water.newest_epoch), self._fitness()
         if result is None or not own.sight or own.age_s > LAGGING_S:
             return 0.0
         return result.edge.age_s + now - self._heard_before_at  # Viewers count from the commit before it.

@@ -51,27 +51,29 @@ class LedgerLeader:
         host: Host,
         store: Store,
         address: str,
-        accounts: LedgerState,
-        floor: PublishedHighWater,
+        ledger_state: LedgerState,
+        high_water: PublishedHighWater,
         history: CatchUp,
         rivals: LedgerPeers,
         dispatcher: Dispatcher,
         edge_log: LogClient,
     ) -> None:
         self.active = False  # It holds the lease, and has caught up.
-        self.watch = LeaderWatch(host, store, floor, rivals.fitness)  # For the time between its tenures.
-        self.single_copies = SingleCopies(host, accounts, edge_log)  # It runs between tenures too.
+        self.watch = LeaderWatch(host, store, high_water, rivals.fitness)  # For the time between its tenures.
+        self.single_copies = SingleCopies(host, ledger_state, edge_log)  # It runs between tenures too.
         self._taking_over_since = math.inf
         self._rivals = rivals
         self._host = host
         self._store = store
-        self._accounts = accounts
-        self._floor = floor
+        self._ledger_state = ledger_state
+        self._high_water = high_water
         self._history = history
         self._dispatcher = dispatcher
         self._edge_log = edge_log
         self._finals = history.final_results()
-        self._publisher = Publisher(accounts, floor, self._finals, address, host.membership.experiment)
+        self._publisher = Publisher(
+            ledger_state, high_water, self._finals, address, host.membership.experiment
+        )
 
     async def serve(self, lease: Lease) -> None:
         """Returns only after handing the lease to a fitter ledger."""
@@ -97,7 +99,7 @@ class LedgerLeader:
                 async for superseded in self._history.recount_superseded():
                     self._publisher.restore(superseded)
             self._publisher.begin(lease.term, head)
-            self._accounts.on_change = self._publisher.note
+            self._ledger_state.on_change = self._publisher.note
             if restored:
                 await self._renew_results(recalled)
                 await self._repair(lease)
@@ -106,57 +108,64 @@ class LedgerLeader:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
                 tasks.create_task(self._take_over_old_epochs())
-                tasks.create_task(self._accounts.judge.best.keep_searching())
+                tasks.create_task(self._ledger_state.judge.best.keep_searching())
                 tasks.create_task(self._finals.run(self._publisher.note_saved))
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
         finally:
-            self.active, self._accounts.on_change, self._taking_over_since = False, None, math.inf
+            self.active, self._ledger_state.on_change, self._taking_over_since = False, None, math.inf
 
     async def _succeed(self, lease: Lease) -> published.Head | None:
         """Wait until all that was published before is included here. The predecessor is fenced by now.
 
         Returns the store's head, or None if the store may have lost some of it.
         """
-        accounts, floor, term = self._accounts, self._floor, lease.term
+        ledger_state, high_water, term = self._ledger_state, self._high_water, lease.term
         followed = await self._read_if_followed(term)
         entries = followed or await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
-        accounts.apply_map(accounts.map.apply(dict(charted), None))
-        floor.hear(stored := Update(dict(entries), whole=not followed))
+        ledger_state.apply_map(ledger_state.map.apply(dict(charted), None))
+        high_water.hear(stored := Update(dict(entries), whole=not followed))
         # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
-        doubtful = PROGRESS_KEY not in entries or floor.progress.term != term - 1
-        restored = PROGRESS_KEY not in entries or restored_between(floor.progress.term, term)
+        doubtful = PROGRESS_KEY not in entries or high_water.progress.term != term - 1
+        restored = PROGRESS_KEY not in entries or restored_between(high_water.progress.term, term)
         self._history.in_doubt, as_stored = doubtful, progress_in(entries)
         if doubtful:
-            accounts.following.start_afresh()
-            await self._rivals.hear_floors()
-            floor.hear(stored)
+            ledger_state.following.start_afresh()
+            await self._rivals.hear_high_waters()
+            high_water.hear(stored)
         if restored:
-            await self._vouch_for_single_copies(store_is_empty=PROGRESS_KEY not in entries)
-        progress = floor.progress
-        accounts.following.vouch(progress.counted)
+            await self._accept_single_copies(store_is_empty=PROGRESS_KEY not in entries)
+        progress = high_water.progress
+        ledger_state.following.accept_single_copy(progress.counted)
         give_up_at = self._host.now() + GIVE_UP_S
         while True:
-            accounts.fold()
-            if not accounts.tally.books:  # Nothing can be published until the detector is armed.
+            ledger_state.fold()
+            if (
+                not ledger_state.join.entries_by_epoch
+            ):  # Nothing can be published until the detector is armed.
                 self._taking_over_since = self._host.now()
-            owed = accounts.reports.owed() - accounts.following.deferred
+            owed = ledger_state.reports.owed() - ledger_state.following.deferred
             late = self._host.now() > give_up_at
-            read_all = accounts.following.caught_up()
+            read_all = ledger_state.following.caught_up()
             complete = (not owed or (late and read_all)) and (
                 not doubtful or (read_all and self._history.covers_forgotten(as_stored))
             )
             # A ledger that has just started needs a few beats to tell how old its counts are.
-            dated = late or accounts.age_s(len(accounts.tally.books) - 1) < UNKNOWN_AGE_S
-            if complete and dated and self._publisher.covers_floor() and not accounts.tally.waits_for_pages():
+            dated = late or ledger_state.age_s(len(ledger_state.join.entries_by_epoch) - 1) < UNKNOWN_AGE_S
+            if (
+                complete
+                and dated
+                and self._publisher.covers_high_water()
+                and not ledger_state.join.waits_for_pages()
+            ):
                 break
             await asyncio.sleep(RETRY_S)
         if owed:
             log.error("%d published batches are on no edge node that answers", len(owed))
         self._history.in_doubt = False
-        accounts.tally.expire(progress.expired)
-        accounts.tally.expire_pixels(progress.pixels_expired)
+        ledger_state.join.expire(progress.expired)
+        ledger_state.join.expire_pixels(progress.pixels_expired)
         if (head := entries.get(published.HEAD_KEY)) and restored:
             # Beside an old head, an API process that reads the store afresh would show the repair too early.
             await lease.commit({published.HEAD_KEY: None})
@@ -164,52 +173,55 @@ class LedgerLeader:
         return msgspec.msgpack.decode(head, type=published.Head) if head else None
 
     async def _read_if_followed(self, term: int) -> dict[str, bytes] | None:
-        """The progress and the end of the map, if the floor has followed the store up to the predecessor's last commit.
+        """The progress and the end of the map, if the high-water mark has followed the store up to the predecessor's
+        last commit.
 
         That commit has a head, if the progress is of the term before this one. And a watch leaves out no commit.
         """
-        entries = await self._accounts.map.read_rest(self._store, [published.HEAD_KEY, PROGRESS_KEY])
+        entries = await self._ledger_state.map.read_rest(self._store, [published.HEAD_KEY, PROGRESS_KEY])
         if not entries or published.HEAD_KEY not in entries or not (progress := progress_in(entries)):
             return None
         last = msgspec.msgpack.decode(entries[published.HEAD_KEY], type=published.Head).current
         until = self._host.now() + HEARD_WITHIN_S
         while progress.term == term - 1 and self._host.now() < until:
-            if self._floor.values.get(published.result_key(last.epoch)) == msgspec.msgpack.encode(last):
+            if self._high_water.values.get(published.result_key(last.epoch)) == msgspec.msgpack.encode(last):
                 return entries
             await asyncio.sleep(RETRY_S)
         return None
 
     async def _take_over_old_epochs(self) -> None:
         """Newest first. A result that is worked out meanwhile does not wait for this."""
-        for end in range(len(self._accounts.tally.books), 0, -UPHELD_AT_ONCE):
+        for end in range(len(self._ledger_state.join.entries_by_epoch), 0, -UPHELD_AT_ONCE):
             self._publisher.uphold(range(max(end - UPHELD_AT_ONCE, 0), end))
             await asyncio.sleep(RETRY_S)
         while self._publisher.check_older():
             await asyncio.sleep(RETRY_S)
 
     async def _renew_results(self, recalled: set[int]) -> None:
-        """The floor has every final result that was ever shown of the `recalled` epochs."""
-        accounts = self._accounts
-        for book in accounts.tally.books[:]:
-            if book.epoch.number % UNREAD_AT_ONCE and accounts.tally.is_unread(book.epoch.number):
-                self._publisher.renew(book, recalled=book.epoch.number in recalled)
+        """The high-water mark has every final result that was ever shown of the `recalled` epochs."""
+        ledger_state = self._ledger_state
+        for epoch_entries in ledger_state.join.entries_by_epoch[:]:
+            if epoch_entries.epoch.number % UNREAD_AT_ONCE and ledger_state.join.is_unread(
+                epoch_entries.epoch.number
+            ):
+                self._publisher.renew(epoch_entries, recalled=epoch_entries.epoch.number in recalled)
                 continue
             await asyncio.sleep(0)
-            # The map may grow a book during any wait, and only a fold tells the review.
-            accounts.fold()
-            while not accounts.judge.review.is_current(book.epoch.number):
+            # The map may grow an epoch during any wait, and only a fold tells the review.
+            ledger_state.fold()
+            while not ledger_state.judge.review.is_current(epoch_entries.epoch.number):
                 await asyncio.sleep(RETRY_S)
-                accounts.fold()
-            self._publisher.renew(book, recalled=book.epoch.number in recalled)
+                ledger_state.fold()
+            self._publisher.renew(epoch_entries, recalled=epoch_entries.epoch.number in recalled)
 
     async def _repair(self, lease: Lease) -> None:
-        while self._floor.unwritten:
+        while self._high_water.unwritten:
             await lease.commit(writes := self._publisher.prepare_repair())
             self._publisher.committed(writes)
 
-    async def _vouch_for_single_copies(self, *, store_is_empty: bool) -> None:
+    async def _accept_single_copies(self, *, store_is_empty: bool) -> None:
         """Nobody may remember what was published. So any batch may have been, whose other copy is now out of reach."""
-        following, reports = self._accounts.following, self._accounts.reports
+        following, reports = self._ledger_state.following, self._ledger_state.reports
         # Both copies may lie in one failure domain, so one is done without only if the store names what was counted.
         is_enough = partial(enough_answered, dispensable=()) if store_is_empty else following.enough_without
         while not (following.caught_up() and is_enough(following.down())):
@@ -223,18 +235,18 @@ class LedgerLeader:
         # Where that would add no frame, it would only claim a second copy of the pixels.
         single -= await self.single_copies.counted_without(single)
         # A batch that is not known to have counted is taken to have one copy, so only its rows count.
-        doubtful = of_kind(single, Kind.FRAMES) - self._floor.progress.counted
+        doubtful = of_kind(single, Kind.FRAMES) - self._high_water.progress.counted
         at_hand = doubtful & BatchSet.union(held.batches for held in answers if held)
         may_have_counted = store_is_empty or not all(answers)
         replaced = await self.single_copies.replaced_by_rows(at_hand, may_have_counted=may_have_counted)
-        following.vouch((single - doubtful) | replaced)
+        following.accept_single_copy((single - doubtful) | replaced)
 
     async def _keep_publishing(self, lease: Lease, saver: ResultSaver) -> NoReturn:
-        accounts = self._accounts
+        ledger_state = self._ledger_state
         while True:
-            accounts.map.changed.clear()
-            accounts.fold()
-            epochs = len(accounts.tally.books)
+            ledger_state.map.changed.clear()
+            ledger_state.fold()
+            epochs = len(ledger_state.join.entries_by_epoch)
             writes = self._publisher.prepare(saver.uncopied_s)
             try:
                 await lease.commit(writes)
@@ -243,18 +255,18 @@ class LedgerLeader:
                 await self._outlast(lease)
                 continue
             self._publisher.committed(writes)
-            saver.note_commit(self._floor.values, writes)
+            saver.note_commit(self._high_water.values, writes)
             with suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_WITHIN_S):
-                    await accounts.map.changed.wait()
-                    while self._awaits_delivery() and len(accounts.tally.books) == epochs:
-                        accounts.map.changed.clear()
-                        await accounts.map.changed.wait()
+                    await ledger_state.map.changed.wait()
+                    while self._awaits_delivery() and len(ledger_state.join.entries_by_epoch) == epochs:
+                        ledger_state.map.changed.clear()
+                        await ledger_state.map.changed.wait()
 
     def _awaits_delivery(self) -> bool:
         """Many edge nodes deliver less often than the watermark moves, and in between there is nothing to count."""
-        accounts = self._accounts
-        return accounts.following.pause_s > COMMIT_WITHIN_S and not accounts.tally.waiting_bytes
+        ledger_state = self._ledger_state
+        return ledger_state.following.pause_s > COMMIT_WITHIN_S and not ledger_state.join.waiting_bytes
 
     async def _outlast(self, lease: Lease) -> None:
         """Wait until a commit whose fate is unknown has landed, or never can. Viewers' ages rest on that order."""
@@ -266,4 +278,4 @@ class LedgerLeader:
     async def _keep_noting_dispatch(self) -> NoReturn:
         while True:
             await asyncio.sleep(PENDING_EVERY_S)
-            self._publisher.note(self._accounts.judge.dispatched())
+            self._publisher.note(self._ledger_state.judge.dispatched())

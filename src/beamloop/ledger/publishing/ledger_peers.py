@@ -30,20 +30,20 @@ class LedgerPeers(Handover):
         host: Host,
         addresses: Sequence[str],
         edge_nodes: Sized,
-        floor: PublishedHighWater,
+        high_water: PublishedHighWater,
         fitness: Callable[[], Fitness],
     ) -> None:
         super().__init__(host, addresses, fitness, edge_nodes)
-        self._floor = floor
+        self._high_water = high_water
         self.fitness = fitness
 
     def register(self, router: Router) -> None:
-        async def floor(_: AskFloor, __: memoryview) -> Answer:
-            return FloorEntries(), [msgspec.msgpack.encode(self._floor.entries())]
+        async def high_water(_: AskFloor, __: memoryview) -> Answer:
+            return FloorEntries(), [msgspec.msgpack.encode(self._high_water.entries())]
 
         super().register(router)
-        router.call(AskFloor, floor)
+        router.call(AskFloor, high_water)
 
-    async def hear_floors(self) -> None:
+    async def hear_high_waters(self) -> None:
         for packet in await self._ask(AskFloor(), FloorEntries):
-            self._floor.hear(Update(ENTRIES.decode(packet.payload), whole=False))
+            self._high_water.hear(Update(ENTRIES.decode(packet.payload), whole=False))

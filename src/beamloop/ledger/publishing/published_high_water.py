@@ -1,8 +1,8 @@
 """The most that any ledger is known to have published. Nothing less is ever published again.
 
-A successor normally holds every batch that its predecessor counted, and then the floor changes nothing. It matters
-when records were lost beyond the promise, and when the store steps back. A frame once included stays included, so the
-larger count is still a true one. Only a dispute takes a hit back, so `hits + disputed` never falls.
+A successor normally holds every batch that its predecessor counted, and then the high-water mark changes nothing. It
+matters when records were lost beyond the promise, and when the store steps back. A frame once included stays included,
+so the larger count is still a true one. Only a dispute takes a hit back, so `hits + disputed` never falls.
 """
 
 import math
@@ -37,7 +37,7 @@ class Progress(msgspec.Struct, frozen=True):
     counted: BatchSet
     expired: Place
     term: int = 0  # Of the ledger that wrote it.
-    strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no book.
+    strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no epoch.
     shown: bool = True  # The stored results and windows hold all of `counted` that lay below the watermark.
     # For so long ledgers have published since the last copy: see `ResultSaver`. Tenures may be shorter than that.
     uncopied_s: float = math.inf
@@ -115,7 +115,7 @@ def _counts_above(new: Result, old: Result) -> Result:
         indexed=min(refined, max(new.remote.indexed, old.remote.indexed * same_version)),
     )
     warnings = (*new.warnings, lost_warning(vanished)) if vanished and new.edge.missing else new.warnings
-    # A pledge that is gone is made again in a moment.
+    # An expiry record that is gone is made again in a moment.
     done = old.state == "final" and edge.coverage == old.edge.coverage
     done &= edge.hits == refined or not new.indexing.has_cell
     # An epoch that a release before 0.3 opened gets an indexer's name without a new version.

@@ -1,7 +1,7 @@
-"""Turns books into results and windows, and chooses what each commit carries. No I/O.
+"""Turns the epochs' entries into results and windows, and chooses what each commit carries. No I/O.
 
 Every commit rewrites the current epoch's result, and then as many changed older ones as fit, newest first. What a
-commit may have failed to write is written again. All of it passes through the floor.
+commit may have failed to write is written again. No count is published below its previous value.
 
 A viewer must find every epoch before the current one. So after an outage, the current one advances in steps that one
 commit can hold.
@@ -65,27 +65,28 @@ NEW_BYTES_A_COMMIT = MAX_COMMIT_BYTES // 4
 MAX_BYTES_A_COMMIT = MAX_COMMIT_BYTES * 7 // 8  # The rest is for the lease, and for versions that grow.
 LONG_EPOCH_WINDOWS = 600
 UPHELD_AT_ONCE = 200  # Epochs. A few milliseconds.
-# Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
+# Versions follow on from the high-water mark. A lost store takes the high-water mark with it, but terms then jump by
+# thousands.
 VERSIONS_A_TERM = 10**6
 
 
 class Publisher:
     def __init__(
         self,
-        accounts: LedgerState,
-        floor: PublishedHighWater,
+        ledger_state: LedgerState,
+        high_water: PublishedHighWater,
         finals: FinalResults,
         address: str,
         experiment: str,
     ) -> None:
         self._experiment = experiment
-        self._accounts = accounts
-        self._tally = accounts.tally
-        self._judge = accounts.judge
-        self._remote_age = RemoteAge(accounts.clock)
-        self._floor = floor
+        self._ledger_state = ledger_state
+        self._join = ledger_state.join
+        self._judge = ledger_state.judge
+        self._remote_age = RemoteAge(ledger_state.clock)
+        self._high_water = high_water
         self._finals = finals
-        self._carried = HeldResults(accounts.tally, floor)
+        self._carried = HeldResults(ledger_state.join, high_water)
         self._upheld: set[int] = (
             set()
         )  # Epochs whose published calls the judge has taken over in this tenure.
@@ -105,7 +106,7 @@ class Publisher:
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
         self._carried.begin()
         self._upheld = set()
-        count = len(self._tally.books)
+        count = len(self._join.entries_by_epoch)
         self._first_checked = max(count - UPHELD_AT_ONCE, 0) if head else 0
         self._check(range(self._first_checked, count))
 
@@ -119,15 +120,15 @@ class Publisher:
     def uphold(self, numbers: range) -> None:
         """Have the judge take over these epochs' published calls, if it has not in this tenure."""
         for number in numbers:
-            if number not in self._upheld and not self._tally.is_unread(number):
+            if number not in self._upheld and not self._join.is_unread(number):
                 self._uphold(number)
 
     def _check(self, numbers: range) -> None:
         self.uphold(numbers)
         for number in numbers:
-            book, pages = self._tally.books[number], self._due.setdefault(number, set())
-            if book.included or not self._tally.is_unread(number):
-                pages.update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
+            epoch_entries, pages = self._join.entries_by_epoch[number], self._due.setdefault(number, set())
+            if epoch_entries.included or not self._join.is_unread(number):
+                pages.update(range(self._page_of(max(0, epoch_entries.slice_count - 1)) + 1))
 
     def note(self, changes: Changes) -> None:
         self._carried.note(changes)
@@ -137,36 +138,44 @@ class Publisher:
             pages = self._due.setdefault(number, set())
             pages.update(map(self._page_of, slices))
             # The last window ends with its epoch.
-            pages.add(self._page_of(max(0, self._tally.books[number].slice_count - 1)))
+            pages.add(self._page_of(max(0, self._join.entries_by_epoch[number].slice_count - 1)))
 
     def note_saved(self, results: list[Result]) -> None:
         """One that has waited only to be called final need not be worked out again."""
         for result in results:
-            old = None if (number := result.epoch) in self._due else self._floor.result(number)
+            old = None if (number := result.epoch) in self._due else self._high_water.result(number)
             if (
                 old
                 and old.state != result.state
                 and _content(replace(old, state="final")) == _content(result)
             ):
-                self._floor.raise_result(replace(old, state="final", version=self._floor.version + 1))
+                self._high_water.raise_result(
+                    replace(old, state="final", version=self._high_water.version + 1)
+                )
                 self._finals.note_windows(number)
             else:
                 self.note({number: []})
 
-    def covers_floor(self) -> bool:
+    def covers_high_water(self) -> bool:
         """Whether this ledger's map has reached the one behind what was published."""
-        books, newest = self._tally.books, self._floor.result(self._floor.newest_epoch)
+        entries_by_epoch, newest = (
+            self._join.entries_by_epoch,
+            self._high_water.result(self._high_water.newest_epoch),
+        )
         if newest is None:
-            return bool(books)
-        if newest.epoch >= len(books):
+            return bool(entries_by_epoch)
+        if newest.epoch >= len(entries_by_epoch):
             return False
-        book = books[newest.epoch]
-        return book.captured >= newest.edge.coverage.captured or book.epoch.end_frame is not None
+        epoch_entries = entries_by_epoch[newest.epoch]
+        return (
+            epoch_entries.captured >= newest.edge.coverage.captured
+            or epoch_entries.epoch.end_frame is not None
+        )
 
     def prepare(self, uncopied_s: float) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
-        floor, books = self._floor, self._tally.books
-        was_current, current = floor.newest_epoch, self._advance()
+        high_water, entries_by_epoch = self._high_water, self._join.entries_by_epoch
+        was_current, current = high_water.newest_epoch, self._advance()
         self._due.setdefault(current, set())
         if 0 <= was_current < current:  # Its result must cease to speak of the present.
             self._due.setdefault(was_current, set())
@@ -174,10 +183,10 @@ class Publisher:
         due = [it for it in self._due if it <= current]
         due.sort(key=lambda it: (it in (current, was_current), it), reverse=True)  # Only one may be open.
         for number in due[:MAX_EPOCHS_A_COMMIT]:
-            self._raise_result(books[number], is_current=number == current)
+            self._raise_result(entries_by_epoch[number], is_current=number == current)
             pages = self._due[number]
             for page in sorted(pages, reverse=True)[:budget]:
-                floor.raise_windows(number, page, self._windows(books[number], page))
+                high_water.raise_windows(number, page, self._windows(entries_by_epoch[number], page))
                 pages.remove(page)
                 budget -= 1
             if not pages:
@@ -185,178 +194,215 @@ class Publisher:
                 self._finals.note_windows(number)
         current_key = result_key(current)
         new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
-        others = [key for key in reversed(floor.unwritten) if key != current_key]
-        counted = self._accounts.reports.counted()
+        others = [key for key in reversed(high_water.unwritten) if key != current_key]
+        counted = self._ledger_state.reports.counted()
         progress = Progress(
             counted,
-            self._tally.expired,
+            self._join.expired,
             self._term,
             uncopied_s=uncopied_s,
-            pixels_expired=self._tally.pixels_expired,
+            pixels_expired=self._join.pixels_expired,
         )
-        taken_bytes = 2 * len(floor.values[current_key]) + len(msgspec.msgpack.encode(progress))
+        taken_bytes = 2 * len(high_water.values[current_key]) + len(msgspec.msgpack.encode(progress))
         keys = self._fitting(sorted(others, key=lambda key: key not in new), taken_bytes)
         for key in [*sorted(keys), current_key]:
             if key.startswith(RESULTS_PREFIX):
-                floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
+                high_water.raise_result(
+                    newest := replace(decode_result(high_water.values[key]), version=self._next())
+                )
         head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
         shown = len(keys) == len(others) and not (
-            self._due or self._first_checked or self._tally.unread or self._tally.waits_for_pages()
+            self._due or self._first_checked or self._join.unread or self._join.waits_for_pages()
         )
         return (
-            {key: floor.values[key] for key in [*keys, current_key]}
+            {key: high_water.values[key] for key in [*keys, current_key]}
             | head
             | {PROGRESS_KEY: msgspec.msgpack.encode(replace(progress, shown=shown))}
         )
 
     def restore(self, superseded: Superseded) -> None:
-        """Give the floor the figures that an epoch shows while it is indexed again."""
-        book, shown, tags = superseded
-        if old := self._floor.result(book.epoch.number):
+        """Give the high-water mark the figures that an epoch shows while it is indexed again."""
+        epoch_entries, shown, tags = superseded
+        if old := self._high_water.result(epoch_entries.epoch.number):
             shown = shown._replace(hutch=old.hutch, verdict=old.verdict)
-        new = self._composed(book, book.totals, old.edge.missing if old else 0, shown)
-        new = replace(new, state="closed", tags=tag_results.counted(book, tags), warnings=warnings_of(book))
+        new = self._composed(epoch_entries, epoch_entries.totals, old.edge.missing if old else 0, shown)
+        new = replace(
+            new,
+            state="closed",
+            tags=tag_results.counted(epoch_entries, tags),
+            warnings=warnings_of(epoch_entries),
+        )
         new = result_above(new, old)
-        self._floor.raise_result(replace(new, version=self._floor.version + 1))
-        for page in range(self._page_of(max(0, book.slice_count - 1)) + 1):
-            self._floor.raise_windows(new.epoch, page, self._windows(book, page))
+        self._high_water.raise_result(replace(new, version=self._high_water.version + 1))
+        for page in range(self._page_of(max(0, epoch_entries.slice_count - 1)) + 1):
+            self._high_water.raise_windows(new.epoch, page, self._windows(epoch_entries, page))
 
-    def renew(self, book: EpochEntries, *, recalled: bool) -> None:
+    def renew(self, epoch_entries: EpochEntries, *, recalled: bool) -> None:
         """A forgotten commit may have had any version and counts. So this result must be written before any head.
 
         Unless its final results are all `recalled`, it may have been shown as final, and cannot wait to be saved.
         An old final result whose counts still hold only gets a new version, and is left to `check_older`.
         """
-        old = self._floor.result(number := book.epoch.number)
-        if recalled and old and number < len(self._tally.books) - UPHELD_AT_ONCE and self._is_settled(old):
+        old = self._high_water.result(number := epoch_entries.epoch.number)
+        if (
+            recalled
+            and old
+            and number < len(self._join.entries_by_epoch) - UPHELD_AT_ONCE
+            and self._is_settled(old)
+        ):
             new, self._first_checked = old, max(self._first_checked, number + 1)
         else:
-            new = self._result(book, old)
+            new = self._result(epoch_entries, old)
             if not self._finals.may_show(new, old) and recalled and new.state == "final":
                 new = replace(new, state="closed")
-        self._floor.raise_result(replace(new, version=self._next()))
+        self._high_water.raise_result(replace(new, version=self._next()))
         for page in self._due.pop(number, ()):
-            self._floor.raise_windows(number, page, self._windows(book, page))
+            self._high_water.raise_windows(number, page, self._windows(epoch_entries, page))
 
     def prepare_repair(self) -> Writes:
         """A commit without a head, of what the store has lost. The API waits for a new head, so these go first.
 
         It leaves the progress alone, so that a successor, too, knows that the store was restored.
         """
-        keys = self._fitting(sorted(self._floor.unwritten), 0)
-        return {key: self._floor.values[key] for key in keys}
+        keys = self._fitting(sorted(self._high_water.unwritten), 0)
+        return {key: self._high_water.values[key] for key in keys}
 
     def committed(self, writes: Writes) -> None:
         for key, value in writes.items():
-            if self._floor.values.get(key) == value:
-                self._floor.unwritten.pop(key, None)
+            if self._high_water.values.get(key) == value:
+                self._high_water.unwritten.pop(key, None)
 
     def _is_settled(self, result: Result) -> bool:
-        books = self._tally.books
-        same_indexing = result.indexing == reindexing.state_of(books[result.epoch].epoch)
-        return result.state == "final" and same_indexing and has_the_counts(result, books)
+        entries_by_epoch = self._join.entries_by_epoch
+        same_indexing = result.indexing == reindexing.state_of(entries_by_epoch[result.epoch].epoch)
+        return result.state == "final" and same_indexing and has_the_counts(result, entries_by_epoch)
 
     def _advance(self) -> int:
-        """The epoch that the next commit makes the current one. The floor gets a result for each before it."""
-        floor, books, new_bytes = self._floor, self._tally.books, 0
-        while (key := result_key(self._stored_epoch + 1)) in floor.values and key not in floor.unwritten:
+        """The epoch that the next commit makes the current one. The high-water mark gets a result for each before
+        it.
+        """
+        high_water, entries_by_epoch, new_bytes = self._high_water, self._join.entries_by_epoch, 0
+        while (
+            key := result_key(self._stored_epoch + 1)
+        ) in high_water.values and key not in high_water.unwritten:
             self._stored_epoch += 1
-        last = min(len(books) - 1, max(self._stored_epoch + MAX_NEW_EPOCHS_A_COMMIT, floor.newest_epoch))
+        last = min(
+            len(entries_by_epoch) - 1,
+            max(self._stored_epoch + MAX_NEW_EPOCHS_A_COMMIT, high_water.newest_epoch),
+        )
         for number in range(self._stored_epoch + 1, last):
-            if new_bytes > NEW_BYTES_A_COMMIT and number >= floor.newest_epoch:
+            if new_bytes > NEW_BYTES_A_COMMIT and number >= high_water.newest_epoch:
                 return number
-            if (key := result_key(number)) not in floor.values:
-                self._raise_result(books[number], is_current=False)
-            new_bytes += len(floor.values[key])
+            if (key := result_key(number)) not in high_water.values:
+                self._raise_result(entries_by_epoch[number], is_current=False)
+            new_bytes += len(high_water.values[key])
         return last
 
     def _fitting(self, keys: list[str], taken_bytes: int) -> list[str]:
         """The first of them, as many as a commit has room for."""
         keys = keys[:MAX_KEYS_A_COMMIT]
-        totals = accumulate(len(key) + len(self._floor.values[key]) for key in keys)
+        totals = accumulate(len(key) + len(self._high_water.values[key]) for key in keys)
         return keys[: sum(taken_bytes + total <= MAX_BYTES_A_COMMIT for total in totals)]
 
     def _uphold(self, number: int) -> None:
         self._upheld.add(number)
-        if published := self._floor.result(number):
+        if published := self._high_water.result(number):
             self._judge.uphold(published)
 
     def _next(self) -> int:
-        self._version = max(self._version, self._floor.version) + 1
+        self._version = max(self._version, self._high_water.version) + 1
         return self._version
 
     def _page_of(self, index: int) -> int:
-        return index // (self._tally.grid.window_slices * WINDOWS_A_KEY)
+        return index // (self._join.grid.window_slices * WINDOWS_A_KEY)
 
-    def _raise_result(self, book: EpochEntries, *, is_current: bool) -> None:
-        old = self._floor.result(book.epoch.number)
-        new = self._result(book, old)
+    def _raise_result(self, epoch_entries: EpochEntries, *, is_current: bool) -> None:
+        old = self._high_water.result(epoch_entries.epoch.number)
+        new = self._result(epoch_entries, old)
         if not self._finals.may_show(new, old):
             if old and old.indexing.version != new.indexing.version:
-                new = self._result(book, old, changes_over=False)
+                new = self._result(epoch_entries, old, changes_over=False)
             new = replace(new, state="closed")
         if old and old.indexing.version != new.indexing.version:
-            self._due[new.epoch].update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
-        new = self._accounts.copy_places.shown_in(new, is_current=is_current)
+            self._due[new.epoch].update(range(self._page_of(max(0, epoch_entries.slice_count - 1)) + 1))
+        new = self._ledger_state.copy_places.shown_in(new, is_current=is_current)
         if is_current or old is None or _content(new) != _content(old):
-            self._floor.raise_result(replace(new, version=self._floor.version + 1))
+            self._high_water.raise_result(replace(new, version=self._high_water.version + 1))
 
-    def _result(self, book: EpochEntries, old: Result | None, *, changes_over: bool = True) -> Result:
+    def _result(
+        self, epoch_entries: EpochEntries, old: Result | None, *, changes_over: bool = True
+    ) -> Result:
         """Never below `old`."""
-        new = self._newest(book, old)
-        if old and old.indexing.version != book.epoch.indexing.version:
-            ready = not self._tally.is_unread(book.epoch.number) and self._judge.has_weighed(book)
-            new = reindexing.shown(new, old, book, ready=ready and changes_over)
-        return result_above(self._accounts.advice.added_to(new, book, old), old)
+        new = self._newest(epoch_entries, old)
+        if old and old.indexing.version != epoch_entries.epoch.indexing.version:
+            ready = not self._join.is_unread(epoch_entries.epoch.number) and self._judge.has_weighed(
+                epoch_entries
+            )
+            new = reindexing.shown(new, old, epoch_entries, ready=ready and changes_over)
+        return result_above(self._ledger_state.advice.added_to(new, epoch_entries, old), old)
 
-    def _newest(self, book: EpochEntries, old: Result | None) -> Result:
+    def _newest(self, epoch_entries: EpochEntries, old: Result | None) -> Result:
         """Under the epoch's newest indexing version."""
-        number = book.epoch.number
-        if self._tally.is_unread(number):
-            totals = self._carried.totals(book, old)
-            missing = min(old.edge.missing, max(book.captured - totals["included"], 0)) if old else 0
-            new = self._composed(book, totals, missing, as_published(book, totals, old))
+        number = epoch_entries.epoch.number
+        if self._join.is_unread(number):
+            totals = self._carried.totals(epoch_entries, old)
+            missing = min(old.edge.missing, max(epoch_entries.captured - totals["included"], 0)) if old else 0
+            new = self._composed(epoch_entries, totals, missing, as_published(epoch_entries, totals, old))
             best = old.best_epoch if old else None
-            tags = tag_results.counted(book, old.tags if old else ())
-            new = replace(new, edge=replace(new.edge, pixels=pixels_while_unread(book, totals["hits"], old)))
-            return replace(new, warnings=warnings_while_unread(book, old), best_epoch=best, tags=tags)
+            tags = tag_results.counted(epoch_entries, old.tags if old else ())
+            new = replace(
+                new, edge=replace(new.edge, pixels=pixels_while_unread(epoch_entries, totals["hits"], old))
+            )
+            return replace(
+                new, warnings=warnings_while_unread(epoch_entries, old), best_epoch=best, tags=tags
+            )
         if number not in self._upheld:
             self._uphold(number)
-        totals, shown = book.totals, self._judge.show(book)
-        if self._judge.review.is_superseded(book):
+        totals, shown = epoch_entries.totals, self._judge.show(epoch_entries)
+        if self._judge.review.is_superseded(epoch_entries):
             shown = shown._replace(verdict=Verdict())  # Its evidence is still that of an earlier version.
-        elif old and self._carried.stands(book, old):
-            shown = as_published(book, totals, old)
+        elif old and self._carried.stands(epoch_entries, old):
+            shown = as_published(epoch_entries, totals, old)
         elif (
             old
             and shown.hutch is None
             and number < self._judge.first_recent
-            and old.indexing.version == book.epoch.indexing.version
+            and old.indexing.version == epoch_entries.epoch.indexing.version
         ):
             shown = shown._replace(hutch=old.hutch)
-        new = self._composed(book, totals, book.missing, shown)
-        if book.epoch.tagging.names:
-            new = replace(new, tags=tag_results.counted(book, self._tag_figures(book, new, old)))
+        new = self._composed(epoch_entries, totals, epoch_entries.missing, shown)
+        if epoch_entries.epoch.tagging.names:
+            new = replace(
+                new, tags=tag_results.counted(epoch_entries, self._tag_figures(epoch_entries, new, old))
+            )
         new = replace(new, indexed_per_s=self._judge.indexed_rate(new))
-        return replace(new, warnings=self._warnings(book), best_epoch=self._judge.best.so_far(book))
+        return replace(
+            new, warnings=self._warnings(epoch_entries), best_epoch=self._judge.best.so_far(epoch_entries)
+        )
 
-    def _tag_figures(self, book: EpochEntries, new: Result, old: Result | None) -> Sequence[TagResult]:
-        if self._judge.review.is_superseded(book):
+    def _tag_figures(
+        self, epoch_entries: EpochEntries, new: Result, old: Result | None
+    ) -> Sequence[TagResult]:
+        if self._judge.review.is_superseded(epoch_entries):
             return tag_results.without_outcomes(self._judge.tags(replace(new, verdict=Verdict()), None))
-        if old and self._carried.stands(book, old):
+        if old and self._carried.stands(epoch_entries, old):
             return old.tags
         figures = self._judge.tags(new, old)
-        return figures if book.epoch.has_cell else tag_results.without_outcomes(figures)
+        return figures if epoch_entries.epoch.has_cell else tag_results.without_outcomes(figures)
 
-    def _composed(self, book: EpochEntries, totals: dict[str, int], missing: int, shown: Shown) -> Result:
-        epoch = book.epoch
+    def _composed(
+        self, epoch_entries: EpochEntries, totals: dict[str, int], missing: int, shown: Shown
+    ) -> Result:
+        epoch = epoch_entries.epoch
         closed = epoch.end_frame is not None
-        final = self._judge.is_final(epoch.number) and not self._tally.is_unread(epoch.number)
-        age_s = UNKNOWN_AGE_S if epoch.number in self._judge.withheld else self._accounts.age_s(epoch.number)
-        mark = self._accounts.map.watermark
-        clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.rate_hz)
+        final = self._judge.is_final(epoch.number) and not self._join.is_unread(epoch.number)
+        age_s = (
+            UNKNOWN_AGE_S if epoch.number in self._judge.withheld else self._ledger_state.age_s(epoch.number)
+        )
+        mark = self._ledger_state.map.watermark
+        clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=epoch_entries.rate_hz)
         hit_rate, remote, hutch, verdict, jet_steps = shown
-        remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
+        remote_age_s = self._remote_age.age_s(epoch_entries, age_s, self._ledger_state.folded_at)
         centre_stale = remote_age_s > REMOTE_STALE_AFTER_S
         stands_in = centre_stale and not closed and hutch and hutch.yield_ and not hutch.stale
         return Result(
@@ -367,25 +413,25 @@ class Publisher:
             setting=epoch.setting,
             run=epoch.run,
             first_frame=epoch.first_frame,
-            end_frame=epoch.first_frame + book.captured if closed else None,
+            end_frame=epoch.first_frame + epoch_entries.captured if closed else None,
             edge=EdgeResult(
-                coverage(totals["included"], book.captured, closed=book.fixed),
+                coverage(totals["included"], epoch_entries.captured, closed=epoch_entries.fixed),
                 missing,
                 age_s,
                 age_s > STALE_AFTER_S,
                 totals["hits"],
                 hit_rate,
                 totals["disputed"],
-                book.pixels,
-                book.near_misses,
+                epoch_entries.pixels,
+                epoch_entries.near_misses,
             ),
             remote=replace(remote, age_s=remote_age_s, stale=centre_stale),
             hutch=hutch,
             indexer="hutch" if stands_in else verdict.indexer,
             verdict=verdict,
             jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
-            leap=book.sparse,
-            cell=self._tally.reader.unit_cell_of(epoch),
+            leap=epoch_entries.sparse,
+            cell=self._join.reader.unit_cell_of(epoch),
             geometry=reindexing.geometry_shown(epoch),
             indexing=reindexing.state_of(epoch),
             experiment=self._experiment,
@@ -397,33 +443,33 @@ class Publisher:
             targets=mark.targets if mark and not closed else {},
         )
 
-    def _warnings(self, book: EpochEntries) -> tuple[str, ...]:
+    def _warnings(self, epoch_entries: EpochEntries) -> tuple[str, ...]:
         """An epoch's warnings.
 
         They take a pass over the whole epoch, so a long open one gets them once a window.
         """
-        if book.epoch.end_frame is not None or len(book.notes) < LONG_EPOCH_WINDOWS:
-            return warnings_of(book)
-        if self._warned[0] != (key := (book.epoch, len(book.notes))):
-            self._warned = key, warnings_of(book)
+        if epoch_entries.epoch.end_frame is not None or len(epoch_entries.notes) < LONG_EPOCH_WINDOWS:
+            return warnings_of(epoch_entries)
+        if self._warned[0] != (key := (epoch_entries.epoch, len(epoch_entries.notes))):
+            self._warned = key, warnings_of(epoch_entries)
         return self._warned[1]
 
-    def _windows(self, book: EpochEntries, page: int) -> list[Window]:
-        grid = book.grid
-        finished = book.captured // grid.window_frames * grid.window_slices
-        end = book.slice_count if book.fixed else finished
+    def _windows(self, epoch_entries: EpochEntries, page: int) -> list[Window]:
+        grid = epoch_entries.grid
+        finished = epoch_entries.captured // grid.window_frames * grid.window_slices
+        end = epoch_entries.slice_count if epoch_entries.fixed else finished
         first = page * WINDOWS_A_KEY * grid.window_slices
         end = min(end, first + WINDOWS_A_KEY * grid.window_slices)
-        if end <= first or book.sparse:
+        if end <= first or epoch_entries.sparse:
             return []
-        slices, starts = book.slices[first:end], np.arange(0, end - first, grid.window_slices)
+        slices, starts = epoch_entries.slices[first:end], np.arange(0, end - first, grid.window_slices)
         columns = [slices[name] for name in ("covered", "captured", "included", "hits", "refined", "indexed")]
         columns += slices["no_beam"], slices["no_jet"], slices["disputed"]
         sums = np.add.reduceat(np.stack(columns, axis=1), starts)
         windows = [
             Window(
                 second,
-                first_frame := book.epoch.first_frame + second * grid.window_frames,
+                first_frame := epoch_entries.epoch.first_frame + second * grid.window_frames,
                 first_frame + captured,
                 coverage(included, captured, closed=True),
                 coverage(sampled, captured, closed=True),
@@ -446,7 +492,11 @@ class Publisher:
                 disputed,
             ) in enumerate(sums.tolist(), page * WINDOWS_A_KEY)
         ]
-        return reindexing.windows_shown(windows, book, self._floor) if book.epoch.superseded else windows
+        return (
+            reindexing.windows_shown(windows, epoch_entries, self._high_water)
+            if epoch_entries.epoch.superseded
+            else windows
+        )
 
 
 def _content(result: Result) -> Result:

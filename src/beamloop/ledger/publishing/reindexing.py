@@ -1,8 +1,8 @@
 """What viewers see of an epoch that is being indexed again. No I/O.
 
-Its book counts only the new version, from nothing. Its result keeps the figures that were published until that version
-has answered every hit, and then changes in one step. So it never mixes two versions, and no count of answers falls.
-Coverage is left as the book has it: it counts outcomes of any version, so that it needs nobody's memory.
+Its entries count only the new version, from nothing. Its result keeps the figures that were published until that
+version has answered every hit, and then changes in one step. So it never mixes two versions, and no count of answers
+falls. Coverage is left as the entries have it: it counts outcomes of any version, so that it needs nobody's memory.
 """
 
 from collections.abc import Sequence
@@ -41,14 +41,17 @@ def is_left_behind(result: Result, epochs: Sequence[Epoch], reader: FrameClassif
     return version < epoch.indexing.version and (version == 0 or ours == theirs)
 
 
-def version_to_recount(book: EpochEntries, known: Result | None) -> int | None:
+def version_to_recount(epoch_entries: EpochEntries, known: Result | None) -> int | None:
     """The superseded version whose figures the epoch may have shown, if `known` may lack some of them.
 
     `known` is the last result that has survived a loss of the store. A version after the first is saved before it is
     shown, so `known` names the right one.
     """
-    version, totals = known.indexing.version if known else 0, book.totals
-    if version >= book.epoch.indexing.version or not book.epoch.at_version(version).has_cell:
+    version, totals = known.indexing.version if known else 0, epoch_entries.totals
+    if (
+        version >= epoch_entries.epoch.indexing.version
+        or not epoch_entries.epoch.at_version(version).has_cell
+    ):
         return None
     if known and (
         known.indexing.next_version or (known.state == "final" and known.edge.hits >= totals["hits"])
@@ -57,9 +60,9 @@ def version_to_recount(book: EpochEntries, known: Result | None) -> int | None:
     return version
 
 
-def shown(new: Result, old: Result, book: EpochEntries, *, ready: bool) -> Result:
-    """`old` is of an earlier version than `new`, whose figures are `ready` if they take in all of its book."""
-    totals = book.totals
+def shown(new: Result, old: Result, epoch_entries: EpochEntries, *, ready: bool) -> Result:
+    """`old` is of an earlier version than `new`, whose figures are `ready` if they take in all of its epoch."""
+    totals = epoch_entries.totals
     if ready and (totals["refined"] == totals["hits"] or not (old.remote.hits_refined or old.hutch)):
         return new
     old = after_disputes(old, new.edge.disputed)
@@ -84,12 +87,14 @@ def shown(new: Result, old: Result, book: EpochEntries, *, ready: bool) -> Resul
     )
 
 
-def windows_shown(windows: list[Window], book: EpochEntries, floor: PublishedHighWater) -> list[Window]:
+def windows_shown(
+    windows: list[Window], epoch_entries: EpochEntries, high_water: PublishedHighWater
+) -> list[Window]:
     """The windows as they are published, with their indexing version.
 
-    They change over with their epoch's result. Until then the floor supplies what rests on outcomes.
+    They change over with their epoch's result. Until then the high-water mark supplies what rests on outcomes.
     """
-    result, version = floor.result(book.epoch.number), book.epoch.indexing.version
+    result, version = high_water.result(epoch_entries.epoch.number), epoch_entries.epoch.indexing.version
     if result is None or result.indexing.version == version:
         return [replace(it, indexing_version=version) for it in windows]
     return [

@@ -1,4 +1,4 @@
-"""What a result says of each tag: its book's counts, the reviews' figures, and never less than was published."""
+"""What a result says of each tag: its epoch's counts, the reviews' figures, and never less than was published."""
 
 from collections.abc import Sequence
 
@@ -9,11 +9,11 @@ from beamloop.model.results import Contrast, Result, TagResult
 from beamloop.model.tags import UNTAGGED
 
 
-def counted(book: EpochEntries, figures: Sequence[TagResult]) -> tuple[TagResult, ...]:
-    """These figures with the book's counts. A tag that has no figures gets none."""
-    epoch, known = book.epoch, {tag.name: tag for tag in figures}
+def counted(epoch_entries: EpochEntries, figures: Sequence[TagResult]) -> tuple[TagResult, ...]:
+    """These figures with the epoch's counts. A tag that has no figures gets none."""
+    epoch, known = epoch_entries.epoch, {tag.name: tag for tag in figures}
     labels = epoch.tagging.labels
-    captured = epoch.tagging.captured(epoch.first_frame, epoch.first_frame + book.captured)
+    captured = epoch.tagging.captured(epoch.first_frame, epoch.first_frame + epoch_entries.captured)
     return tuple(
         replace(
             known.get(name) or TagResult(name),
@@ -24,7 +24,7 @@ def counted(book: EpochEntries, figures: Sequence[TagResult]) -> tuple[TagResult
             indexed=indexed,
         )
         for place, (name, (included, hits, refined, indexed)) in enumerate(
-            zip(labels, book.tags.totals.tolist(), strict=True)
+            zip(labels, epoch_entries.tags.totals.tolist(), strict=True)
         )
         if name != UNTAGGED or included or (name in known and known[name].included)
     )
@@ -88,16 +88,20 @@ def tags_above(result: Result, old: Result | None) -> Result:
     return replace(result, tags=tuple(raised))
 
 
-def tag_warnings(book: EpochEntries) -> tuple[str, ...]:
-    tagging = book.epoch.tagging
-    included = dict(zip(tagging.labels, book.tags.totals[:, 0].tolist(), strict=True))
+def tag_warnings(epoch_entries: EpochEntries) -> tuple[str, ...]:
+    tagging = epoch_entries.epoch.tagging
+    included = dict(zip(tagging.labels, epoch_entries.tags.totals[:, 0].tolist(), strict=True))
     if untagged := included.get(UNTAGGED):
         return (
             f"tags: {untagged:,} frames came with no tag, or with another than 0 to {len(tagging.names) - 1}. They "
             f"count as {UNTAGGED}. Check the sender, and `names` under [tags].",
         )
     empty = [name for name, frames in included.items() if not frames]
-    if tagging.by == "slot" and empty and book.included > max(book.grid.rate_hz, len(tagging.pattern)):
+    if (
+        tagging.by == "slot"
+        and empty
+        and epoch_entries.included > max(epoch_entries.grid.rate_hz, len(tagging.pattern))
+    ):
         return (
             f"tags: No frame has a `slot` that the pattern tags {empty[0]}. Check that the sender sets it.",
         )

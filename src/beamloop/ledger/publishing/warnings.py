@@ -46,25 +46,25 @@ _PASSED = {
 }
 
 
-def warnings_of(book: EpochEntries) -> tuple[str, ...]:
+def warnings_of(epoch_entries: EpochEntries) -> tuple[str, ...]:
     return (
-        *_on_pixels(book),
-        *book.epoch.warnings,
-        *near_miss_warnings(book.near_misses, book.totals["hits"]),
-        *_on_screening(book),
-        *book.findings.energies.warnings(book.epoch),
-        *_on_counts(book),
-        *_on_coverage(book),
-        *_on_lattices(book),
-        *_on_indexer(book),
-        *tag_warnings(book),
+        *_on_pixels(epoch_entries),
+        *epoch_entries.epoch.warnings,
+        *near_miss_warnings(epoch_entries.near_misses, epoch_entries.totals["hits"]),
+        *_on_screening(epoch_entries),
+        *epoch_entries.findings.energies.warnings(epoch_entries.epoch),
+        *_on_counts(epoch_entries),
+        *_on_coverage(epoch_entries),
+        *_on_lattices(epoch_entries),
+        *_on_indexer(epoch_entries),
+        *tag_warnings(epoch_entries),
     )
 
 
-def knows_its_setting(book: EpochEntries) -> bool:
+def knows_its_setting(epoch_entries: EpochEntries) -> bool:
     """A transition is read with one distance and cell, though its frames were taken on the way between two. So nothing
     that rests on those says anything about the sample."""
-    return book.epoch.kind == "steady"
+    return epoch_entries.epoch.kind == "steady"
 
 
 def lost_warning(frames: int) -> str:
@@ -87,39 +87,43 @@ def _lost_pixels_warning(hits: int) -> str:
     )
 
 
-def _on_pixels(book: EpochEntries) -> Iterator[str]:
+def _on_pixels(epoch_entries: EpochEntries) -> Iterator[str]:
     """Pixels that are a moment behind their rows are normal. Those that have outlasted the resend window are not."""
-    rows_alone = book.totals["rows_alone"]
-    if (gone := book.totals["without_pixels"] - rows_alone) and not book.marked(Mark.LOST).any():
+    rows_alone = epoch_entries.totals["rows_alone"]
+    if (gone := epoch_entries.totals["without_pixels"] - rows_alone) and not epoch_entries.marked(
+        Mark.LOST
+    ).any():
         yield (
             f"lost pixels: The archive has lost those of {gone:,} hits, so they cannot be exported or merged. The "
             "epoch's list of frames without pixels names them. Put the archive's folders back."
         )
     if not rows_alone:
         return
-    if lost := rows_alone - book.awaited_pixels:
+    if lost := rows_alone - epoch_entries.awaited_pixels:
         yield _lost_pixels_warning(lost)
-    if one := book.pixels.one:
+    if one := epoch_entries.pixels.one:
         yield (
             f"pixels: Those of {one:,} hits are on one edge node, until the network between the edge nodes has room "
             "for their second copies. They can be exported."
         )
     # A gateway that still holds pixels keeps their slices from expiring.
-    overdue = max(book.expired_slices, book.slice_count - round(PIXELS_LATE_S / book.slice_s))
-    if (late := int(book.slices["rows_alone"][:overdue].sum()) - lost - one) > 0:
+    overdue = max(
+        epoch_entries.expired_slices, epoch_entries.slice_count - round(PIXELS_LATE_S / epoch_entries.slice_s)
+    )
+    if (late := int(epoch_entries.slices["rows_alone"][:overdue].sum()) - lost - one) > 0:
         yield (
             f"pixels: {late:,} hits are counted, but their pixels are not saved yet, and may be lost. "
             f"{_PIXELS_ADVICE}"
         )
 
 
-def _on_screening(book: EpochEntries) -> Iterator[str]:
+def _on_screening(epoch_entries: EpochEntries) -> Iterator[str]:
     """A fault that began a moment ago is a small share of a long epoch, so the last seconds are judged too."""
-    seen = np.flatnonzero(book.notes["marked"][:, FINDINGS_SHIFT:].any(axis=0))
-    totals = book.totals
+    seen = np.flatnonzero(epoch_entries.notes["marked"][:, FINDINGS_SHIFT:].any(axis=0))
+    totals = epoch_entries.totals
     if (
-        knows_its_setting(book)
-        and Screened.of(book.epoch).is_superseded
+        knows_its_setting(epoch_entries)
+        and Screened.of(epoch_entries.epoch).is_superseded
         and totals["refined"] > totals["indexed"]
     ):
         yield (
@@ -127,64 +131,71 @@ def _on_screening(book: EpochEntries) -> Iterator[str]:
             "be ice or salt. The limits of its hit rate and indexing rate allow for that, and its yield is unaffected."
         )
     for finding in [Finding(1 << bit) for bit in seen.tolist()]:
-        if knows_its_setting(book) or finding not in _NEED_THE_DISTANCE:
-            yield from _on_finding(book, finding)
+        if knows_its_setting(epoch_entries) or finding not in _NEED_THE_DISTANCE:
+            yield from _on_finding(epoch_entries, finding)
 
 
-def _on_finding(book: EpochEntries, finding: Finding) -> list[str]:
-    counts = book.marked(finding << FINDINGS_SHIFT)
-    of_epoch = _warnings_of_last(len(counts), book, finding)
-    if book.epoch.end_frame is not None or len(counts) <= RECENT_WINDOWS:
+def _on_finding(epoch_entries: EpochEntries, finding: Finding) -> list[str]:
+    counts = epoch_entries.marked(finding << FINDINGS_SHIFT)
+    of_epoch = _warnings_of_last(len(counts), epoch_entries, finding)
+    if epoch_entries.epoch.end_frame is not None or len(counts) <= RECENT_WINDOWS:
         return of_epoch
-    if lately := _warnings_of_last(RECENT_WINDOWS, book, finding):
+    if lately := _warnings_of_last(RECENT_WINDOWS, epoch_entries, finding):
         return [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
     if not of_epoch:
         return []
     frames = int(counts.sum())
     telling_windows = math.ceil(TELLING_FRAMES * len(counts) / frames)
-    if finding != Finding.NO_JET and _warnings_of_last(max(telling_windows, RECENT_WINDOWS), book, finding):
+    if finding != Finding.NO_JET and _warnings_of_last(
+        max(telling_windows, RECENT_WINDOWS), epoch_entries, finding
+    ):
         return of_epoch
-    return [_earlier(_PASSED[finding].format(frames=frames, seconds=frames / book.rate_hz))]
+    return [_earlier(_PASSED[finding].format(frames=frames, seconds=frames / epoch_entries.rate_hz))]
 
 
-def _warnings_of_last(windows: int, book: EpochEntries, finding: Finding) -> list[str]:
+def _warnings_of_last(windows: int, epoch_entries: EpochEntries, finding: Finding) -> list[str]:
     """What screening warns of, if only so many of the newest windows are looked at."""
-    counts, rejected = (book.marked(each << FINDINGS_SHIFT) for each in (finding, Finding.NOT_A_CRYSTAL))
+    counts, rejected = (
+        epoch_entries.marked(each << FINDINGS_SHIFT) for each in (finding, Finding.NOT_A_CRYSTAL)
+    )
     first = max(0, len(counts) - windows)
-    frames, hits, recovered = (_sum_from(first, book, name) for name in ("included", "hits", "recovered"))
+    frames, hits, recovered = (
+        _sum_from(first, epoch_entries, name) for name in ("included", "hits", "recovered")
+    )
     # Near misses are among the rejected frames, but were not screened.
-    near_misses = int(book.notes["near_misses"][first:, :2].sum())
+    near_misses = int(epoch_entries.notes["near_misses"][first:, :2].sum())
     return warnings_for(
         {finding: int(counts[first:].sum())},
         frames,
         hits - recovered + int(rejected[first:].sum()) - near_misses,
-        jet_unknown=2 * book.findings.jet_unknown > book.totals["no_jet"],
+        jet_unknown=2 * epoch_entries.findings.jet_unknown > epoch_entries.totals["no_jet"],
     )
 
 
-def _sum_from(first_window: int, book: EpochEntries, name: str) -> int:
+def _sum_from(first_window: int, epoch_entries: EpochEntries, name: str) -> int:
     if first_window == 0:
-        return book.totals[name]
-    return int(book.slices[name][first_window * book.grid.window_slices :].sum())
+        return epoch_entries.totals[name]
+    return int(epoch_entries.slices[name][first_window * epoch_entries.grid.window_slices :].sum())
 
 
-def _present_sum(book: EpochEntries, name: str) -> int:
+def _present_sum(epoch_entries: EpochEntries, name: str) -> int:
     """A count over the recent windows of an open epoch, or over all of a closed one."""
-    is_open = book.epoch.end_frame is None
-    return _sum_from(max(0, len(book.notes) - RECENT_WINDOWS) if is_open else 0, book, name)
+    is_open = epoch_entries.epoch.end_frame is None
+    return _sum_from(max(0, len(epoch_entries.notes) - RECENT_WINDOWS) if is_open else 0, epoch_entries, name)
 
 
 def _earlier(sentence: str) -> str:
     return f"{EARLIER}: {sentence} That has passed."
 
 
-def _on_counts(book: EpochEntries) -> Iterator[str]:
-    totals, rate_hz = book.totals, book.rate_hz
-    if not 1 / OTHER_RATE < book.rate_hz / book.grid.rate_hz < OTHER_RATE:
+def _on_counts(epoch_entries: EpochEntries) -> Iterator[str]:
+    totals, rate_hz = epoch_entries.totals, epoch_entries.rate_hz
+    if not 1 / OTHER_RATE < epoch_entries.rate_hz / epoch_entries.grid.rate_hz < OTHER_RATE:
         yield (
-            f"rate: the detector takes {book.rate_hz:g} frames a second, and the cluster file's rate_hz is "
-            f"{book.grid.rate_hz:g}. Times allow for that, but a window lasts "
-            f"{book.grid.window_frames / book.rate_hz:.3g} s instead of one. Check the detector's setting."
+            f"rate: the detector takes {epoch_entries.rate_hz:g} frames a second, and the cluster file's rate_hz is "
+            f"{epoch_entries.grid.rate_hz:g}. Times allow for that, but a window lasts "
+            f"{epoch_entries.grid.window_frames / epoch_entries.rate_hz:.3g} s instead of one. Check the "
+            "detector's setting."
         )
     if disputed := totals["disputed"]:
         yield (
@@ -193,14 +204,16 @@ def _on_counts(book: EpochEntries) -> Iterator[str]:
             "beamloop seeing it."
         )
     if (lost_s := totals["no_beam"] / rate_hz) >= LEAST_LOST_S:
-        if _present_sum(book, "no_beam"):
+        if _present_sum(epoch_entries, "no_beam"):
             yield f"beam off: {lost_s:.1f} s without beam. Those frames are left out of the verdicts."
         else:
             yield _earlier(f"{lost_s:.1f} s of frames had no beam, and were left out of the verdicts.")
     other = totals["other_reduction"]
-    if book.epoch.kind != "steady":
+    if epoch_entries.epoch.kind != "steady":
         return
-    if _present_sum(book, "other_reduction") > LEAST_OTHER_REDUCTION_SHARE * _present_sum(book, "included"):
+    if _present_sum(epoch_entries, "other_reduction") > LEAST_OTHER_REDUCTION_SHARE * _present_sum(
+        epoch_entries, "included"
+    ):
         yield (
             f"reduction: {other:,} frames were reduced with another mask, calibration or threshold than this "
             "epoch's, or lack packets or modules, and are left out of the verdicts. Check that every edge node has "
@@ -213,24 +226,24 @@ def _on_counts(book: EpochEntries) -> Iterator[str]:
         )
 
 
-def _on_coverage(book: EpochEntries) -> Iterator[str]:
-    if lost := int(book.marked(Mark.LOST).sum()):
+def _on_coverage(epoch_entries: EpochEntries) -> Iterator[str]:
+    if lost := int(epoch_entries.marked(Mark.LOST).sum()):
         yield lost_warning(lost)
-    if book.sparse:
+    if epoch_entries.sparse:
         yield (
-            f"leap: the detector's counter leapt, so that this epoch spans {book.captured:,} frame numbers. Those "
-            "that never arrive are listed as missing. Check the detector's counter."
+            f"leap: the detector's counter leapt, so that this epoch spans {epoch_entries.captured:,} frame numbers. "
+            "Those that never arrive are listed as missing. Check the detector's counter."
         )
         return
-    if not (missing := book.missing):
+    if not (missing := epoch_entries.missing):
         return
-    width = book.grid.window_slices
-    slices = book.slices[: book.expired_slices]
-    if book.expired_slices < book.slice_count:
+    width = epoch_entries.grid.window_slices
+    slices = epoch_entries.slices[: epoch_entries.expired_slices]
+    if epoch_entries.expired_slices < epoch_entries.slice_count:
         slices = slices[: len(slices) // width * width]
     starts = np.arange(0, len(slices), width)
     captured, included = (np.add.reduceat(slices[name], starts) for name in ("captured", "included"))
-    absent, alone = captured - included, book.notes["absent_alone"][: len(starts)]
+    absent, alone = captured - included, epoch_entries.notes["absent_alone"][: len(starts)]
     # Clients of one PUSH socket are served in turn, so what another takes is never two frames running.
     in_turn = (absent >= np.maximum(3, 0.05 * captured)) & (alone >= absent - 1 - absent // 50)
     if in_turn.any():
@@ -246,17 +259,17 @@ def _on_coverage(book: EpochEntries) -> Iterator[str]:
         )
 
 
-def _on_lattices(book: EpochEntries) -> Iterator[str]:
-    if not knows_its_setting(book):
+def _on_lattices(epoch_entries: EpochEntries) -> Iterator[str]:
+    if not knows_its_setting(epoch_entries):
         return
-    reasons = book.notes["reasons"].sum(axis=0)
+    reasons = epoch_entries.notes["reasons"].sum(axis=0)
     foreign = reasons[Reason.OTHER_LATTICE]
-    if share := book.findings.second_form_share:
+    if share := epoch_entries.findings.second_form_share:
         yield f"second_cell: {share:.0%} of the crystals have a cell of their own. See the cell histograms."
     elif foreign >= max(LEAST_FOREIGN, LEAST_FOREIGN_SHARE * (foreign + reasons[Reason.NO_LATTICE])):
         yield UNEXPLAINED_LATTICES
 
 
-def _on_indexer(book: EpochEntries) -> Iterator[str]:
-    if poisoned := int(book.notes["reasons"][:, list(MISHAPS)].sum()):
+def _on_indexer(epoch_entries: EpochEntries) -> Iterator[str]:
+    if poisoned := int(epoch_entries.notes["reasons"][:, list(MISHAPS)].sum()):
         yield f"indexer: {poisoned:,} hits hung or killed it. The epoch's list of failed frames names them."

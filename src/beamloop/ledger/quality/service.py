@@ -101,9 +101,9 @@ class QualityService:
     """
 
     def __init__(
-        self, host: Host, cluster: Cluster, accounts: LedgerState, active: Callable[[], bool]
+        self, host: Host, cluster: Cluster, ledger_state: LedgerState, active: Callable[[], bool]
     ) -> None:
-        self._host, self._accounts, self._active = host, accounts, active
+        self._host, self._ledger_state, self._active = host, ledger_state, active
         self._archives, self._brokers = cluster.nodes("archive"), {it.name for it in cluster.nodes("broker")}
         self._wanted: dict[str, _Wanted] = {}  # By key. The one that was asked about longest ago comes first.
         self._heard_at: dict[str, float] = {}  # By broker, since `_centre_back_at`.
@@ -112,7 +112,7 @@ class QualityService:
         self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
         self._began_at = host.now()  # Before it, no merge was wanted or this was a standby.
         self._origin = int(host.unix_time() * 1e9)  # So that no other ledger has given the same stamps.
-        self._listing = Listing(accounts, self._book, self._origin)
+        self._listing = Listing(ledger_state, self._epoch_entries, self._origin)
 
     def register(self, router: Router) -> None:
         router.call(QualityQuery, guarded(self._answer))
@@ -132,23 +132,23 @@ class QualityService:
         }
 
     def _require_active(self) -> None:
-        if not self._active() or self._accounts.tally.unread:
+        if not self._active() or self._ledger_state.join.unread:
             raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
 
-    def _book(self, epoch: int) -> EpochEntries:
+    def _epoch_entries(self, epoch: int) -> EpochEntries:
         self._require_active()
-        if not 0 <= epoch < len(books := self._accounts.tally.books):
+        if not 0 <= epoch < len(entries_by_epoch := self._ledger_state.join.entries_by_epoch):
             raise Refused(f"The ledger does not know epoch {epoch} yet. Try again in a moment.")
-        return books[epoch]
+        return entries_by_epoch[epoch]
 
     def _data_set(self, epoch: int) -> DataSet:
-        books = [each for each in self._accounts.tally.books if not each.sparse]
-        return data_set_of(self._book(epoch), books, self._accounts.instrument)
+        entries_by_epoch = [each for each in self._ledger_state.join.entries_by_epoch if not each.sparse]
+        return data_set_of(self._epoch_entries(epoch), entries_by_epoch, self._ledger_state.instrument)
 
     async def _answer(self, query: QualityQuery, _: memoryview) -> Answer:
         data_set, aim, now = self._data_set(query.epoch), query.aim, self._host.now()
-        books, book = data_set.books, self._book(query.epoch)
-        tags = _tags_of(books or [book])
+        entries_by_epoch, epoch_entries = data_set.entries_by_epoch, self._epoch_entries(query.epoch)
+        tags = _tags_of(entries_by_epoch or [epoch_entries])
         if aim.tag and aim.tag not in tags:
             known = ", ".join(filter(None, tags)) or "none"
             raise InputError(f"This data set has no tag {aim.tag!r}. Its tags are: {known}.")
@@ -168,9 +168,9 @@ class QualityService:
         wanted.questions = dict([*wanted.questions.items(), (question, asked)][-MAX_QUESTIONS:])
         self._wanted = dict([*self._wanted.items(), (key, wanted)][-MAX_REMEMBERED:])
 
-        if books:
-            wanted.note_cell(cell_for(books, self._accounts.tally), now)
-        epochs, answer, is_unsettled = _epochs_of(books), asked.answer, False
+        if entries_by_epoch:
+            wanted.note_cell(cell_for(entries_by_epoch, self._ledger_state.join), now)
+        epochs, answer, is_unsettled = _epochs_of(entries_by_epoch), asked.answer, False
         if answer and not {it for it, _ in answer.epochs} <= {it for it, _ in epochs}:
             answer = None  # It rests on a geometry or a cell that has been corrected since.
         if answer and answer.figures.quality and answer.figures.quality.ambiguity != "none":
@@ -182,7 +182,7 @@ class QualityService:
         figures = answer.figures if answer else Figures()
         has_archive = self._host.membership.members.known.read(self._archives)
         reason = figures.reason if has_archive else NO_ARCHIVE
-        state = "failed" if reason else self._state(books, aim.tag, answer)
+        state = "failed" if reason else self._state(entries_by_epoch, aim.tag, answer)
         asked.is_met = state in ("current", "no_crystals")
         if wanted.turn_s is None:
             self._give_turn(wanted, is_needed=not asked.is_met)
@@ -192,17 +192,17 @@ class QualityService:
             )
         if is_unsettled and query.mtz:
             figures, reason = replace(figures, mtz=b""), reason or UNSETTLED
-        without_pixels = sum(map(indexed_without_pixels, books))
+        without_pixels = sum(map(indexed_without_pixels, entries_by_epoch))
         report = MergeReport(
-            (books or [book])[-1].epoch.number,
-            book.epoch.setting.get("sample"),
+            (entries_by_epoch or [epoch_entries])[-1].epoch.number,
+            epoch_entries.epoch.setting.get("sample"),
             data_set.knobs,
             aim,
             tags if any(tags) else (),
             state,
             reason,
             round(0.0 if state == "current" else max(now - answer.at_s, 0.0), 1) if answer else None,
-            sum(progress(it)[1] for it in books) + without_pixels,
+            sum(progress(it)[1] for it in entries_by_epoch) + without_pixels,
             figures.integrated,
             figures.broken,
             without_pixels,
@@ -221,12 +221,19 @@ class QualityService:
             displaced.turn_s, displaced.broker = None, ""
         wanted.turn_s = now
 
-    def _state(self, books: list[EpochEntries], tag: str, answer: MergedFigures | None) -> MergeState:
-        if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
+    def _state(
+        self, entries_by_epoch: list[EpochEntries], tag: str, answer: MergedFigures | None
+    ) -> MergeState:
+        if any(
+            epoch_entries.findings.earlier[0] > epoch_entries.totals["refined"]
+            for epoch_entries in entries_by_epoch
+        ):
             return "indexing_again"
-        if not any(progress(book)[1] for book in books) or (tag and not count_of_tag(books, tag, INDEXED)):
+        if not any(progress(epoch_entries)[1] for epoch_entries in entries_by_epoch) or (
+            tag and not count_of_tag(entries_by_epoch, tag, INDEXED)
+        ):
             return "no_crystals"
-        if answer and answer.is_whole and answer.epochs == _epochs_of(books):
+        if answer and answer.is_whole and answer.epochs == _epochs_of(entries_by_epoch):
             return "current"
         return "centre_silent" if self._centre_is_silent() else "working"
 
@@ -249,7 +256,7 @@ class QualityService:
         if ask.has_workers:
             self._had_workers_at[ask.broker] = now
         for key, epoch in ask.held.items():
-            if key not in self._wanted and epoch < len(self._accounts.tally.books):
+            if key not in self._wanted and epoch < len(self._ledger_state.join.entries_by_epoch):
                 self._give_turn(self._wanted.setdefault(key, _Wanted(epoch)), is_needed=False)
         plans = []
         for key, wanted in list(self._wanted.items()):
@@ -262,12 +269,19 @@ class QualityService:
                 data_set = self._data_set(wanted.epoch)
                 if repr(data_set.key) != key:  # Its cell has been corrected.
                     del self._wanted[key]
-                elif data_set.books and self._host.membership.members.known.read(self._archives):
+                elif data_set.entries_by_epoch and self._host.membership.members.known.read(self._archives):
                     wanted.broker = ask.broker
                     asked = wanted.asked_lately(now)
-                    wanted.note_cell(cell := cell_for(data_set.books, self._accounts.tally), now)
-                    stamps = [self._origin + book.last_stamp for book in data_set.books]
-                    epochs, anchors = _epochs_of(data_set.books), self._listing.anchors(data_set.sample)
+                    wanted.note_cell(
+                        cell := cell_for(data_set.entries_by_epoch, self._ledger_state.join), now
+                    )
+                    stamps = [
+                        self._origin + epoch_entries.last_stamp for epoch_entries in data_set.entries_by_epoch
+                    ]
+                    epochs, anchors = (
+                        _epochs_of(data_set.entries_by_epoch),
+                        self._listing.anchors(data_set.sample),
+                    )
                     wanted.note_anchors(anchors, now)
                     plans.append(protocol.Plan(key, cell, epochs, stamps, asked, now, anchors))
         return protocol.MergePlans(plans, self._host.membership.members.known)
@@ -294,13 +308,19 @@ class QualityService:
         return Done()
 
 
-def _tags_of(books: list[EpochEntries]) -> tuple[str, ...]:
-    return tuple(dict.fromkeys(label for book in books for label in book.epoch.tagging.labels or ("",)))
+def _tags_of(entries_by_epoch: list[EpochEntries]) -> tuple[str, ...]:
+    return tuple(
+        dict.fromkeys(
+            label
+            for epoch_entries in entries_by_epoch
+            for label in epoch_entries.epoch.tagging.labels or ("",)
+        )
+    )
 
 
-def _epochs_of(books: list[EpochEntries]) -> list[tuple[EpochVersion, int]]:
-    tags, epochs = _tags_of(books), []
-    for book in books:
-        numbers = tuple(map(tags.index, book.epoch.tagging.labels or ("",)))
-        epochs.append((version_of(book, numbers), progress(book)[1]))
+def _epochs_of(entries_by_epoch: list[EpochEntries]) -> list[tuple[EpochVersion, int]]:
+    tags, epochs = _tags_of(entries_by_epoch), []
+    for epoch_entries in entries_by_epoch:
+        numbers = tuple(map(tags.index, epoch_entries.epoch.tagging.labels or ("",)))
+        epochs.append((version_of(epoch_entries, numbers), progress(epoch_entries)[1]))
     return epochs

@@ -23,10 +23,14 @@ from beamloop.science.screening.screening import Finding
 _PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE | Mark.LOST | Mark.NO_JET
 
 
-def story(book: EpochEntries, frame: int, entry: Any, *, pending: bool, nodes: tuple[str, ...]) -> FrameStory:
-    epoch, marks = book.epoch, Mark(int(entry["marks"]) % (1 << FINDINGS_SHIFT))
+def story(
+    epoch_entries: EpochEntries, frame: int, entry: Any, *, pending: bool, nodes: tuple[str, ...]
+) -> FrameStory:
+    epoch, marks = epoch_entries.epoch, Mark(int(entry["marks"]) % (1 << FINDINGS_SHIFT))
     if not marks:
-        return FrameStory(epoch.run, frame, "missing" if book.has_expired(frame) else "awaited", epoch.number)
+        return FrameStory(
+            epoch.run, frame, "missing" if epoch_entries.has_expired(frame) else "awaited", epoch.number
+        )
     findings = Finding(int(entry["marks"]) >> FINDINGS_SHIFT)
     near_miss = ("near_miss",) if counts_as_near_miss(entry) else ()
     if near_miss:
@@ -60,38 +64,45 @@ def _name_of(reason: int) -> str:
     return "lost" if reason == REASON_LOST else Reason(reason).name.lower()
 
 
-def pages_with(book: EpochEntries, which: Which, from_frame: int) -> list[int]:
+def pages_with(epoch_entries: EpochEntries, which: Which, from_frame: int) -> list[int]:
     """The pages that may hold such frames, from this frame on."""
-    if which == "missing" and book.sparse:
-        pages = np.arange(len(book.windows) if book.missing else 0)
+    if which == "missing" and epoch_entries.sparse:
+        pages = np.arange(len(epoch_entries.windows) if epoch_entries.missing else 0)
     elif which == "lost":
-        pages = np.flatnonzero(book.marked(Mark.LOST))
+        pages = np.flatnonzero(epoch_entries.marked(Mark.LOST))
     elif which == "without-pixels":
-        lost = book.slices["without_pixels"].copy()
-        lost[book.pixels_expired_slices :] -= book.slices["rows_alone"][book.pixels_expired_slices :]
-        pages = np.unique(np.flatnonzero(lost) // book.grid.window_slices)
+        lost = epoch_entries.slices["without_pixels"].copy()
+        lost[epoch_entries.pixels_expired_slices :] -= epoch_entries.slices["rows_alone"][
+            epoch_entries.pixels_expired_slices :
+        ]
+        pages = np.unique(np.flatnonzero(lost) // epoch_entries.grid.window_slices)
     elif which == "near-misses":
-        pages = np.flatnonzero(book.notes["near_misses"][:, 0])
+        pages = np.flatnonzero(epoch_entries.notes["near_misses"][:, 0])
     elif which == "failed":
-        pages = np.flatnonzero(book.notes["reasons"][:, MISHAPS].sum(axis=1) + book.marked(Mark.LOST))
+        pages = np.flatnonzero(
+            epoch_entries.notes["reasons"][:, MISHAPS].sum(axis=1) + epoch_entries.marked(Mark.LOST)
+        )
     else:
-        slices = book.slices[: book.expired_slices if which == "missing" else None]
+        slices = epoch_entries.slices[: epoch_entries.expired_slices if which == "missing" else None]
         done, due = ("included", "captured") if which == "missing" else ("refined", "hits")
-        pages = np.unique(np.flatnonzero(slices[done] < slices[due]) // book.grid.window_slices)
-    first, windows = (from_frame - book.epoch.first_frame) // book.grid.window_frames, book.windows
+        pages = np.unique(np.flatnonzero(slices[done] < slices[due]) // epoch_entries.grid.window_slices)
+    first, windows = (
+        (from_frame - epoch_entries.epoch.first_frame) // epoch_entries.grid.window_frames,
+        epoch_entries.windows,
+    )
     return sorted(windows[place] for place in pages.tolist() if windows[place] >= first)
 
 
 def with_gaps(
-    book: EpochEntries, ranges: list[tuple[int, int]], from_frame: int, next_frame: int | None
+    epoch_entries: EpochEntries, ranges: list[tuple[int, int]], from_frame: int, next_frame: int | None
 ) -> list[tuple[int, int]]:
     """One page of the list of missing frames, with the windows of a sparse epoch that no record has reached."""
-    if not (book.sparse and book.missing):
+    if not (epoch_entries.sparse and epoch_entries.missing):
         return ranges
-    first = max(from_frame, book.epoch.first_frame)
-    end = book.epoch.first_frame + book.captured if next_frame is None else next_frame
-    held = sorted(map(book.first_frame_of_window, book.windows))
-    ends = [start + book.grid.window_frames for start in held]
+    first = max(from_frame, epoch_entries.epoch.first_frame)
+    end = epoch_entries.epoch.first_frame + epoch_entries.captured if next_frame is None else next_frame
+    held = sorted(map(epoch_entries.first_frame_of_window, epoch_entries.windows))
+    ends = [start + epoch_entries.grid.window_frames for start in held]
     gaps = [(max(low, first), min(high, end)) for low, high in zip([first, *ends], [*held, end], strict=True)]
     joined: list[tuple[int, int]] = []
     for low, high in sorted([*ranges, *(gap for gap in gaps if gap[0] < gap[1])]):
@@ -99,13 +110,17 @@ def with_gaps(
     return joined
 
 
-def frames_in(book: EpochEntries, number: int, page: Table, which: Which) -> npt.NDArray[np.int64]:
+def frames_in(epoch_entries: EpochEntries, number: int, page: Table, which: Which) -> npt.NDArray[np.int64]:
     """`shed` gives every hit without an outcome, also those on their way."""
-    first = number * book.grid.window_frames
+    first = number * epoch_entries.grid.window_frames
     hit = counts_as_hit(page)
     if which == "missing":
-        expired = book.captured if book.sparse else book.expired_slices * book.grid.slice_frames
-        chosen = page["marks"][: min(book.captured, expired) - first] == 0
+        expired = (
+            epoch_entries.captured
+            if epoch_entries.sparse
+            else epoch_entries.expired_slices * epoch_entries.grid.slice_frames
+        )
+        chosen = page["marks"][: min(epoch_entries.captured, expired) - first] == 0
     elif which == "shed":
         chosen = hit & (page["status"] == Status.NONE)
     elif which == "near-misses":
@@ -114,13 +129,14 @@ def frames_in(book: EpochEntries, number: int, page: Table, which: Which) -> npt
         chosen = (page["marks"] & Mark.LOST.value) != 0
     elif which == "without-pixels":
         indices = (
-            book.slice_of(book.epoch.first_frame + first) + np.arange(len(page)) // book.grid.slice_frames
+            epoch_entries.slice_of(epoch_entries.epoch.first_frame + first)
+            + np.arange(len(page)) // epoch_entries.grid.slice_frames
         )
-        given_up = (indices < book.pixels_expired_slices) | has_lost_pixels(page)
+        given_up = (indices < epoch_entries.pixels_expired_slices) | has_lost_pixels(page)
         chosen = hit & lacks_pixels(page) & given_up
     else:
         chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], [*MISHAPS, REASON_LOST])
-    return np.flatnonzero(chosen) + (book.epoch.first_frame + first)
+    return np.flatnonzero(chosen) + (epoch_entries.epoch.first_frame + first)
 
 
 def extend_ranges(ranges: list[tuple[int, int]], frames: npt.NDArray[np.int64]) -> None:

@@ -56,12 +56,12 @@ _FRAME = np.dtype([("run", "i8"), ("frame", "i8"), ("lot", "i4"), ("row", "i4"),
 class Glimpses:
     """`index` is None if the hutch indexes nothing."""
 
-    def __init__(self, host: Host, cluster: Cluster, accounts: LedgerState, index: Index | None) -> None:
-        self._host, self._accounts, self._index = host, accounts, index
+    def __init__(self, host: Host, cluster: Cluster, ledger_state: LedgerState, index: Index | None) -> None:
+        self._host, self._ledger_state, self._index = host, ledger_state, index
         self._agents = [node.address for node in cluster.nodes("agent")]
         self._kept_s = SPAN_S + cluster.instrument.readback_lag_s  # Younger frames have no epoch yet.
         self._arrived: deque[tuple[float, Lot, float]] = deque()  # With when it arrived, and was saved.
-        self._backlog = accounts.backlog
+        self._backlog = ledger_state.backlog
         self._detector_clock = DetectorClock()
         self._rows = 0  # In those.
         self._turn = asyncio.Lock()
@@ -84,7 +84,7 @@ class Glimpses:
                     backlog.saved_after()
                     await asyncio.sleep(AGENT_WITHIN_S)
         finally:
-            self._backlog = self._accounts.backlog
+            self._backlog = self._ledger_state.backlog
 
     def note(self, lot: Lot) -> None:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
@@ -94,7 +94,7 @@ class Glimpses:
         waited_s = self._most_age_s(*last) if self._is_counted(*last) else 0.0
         self._detector_clock.note(lot.records, now, waited_s, is_counted=self._map_is_current())
         self._rows += len(lot.records.rows)
-        most_rows = MAX_KEPT_S * self._accounts.tally.grid.rate_hz
+        most_rows = MAX_KEPT_S * self._ledger_state.join.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
             self._rows -= len(self._arrived.popleft()[1].records.rows)
 
@@ -116,7 +116,7 @@ class Glimpses:
         if not self._arrived:
             return _NO_FRAMES
         times, lots = zip(*((at, lot.records) for _, lot, at in self._arrived), strict=True)
-        rate_hz = (epoch and epoch.rate_hz) or self._accounts.tally.grid.rate_hz
+        rate_hz = (epoch and epoch.rate_hz) or self._ledger_state.join.grid.rate_hz
         frames = self._without_strays(_distinct_frames(lots), rate_hz)[-math.ceil(SPAN_S * rate_hz) :]
         if not len(frames):
             return _NO_FRAMES
@@ -144,7 +144,7 @@ class Glimpses:
 
         After a long outage that says little, so those that lie far beyond most others are left out too.
         """
-        known, runs, numbers = self._accounts.map, frames["run"], frames["frame"]
+        known, runs, numbers = self._ledger_state.map, frames["run"], frames["frame"]
         if (mark := known.watermark) and known.heard_at is not None:
             unread_s = self._host.now() - known.heard_at + mark.lag_s
             reach = mark.captured + 2 * rate_hz * (unread_s + PLAUSIBLE_AHEAD_S)
@@ -158,7 +158,7 @@ class Glimpses:
 
     def _screened(self, lots: Sequence[Records], sample: Table, epoch: Epoch) -> list[Hit]:
         """The hits of the sample that are neither salt nor ice."""
-        reader, crystals = self._accounts.tally.reader, list[Hit]()
+        reader, crystals = self._ledger_state.join.reader, list[Hit]()
         for lot, places in groupby(sorted(sample[["lot", "row"]].tolist()), itemgetter(0)):
             records = select_rows(lots[lot], [row for _, row in places])
             marks = reader.marks(records, epoch, q := reader.vectors(records, epoch))
@@ -175,18 +175,18 @@ class Glimpses:
         return min(age_s, UNKNOWN_AGE_S)
 
     def _most_age_s(self, run: int, frame: int) -> float:
-        return self._accounts.clock.age_s(run, frame + 1, self._host.now())
+        return self._ledger_state.clock.age_s(run, frame + 1, self._host.now())
 
     def _is_counted(self, run: int, frame: int) -> bool:
-        mark = self._accounts.map.watermark
+        mark = self._ledger_state.map.watermark
         return mark is not None and (run, frame) < (mark.run, mark.captured)
 
     def _map_is_current(self) -> bool:
-        return self._host.now() <= (self._accounts.map.heard_at or -math.inf) + MAP_CURRENT_S
+        return self._host.now() <= (self._ledger_state.map.heard_at or -math.inf) + MAP_CURRENT_S
 
     async def _present_epoch(self) -> Epoch | None:
         """The newest, with the setting that an agent sees now. Hits cannot be indexed at an outdated distance."""
-        known = self._accounts.map
+        known = self._ledger_state.map
 
         async def ask(address: str) -> PresentSetting:
             with closing(Caller(self._host, address)) as caller:

@@ -49,9 +49,13 @@ class LiveFrames:
     """`last_second` gives the lots that arrived just before, so that the first question has an answer."""
 
     def __init__(
-        self, host: Host, cluster: Cluster, accounts: LedgerState, last_second: Callable[[], Iterable[Lot]]
+        self,
+        host: Host,
+        cluster: Cluster,
+        ledger_state: LedgerState,
+        last_second: Callable[[], Iterable[Lot]],
     ) -> None:
-        self._host, self._accounts, self._last_second = host, accounts, last_second
+        self._host, self._ledger_state, self._last_second = host, ledger_state, last_second
         self._detector, rate_hz = cluster.detector, cluster.detector.rate_hz
         self._most_rows = math.ceil(np.clip(ENOUGH_FRAMES, SHORTEST_S * rate_hz, LONGEST_S * rate_hz))
         self._waiting_rows = math.ceil(cluster.instrument.readback_lag_s * rate_hz)  # For their epoch.
@@ -77,7 +81,7 @@ class LiveFrames:
             if self._host.now() > self._asked_at + WATCHED_FOR_S:
                 self._lots, self._frames = deque(self._last_second()), np.empty(0, _FRAME)
             lots, self._lots, self._rows, self._asked_at = self._lots, deque(), 0, self._host.now()
-            known = self._accounts.map
+            known = self._ledger_state.map
             ends = [(epoch, known.final_end(epoch)) for epoch in known.epochs[-RECENT_EPOCHS:]]
             self._frames, parts = await self._host.offload(
                 _joined, self._frames, lots, ends, self._most_rows, self._waiting_rows
@@ -95,7 +99,7 @@ class LiveFrames:
 
     def _age_s(self, epoch: Epoch, frame: int) -> float:
         return round(
-            min(self._accounts.clock.age_s(epoch.run, frame + 1, self._host.now()), UNKNOWN_AGE_S), 3
+            min(self._ledger_state.clock.age_s(epoch.run, frame + 1, self._host.now()), UNKNOWN_AGE_S), 3
         )
 
     def _add_points(self, epoch: Epoch, frames: Table) -> None:
@@ -118,7 +122,7 @@ class LiveFrames:
         )
 
     def _view(self, epoch: Epoch, frames: Table) -> LiveView:
-        reader, rate_hz = self._accounts.tally.reader, epoch.rate_hz or self._detector.rate_hz
+        reader, rate_hz = self._ledger_state.join.reader, epoch.rate_hz or self._detector.rate_hz
         last, min_peaks = int(frames["frame"][-1]), reader.min_peaks_of(epoch)
         age_s, lit = self._age_s(epoch, last), frames.compress(~(frames["monitor"] <= 0))
         newest = frames[np.searchsorted(frames["frame"], last - rate_hz, "right") :]
@@ -152,7 +156,7 @@ class LiveFrames:
         sampled = frames[
             is_sampled(epoch.run, frames["frame"], sample_limit(self._detector.rate_hz)) & steady
         ]
-        reader, thresholds = self._accounts.tally.reader, epoch.setup or self._detector
+        reader, thresholds = self._ledger_state.join.reader, epoch.setup or self._detector
         return Scene(
             epoch.number,
             epoch.run,

@@ -51,15 +51,15 @@ LATELY_S = 5.0
 class QueryServer:
     """Only a fold tells the judge of a new or woken epoch, so one comes right before each question to it."""
 
-    def __init__(self, accounts: LedgerState, log: LogClient, active: Callable[[], bool]) -> None:
-        self._fold = accounts.fold
-        self._tally = accounts.tally
-        self._judge = accounts.judge
-        self._review = accounts.judge.review
-        self._instrument = accounts.instrument
+    def __init__(self, ledger_state: LedgerState, log: LogClient, active: Callable[[], bool]) -> None:
+        self._fold = ledger_state.fold
+        self._join = ledger_state.join
+        self._judge = ledger_state.judge
+        self._review = ledger_state.judge.review
+        self._instrument = ledger_state.instrument
         self._log = log
         self._active = active
-        self._redrawing = Redrawing(accounts.tally.reader, log)
+        self._redrawing = Redrawing(ledger_state.join.reader, log)
 
     def register(self, router: Router) -> None:
         router.call(FrameQuery, guarded(self._frame))
@@ -72,102 +72,112 @@ class QueryServer:
 
     async def _frame(self, query: FrameQuery, _: memoryview) -> FrameAnswer:
         self._require_active()
-        if (book := self._tally.locate(query.run, query.frame)) is None:
+        if (epoch_entries := self._join.locate(query.run, query.frame)) is None:
             return FrameAnswer(FrameStory(query.run, query.frame, "unknown"))
-        self._require_read(book.epoch.number)
-        number, place = divmod(query.frame - book.epoch.first_frame, book.grid.window_frames)
+        self._require_read(epoch_entries.epoch.number)
+        number, place = divmod(
+            query.frame - epoch_entries.epoch.first_frame, epoch_entries.grid.window_frames
+        )
         holdings = await self._log.holdings(HOLDINGS_TIMEOUT_S)
-        entry = (await _page(book, number))[place]
+        entry = (await _page(epoch_entries, number))[place]
         batch = BatchId(int(entry["stream"]), int(entry["sequence"]))
         nodes = tuple(name for name, held in holdings.items() if held and batch in held.batches)
-        pending = self._review.is_pending(book.epoch.number, query.frame)
-        return FrameAnswer(answers.story(book, query.frame, entry, pending=pending, nodes=nodes))
+        pending = self._review.is_pending(epoch_entries.epoch.number, query.frame)
+        return FrameAnswer(answers.story(epoch_entries, query.frame, entry, pending=pending, nodes=nodes))
 
     async def _compare(self, query: CompareQuery, _: memoryview) -> CompareAnswer:
-        books = self._book(query.epoch), self._book(query.against)
-        for book in books:
-            if book.epoch.kind != "steady":
+        entries_by_epoch = self._epoch_entries(query.epoch), self._epoch_entries(query.against)
+        for epoch_entries in entries_by_epoch:
+            if epoch_entries.epoch.kind != "steady":
                 raise InputError(
-                    f"Epoch {book.epoch.number} is a transition, which has no one setting. Compare steady epochs."
+                    f"Epoch {epoch_entries.epoch.number} is a transition, which has no one setting. "
+                    "Compare steady epochs."
                 )
         self._fold()
         return CompareAnswer(self._judge.compare(query.epoch, query.against))
 
     async def _list(self, query: FrameListQuery, _: memoryview) -> FrameListAnswer:
-        book = self._book(query.epoch)
+        epoch_entries = self._epoch_entries(query.epoch)
         ranges: list[tuple[int, int]] = []
         next_frame = None
-        for read, number in enumerate(answers.pages_with(book, query.which, query.from_frame)):
+        for read, number in enumerate(answers.pages_with(epoch_entries, query.which, query.from_frame)):
             if read == MAX_PAGES_A_LIST or len(ranges) >= MAX_RANGES:
-                next_frame = book.epoch.first_frame + number * book.grid.window_frames
+                next_frame = epoch_entries.epoch.first_frame + number * epoch_entries.grid.window_frames
                 break
-            frames = answers.frames_in(book, number, await _page(book, number), query.which)
+            frames = answers.frames_in(epoch_entries, number, await _page(epoch_entries, number), query.which)
             if query.which == "shed":
                 frames = frames[
                     [not self._review.is_pending(query.epoch, frame) for frame in frames.tolist()]
                 ]
             answers.extend_ranges(ranges, frames[frames >= query.from_frame])
         if query.which == "missing":
-            ranges = answers.with_gaps(book, ranges, query.from_frame, next_frame)
-        return FrameListAnswer(FrameList(query.epoch, book.epoch.run, ranges, next_frame))
+            ranges = answers.with_gaps(epoch_entries, ranges, query.from_frame, next_frame)
+        return FrameListAnswer(FrameList(query.epoch, epoch_entries.epoch.run, ranges, next_frame))
 
     async def _plots(self, query: PlotsQuery, _: memoryview) -> PlotsAnswer:
-        book = self._book(query.epoch, or_open=True)
-        reader, epoch = self._tally.reader, book.epoch
+        epoch_entries = self._epoch_entries(query.epoch, or_open=True)
+        reader, epoch = self._join.reader, epoch_entries.epoch
         corrected = reader.geometry_text(epoch) != reader.geometry_text(epoch.at_version(0))
         corrected |= epoch.indexing.energy_from != epoch.at_version(0).indexing.energy_from
-        outdated = corrected or book.totals["disputed"] > 0
-        redrawn = await _in_time(self._redrawing.peaks_of(book), "Reading its peaks") if outdated else None
-        drawn = await _page(book, PLOTS_PAGE)
-        if book.epoch.indexing != epoch.indexing:
+        outdated = corrected or epoch_entries.totals["disputed"] > 0
+        redrawn = (
+            await _in_time(self._redrawing.peaks_of(epoch_entries), "Reading its peaks") if outdated else None
+        )
+        drawn = await _page(epoch_entries, PLOTS_PAGE)
+        if epoch_entries.epoch.indexing != epoch.indexing:
             raise Refused(f"Epoch {epoch.number} has just been corrected. Try again.")
         of_peaks = drawn if redrawn is None else redrawn
         return PlotsAnswer(plots.plots_of(of_peaks, drawn, epoch, plots.axes_of(reader, epoch)))
 
     async def _summary(self, query: SummaryQuery, _: memoryview) -> SummaryAnswer:
-        book = self._book(query.epoch)
+        epoch_entries = self._epoch_entries(query.epoch)
         if query.target_indexed < 1:
             raise InputError(f"The target is {query.target_indexed} indexed frames. Give at least 1.")
         # It sums over the earlier epochs.
-        self._require_read(min([*(self._tally.unread or ()), query.epoch]))
-        await self._judge.best.prepare(book)
-        drawn = await _page(book, PLOTS_PAGE)
+        self._require_read(min([*(self._join.unread or ()), query.epoch]))
+        await self._judge.best.prepare(epoch_entries)
+        drawn = await _page(epoch_entries, PLOTS_PAGE)
         self._fold()
         return SummaryAnswer(
-            summary_of(book, drawn, self._tally, self._judge, self._instrument, query.target_indexed)
+            summary_of(epoch_entries, drawn, self._join, self._judge, self._instrument, query.target_indexed)
         )
 
     async def _stay(self, query: StayQuery, _: memoryview) -> StayAnswer:
-        book = self._book(query.epoch)
-        if book.sparse or not 0 <= query.first_slice < query.end_slice <= book.slice_count:
+        epoch_entries = self._epoch_entries(query.epoch)
+        if epoch_entries.sparse or not 0 <= query.first_slice < query.end_slice <= epoch_entries.slice_count:
             raise Refused(f"This ledger does not have those frames of epoch {query.epoch} yet. Try again.")
         slices = {}
         for index in range(query.first_slice, query.end_slice):
-            while (entries := book.entries(index)) is None:
-                await _page(book, index // book.grid.window_slices)
-            slices[book.first_frame_of(index)] = entries.copy()
-        stay = stay_of(book.epoch.run, slices, partial(self._review.is_pending, query.epoch))
+            while (entries := epoch_entries.entries(index)) is None:
+                await _page(epoch_entries, index // epoch_entries.grid.window_slices)
+            slices[epoch_entries.first_frame_of(index)] = entries.copy()
+        stay = stay_of(epoch_entries.epoch.run, slices, partial(self._review.is_pending, query.epoch))
         if query.indexer == "hutch" and (hutch := self._judge.hutch):
             stay = with_outcomes(stay, hutch.tallies(query.epoch, query.first_slice, query.end_slice))
-        first_frame = book.first_frame_of(query.first_slice)
-        ring = self._tally.rings.of(book.epoch.run, first_frame, first_frame + stay.captured)
+        first_frame = epoch_entries.first_frame_of(query.first_slice)
+        ring = self._join.rings.of(epoch_entries.epoch.run, first_frame, first_frame + stay.captured)
         return StayAnswer(replace(stay, ring=ring))
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
-        book = self._book(query.epoch, or_open=True)
-        epoch, grid = book.epoch, book.grid
-        if not len(with_hits := np.flatnonzero(book.slices["hits"] > book.slices["without_pixels"])):
+        epoch_entries = self._epoch_entries(query.epoch, or_open=True)
+        epoch, grid = epoch_entries.epoch, epoch_entries.grid
+        if not len(
+            with_hits := np.flatnonzero(epoch_entries.slices["hits"] > epoch_entries.slices["without_pixels"])
+        ):
             return LatestHitAnswer(None)
         index = int(with_hits[-1])
-        frame, crystals = book.findings.newest_indexed, np.frombuffer(book.findings.newest_crystals, CRYSTAL)
-        is_old = frame < max(epoch.first_frame, book.first_frame_of(index) - LATELY_S * grid.rate_hz)
+        frame, crystals = (
+            epoch_entries.findings.newest_indexed,
+            np.frombuffer(epoch_entries.findings.newest_crystals, CRYSTAL),
+        )
+        is_old = frame < max(epoch.first_frame, epoch_entries.first_frame_of(index) - LATELY_S * grid.rate_hz)
         number, place = divmod(frame - epoch.first_frame, grid.window_frames)
-        if is_old or lacks_pixels((await _page(book, number))[place]):
-            page = await _page(book, number := index // grid.window_slices)
+        if is_old or lacks_pixels((await _page(epoch_entries, number))[place]):
+            page = await _page(epoch_entries, number := index // grid.window_slices)
             place = int(np.flatnonzero(counts_as_hit(page) & ~lacks_pixels(page)).max(initial=0))
             frame, crystals = epoch.first_frame + number * grid.window_frames + place, crystals[:0]
         number, place = divmod(frame - epoch.first_frame, grid.window_frames)
-        entry = (await _page(book, number))[place]
+        entry = (await _page(epoch_entries, number))[place]
         if not counts_as_hit(entry) or lacks_pixels(entry):
             return LatestHitAnswer(None)
         hit = LatestHit(
@@ -177,11 +187,11 @@ class QueryServer:
             (int(entry["stream"]), int(entry["sequence"])),
             int(entry["row"]),
             distance_of(epoch),
-            self._tally.reader.cell_of(epoch),
+            self._join.reader.cell_of(epoch),
             crystals["basis"].tolist(),
             crystals["resolution_a"].tolist(),
-            self._tally.reader.geometry_text(epoch),
-            self._tally.reader.overruled_ev(epoch),
+            self._join.reader.geometry_text(epoch),
+            self._join.reader.overruled_ev(epoch),
         )
         return LatestHitAnswer(hit)
 
@@ -190,24 +200,26 @@ class QueryServer:
             raise Refused("This ledger is a standby, or is catching up. Try again in a moment.")
 
     def _require_read(self, epoch: int) -> None:
-        if self._tally.is_unread(epoch):
+        if self._join.is_unread(epoch):
             raise Refused(
                 f"The ledger is still reading the records of epoch {epoch} again. `beamloop status` shows how far it "
                 "has got."
             )
 
-    def _book(self, epoch: int, *, or_open: bool = False) -> EpochEntries:
+    def _epoch_entries(self, epoch: int, *, or_open: bool = False) -> EpochEntries:
         """With `or_open`, an open epoch will do although only its newest frames are read."""
         self._require_active()
-        if not 0 <= epoch < len(books := self._tally.books):
-            raise InputError(f"There is no epoch {epoch}. The epochs so far are 0 to {len(books) - 1}.")
-        if not or_open or books[epoch].epoch.end_frame is not None:
+        if not 0 <= epoch < len(entries_by_epoch := self._join.entries_by_epoch):
+            raise InputError(
+                f"There is no epoch {epoch}. The epochs so far are 0 to {len(entries_by_epoch) - 1}."
+            )
+        if not or_open or entries_by_epoch[epoch].epoch.end_frame is not None:
             self._require_read(epoch)
-        return books[epoch]
+        return entries_by_epoch[epoch]
 
 
-async def _page(book: EpochEntries, number: int) -> Table:
-    return await _in_time(book.loaded_page(number), "The ledger's disk")
+async def _page(epoch_entries: EpochEntries, number: int) -> Table:
+    return await _in_time(epoch_entries.loaded_page(number), "The ledger's disk")
 
 
 async def _in_time(reading: Awaitable[Table], source: str) -> Table:

@@ -102,7 +102,7 @@ class _Stream:
         piece, rows, newest = list[tuple[BatchId, Records]](), 0, (-1, 0)
         while self._arrived and len(piece) < PIECE_BATCHES and rows < PIECE_ROWS:
             piece.append(self._arrived.popleft())
-            if (records := piece[-1][1]).kind != Kind.WITNESS and len(records.rows):
+            if (records := piece[-1][1]).kind != Kind.CONTROL_LOG and len(records.rows):
                 rows += len(records.rows)
                 newest = max(newest, (records.run, records.rows["frame"].item(-1)))
         position = self._position_of(*newest)

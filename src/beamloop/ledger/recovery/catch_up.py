@@ -1,7 +1,7 @@
 """A ledger that is far behind counts new batches at once, and reads the stored ones behind them.
 
 It reads backwards until it has the epochs of the current verdict, or their last minutes, and then forwards from the
-start. Meanwhile an epoch is *unread*: nothing is concluded from what its book lacks, and `HeldResults` replaces it.
+start. Meanwhile an epoch is *unread*: nothing is concluded from what its entries lack, and `HeldResults` replaces it.
 An unread epoch that is older than those of the current verdict is also kept from the review, and so from the scheduler.
 """
 
@@ -65,20 +65,20 @@ class CatchUp:
         self,
         host: Host,
         cluster: Cluster,
-        accounts: LedgerState,
+        ledger_state: LedgerState,
         edge_log: LogClient,
-        floor: PublishedHighWater,
+        high_water: PublishedHighWater,
     ) -> None:
         self.in_doubt = False  # The first result waits for `covers_forgotten`.
         self._host = host
         self._nodes = cluster.nodes("edge")
         self._verdicts = cluster.verdicts
         self._members = host.membership.members
-        self._accounts = accounts
-        self._tally = accounts.tally
-        self._following = accounts.following
+        self._ledger_state = ledger_state
+        self._join = ledger_state.join
+        self._following = ledger_state.following
         self._edge_log = edge_log
-        self._floor = floor
+        self._high_water = high_water
         # A batch seldom holds frames that are more than this older than those of the batch before it.
         self._disorder_s = cluster.detector.resend_window_s + 1.0
         self._position = _Positions([])
@@ -86,11 +86,13 @@ class CatchUp:
         self._read_to = -math.inf  # And all before this one.
         self._news: StaleWindows | None = None  # If it is known what the store's results held at the start.
         self._batches_at_first = 0
-        self._recalled = False  # The store was lost, and the floor has the saved copy of its results instead.
+        self._recalled = (
+            False  # The store was lost, and the high-water mark has the saved copy of its results instead.
+        )
 
     @property
     def reading(self) -> bool:
-        return self._tally.unread is not None
+        return self._join.unread is not None
 
     def alarm(self) -> str:
         if not self.reading:
@@ -102,7 +104,10 @@ class CatchUp:
         )
 
     async def plan(self, store: Store) -> None:
-        accepted, progress = self._accounts.reports.accepted, progress_in(await _scan(store, PROGRESS_KEY))
+        accepted, progress = (
+            self._ledger_state.reports.accepted,
+            progress_in(await _scan(store, PROGRESS_KEY)),
+        )
         once, twice = BatchSet(), BatchSet()
         for batches in (await self._held()).values():
             twice.update(once & batches)
@@ -111,59 +116,71 @@ class CatchUp:
             return
         progress = progress_in(entries := await _scan(store, PROGRESS_KEY, RESULTS_PREFIX, epoch_map.PREFIX))
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
-        self._accounts.apply_map(self._accounts.map.apply(dict(charted), None))
-        if self._tally.books and progress is None:
+        self._ledger_state.apply_map(self._ledger_state.map.apply(dict(charted), None))
+        if self._join.entries_by_epoch and progress is None:
             entries = await saved_results.recall(
-                self._host, list(self._following.nodes.values()), once, self._accounts.map
+                self._host, list(self._following.nodes.values()), once, self._ledger_state.map
             )
             progress, self._recalled = progress_in(entries), bool(entries)
             self.in_doubt = self._recalled
-            self._floor.restore({key: it for key, it in entries.items() if key != PROGRESS_KEY})
+            self._high_water.restore({key: it for key, it in entries.items() if key != PROGRESS_KEY})
         published = progress.counted if progress else BatchSet()
-        if not self._tally.books or not (deferred := (published | twice) - accepted):
+        if not self._join.entries_by_epoch or not (deferred := (published | twice) - accepted):
             return
         log.warning("reading %d stored batches behind the new ones", len(deferred))
         self._following.deferred, self._batches_at_first = deferred, len(deferred)
         self._following.deferred_news = of_kind(deferred - published, *FRAME_KINDS)
-        self._tally.unread = set(range(len(self._tally.books)))
-        self._accounts.judge.withhold()
-        self._position = _Positions(self._tally.by_place)
+        self._join.unread = set(range(len(self._join.entries_by_epoch)))
+        self._ledger_state.judge.withhold()
+        self._position = _Positions(self._join.by_place)
         newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
         if newest and progress and progress.shown and accepted <= published:
-            self._news = StaleWindows(self._tally.books, published, decode_result(entries[newest]))
-            self._accounts.on_take = self._news.note
-        self._accounts.on_fold = self._finish_epochs
+            self._news = StaleWindows(self._join.entries_by_epoch, published, decode_result(entries[newest]))
+            self._ledger_state.on_take = self._news.note
+        self._ledger_state.on_fold = self._finish_epochs
 
     def saver(self) -> saved_results.ResultSaver:
         """What the latest copy lacks then lies within the tail, which is read first anyway."""
-        uncopied_s = self._floor.progress.uncopied_s
+        uncopied_s = self._high_water.progress.uncopied_s
         return saved_results.ResultSaver(self._host, self._edge_log, TAIL_S / 3, LEAST_BATCHES, uncopied_s)
 
     def final_results(self) -> final_results.FinalResults:
-        return final_results.FinalResults(self._accounts.reports, self._floor, self._edge_log)
+        return final_results.FinalResults(self._ledger_state.reports, self._high_water, self._edge_log)
 
     async def recall_final_results(self) -> set[int]:
         """For a store that may have lost some. Call it once `covers_forgotten`. See `final_results.recall`."""
-        accounts, down = self._accounts, self._following.down()
-        if all(book.epoch.end_frame is None for book in accounts.tally.books):
+        ledger_state, down = self._ledger_state, self._following.down()
+        if all(epoch_entries.epoch.end_frame is None for epoch_entries in ledger_state.join.entries_by_epoch):
             return set()
-        held = accounts.reports.accepted | self._following.deferred
+        held = ledger_state.reports.accepted | self._following.deferred
         nodes = [node for name, node in self._following.nodes.items() if name not in down]
         is_left_behind = partial(
-            reindexing.is_left_behind, epochs=accounts.map.epochs, reader=self._tally.reader
+            reindexing.is_left_behind, epochs=ledger_state.map.epochs, reader=self._join.reader
         )
         return await final_results.recall(
-            self._host, nodes, held, accounts.map, self._floor, is_left_behind, self._tally.books
+            self._host,
+            nodes,
+            held,
+            ledger_state.map,
+            self._high_water,
+            is_left_behind,
+            self._join.entries_by_epoch,
         )
 
     async def recount_superseded(self) -> AsyncIterator[Superseded]:
         """The figures of epochs that are being indexed again, where `recall_final_results` may not have them all."""
         with closing(RangeReader(self._host, list(self._following.nodes.values()))) as ranges:
             ranges.silent.update(self._following.down())
-            for book in self._tally.books[:]:
-                known = self._floor.result(book.epoch.number) if book.epoch.superseded else None
-                if (version := reindexing.version_to_recount(book, known)) is not None:
-                    yield await count_version(ranges, self._tally.reader, self._verdicts, book, version)
+            for epoch_entries in self._join.entries_by_epoch[:]:
+                known = (
+                    self._high_water.result(epoch_entries.epoch.number)
+                    if epoch_entries.epoch.superseded
+                    else None
+                )
+                if (version := reindexing.version_to_recount(epoch_entries, known)) is not None:
+                    yield await count_version(
+                        ranges, self._join.reader, self._verdicts, epoch_entries, version
+                    )
 
     async def run(self) -> None:
         if not self.reading:
@@ -173,7 +190,7 @@ class CatchUp:
         try:
             async with asyncio.TaskGroup() as tasks:
                 news = tasks.create_task(self._keep_reading_news(callers))
-                await self._read(callers, lambda: of_kind(self._following.deferred, Kind.WITNESS))
+                await self._read(callers, lambda: of_kind(self._following.deferred, Kind.CONTROL_LOG))
                 await self._read(callers, self._following.deferred.copy, backwards=True)
                 await self._read(callers, self._following.deferred.copy, forwards=True)
                 news.cancel()
@@ -185,10 +202,10 @@ class CatchUp:
         while not self._following.caught_up():
             await asyncio.sleep(LOOK_EVERY_S)
         self._read_from, self._read_to = -math.inf, math.inf
-        while self._tally.unread:
-            self._accounts.fold()
+        while self._join.unread:
+            self._ledger_state.fold()
             await asyncio.sleep(LOOK_EVERY_S / 5)
-        self._tally.unread = self._accounts.on_take = self._accounts.on_fold = None
+        self._join.unread = self._ledger_state.on_take = self._ledger_state.on_fold = None
         log.info("read the stored batches in %.0f s", self._host.now() - began)
 
     def covers_forgotten(self, stored: Progress | None) -> bool:
@@ -216,7 +233,7 @@ class CatchUp:
 
     def _needed_first(self, news: StaleWindows) -> BatchSet:
         deferred = self._following.deferred
-        return (deferred - news.stored) | of_kind(deferred, Kind.WITNESS)
+        return (deferred - news.stored) | of_kind(deferred, Kind.CONTROL_LOG)
 
     async def _read_ranges(self, callers: Mapping[str, Caller], ranges: list[AskRange]) -> None:
         """Empties the list, unless something of them is out of reach."""
@@ -271,102 +288,104 @@ class CatchUp:
 
     async def _take_some(self, merge: Merge) -> bool:
         """Returns once they are folded, and whether there were any."""
-        accounts, tally, batches, rows = self._accounts, self._tally, 0, 0
+        ledger_state, join, batches, rows = self._ledger_state, self._join, 0, 0
         while batches < BATCHES_A_FOLD and rows < ROWS_A_FOLD and (piece := await merge.take()):
             self._following.take_deferred(piece)
             batches, rows = batches + len(piece), rows + sum(len(records.rows) for _, records in piece)
         began = self._host.now()
-        accounts.fold()
+        ledger_state.fold()
         await asyncio.sleep(IDLE_SHARE * (self._host.now() - began))
-        while tally.waits_for_pages() or tally.full or self._waits_for_the_disk():
+        while join.waits_for_pages() or join.full or self._waits_for_the_disk():
             await asyncio.sleep(LOOK_EVERY_S / 10)
         return batches > 0
 
     def _waits_for_the_disk(self) -> bool:
-        pages = self._tally.pages
+        pages = self._join.pages
         return pages.unsaved_bytes > MAX_UNSAVED_BYTES and not pages.cannot_save
 
     def _has_the_recent(self) -> bool:
         """Whether reading backwards has gone far enough."""
-        books = self._tally.books
+        entries_by_epoch = self._join.entries_by_epoch
         steady = [
-            it for it in books[self._accounts.judge.first_recent :] if it.epoch.kind == "steady"
-        ] or books
+            it
+            for it in entries_by_epoch[self._ledger_state.judge.first_recent :]
+            if it.epoch.kind == "steady"
+        ] or entries_by_epoch
         start, end = self._position.span_of(steady[-1])
         target = end - TAIL_S if end - start > TAIL_S else self._tail_of(steady[-2:][0])
         return self._read_from <= target and not (self._news and self._following.deferred_news)
 
-    def _tail_of(self, book: EpochEntries) -> float:
-        start, end = self._position.span_of(book)
+    def _tail_of(self, epoch_entries: EpochEntries) -> float:
+        start, end = self._position.span_of(epoch_entries)
         return max(start, end - TAIL_S)
 
     def _finish_epochs(self) -> None:
         """Before each fold: bring the oldest unread epoch into the review, and let those go that are read."""
-        tally, judge = self._tally, self._accounts.judge
-        if not tally.unread:
+        join, judge = self._join, self._ledger_state.judge
+        if not join.unread:
             return
         # Those that a checkpoint held, and that have not changed since, need no work.
-        for number in heapq.nsmallest(UNCHANGED_AT_ONCE, tally.unread)[:-1]:
+        for number in heapq.nsmallest(UNCHANGED_AT_ONCE, join.unread)[:-1]:
             if (
                 number not in judge.withheld
                 or number not in judge.retired
-                or not self._is_counted(tally.books[number])
+                or not self._is_counted(join.entries_by_epoch[number])
             ):
                 break
             judge.admit(number)
             self._let_go(number)
-        oldest, recent = min(tally.unread), range(judge.first_recent, len(tally.books))
-        for number in sorted({oldest, *tally.unread.intersection(recent)}):
-            if not self._is_counted(tally.books[number]):
+        oldest, recent = min(join.unread), range(judge.first_recent, len(join.entries_by_epoch))
+        for number in sorted({oldest, *join.unread.intersection(recent)}):
+            if not self._is_counted(join.entries_by_epoch[number]):
                 continue
             if number in judge.withheld:
                 judge.admit(number)
-                tally.touch(number)
+                join.touch(number)
             elif judge.review.is_current(number) and (number == oldest or self._has_reference(number)):
                 judge.review.catch_up(number)
                 self._let_go(number)
-        tally.expire(tally.expired)
+        join.expire(join.expired)
 
     def _let_go(self, number: int) -> None:
-        tally = self._tally
-        if tally.unread:
-            tally.unread.remove(number)
-        tally.touch(number)
+        join = self._join
+        if join.unread:
+            join.unread.remove(number)
+        join.touch(number)
 
-    def _is_counted(self, book: EpochEntries) -> bool:
+    def _is_counted(self, epoch_entries: EpochEntries) -> bool:
         if self._read_to == math.inf and self._read_from == -math.inf:
             return True
-        start, end = self._position.span_of(book)
-        if self._read_from > start and (book.epoch.end_frame is None or self._read_to < end):
+        start, end = self._position.span_of(epoch_entries)
+        if self._read_from > start and (epoch_entries.epoch.end_frame is None or self._read_to < end):
             return False
-        shown, totals = self._floor.result(book.epoch.number), book.totals
+        shown, totals = self._high_water.result(epoch_entries.epoch.number), epoch_entries.totals
         if shown is None:
             return True
-        same_version = shown.indexing.version == book.epoch.indexing.version
+        same_version = shown.indexing.version == epoch_entries.epoch.indexing.version
         if totals["included"] < shown.edge.coverage.included or totals["disputed"] < shown.edge.disputed:
             return False
         if same_version and totals["refined"] < shown.remote.hits_refined:
             return False
         # Very late batches can hide others from the merge, and newer frames can make up the totals.
-        lacking = shortfall_of(book, self._floor)
+        lacking = shortfall_of(epoch_entries, self._high_water)
         return not (lacking["included"] or lacking["disputed"] or (same_version and lacking["refined"]))
 
     def _has_reference(self, number: int) -> bool:
         """Whether the epoch that this one is compared with is read, at least near its end."""
-        tally, judge = self._tally, self._accounts.judge
-        if tally.books[number].epoch.kind != "steady":
+        join, judge = self._join, self._ledger_state.judge
+        if join.entries_by_epoch[number].epoch.kind != "steady":
             return True
-        for book in (tally.books[n] for n in range(number - 1, -1, -1)):
-            if book.epoch.kind != "steady":
+        for epoch_entries in (join.entries_by_epoch[n] for n in range(number - 1, -1, -1)):
+            if epoch_entries.epoch.kind != "steady":
                 continue
-            if tally.is_unread(earlier := book.epoch.number):
-                start, _ = self._position.span_of(book)
-                tail = self._tail_of(book)
-                counted = self._is_counted(book) if tail == start else self._read_from <= tail
+            if join.is_unread(earlier := epoch_entries.epoch.number):
+                start, _ = self._position.span_of(epoch_entries)
+                tail = self._tail_of(epoch_entries)
+                counted = self._is_counted(epoch_entries) if tail == start else self._read_from <= tail
                 if earlier in judge.withheld or not counted or not judge.review.is_current(earlier):
                     return False
                 judge.review.catch_up(earlier)
-            if book.totals["usable"]:
+            if epoch_entries.totals["usable"]:
                 break
         return True
 
@@ -382,10 +401,14 @@ async def _scan(store: Store, *prefixes: str) -> dict[str, bytes]:
 class _Positions:
     """Lays the runs end to end, as the map had them at the start. A leap of the counter takes no time."""
 
-    def __init__(self, books: Sequence[EpochEntries]) -> None:
-        self._rate_hz = books[0].grid.rate_hz if books else 1.0
-        self._firsts = [(book.epoch.run, book.epoch.first_frame) for book in books]
-        lengths = [0 if book.sparse else book.captured for book in books[:-1]]
+    def __init__(self, entries_by_epoch: Sequence[EpochEntries]) -> None:
+        self._rate_hz = entries_by_epoch[0].grid.rate_hz if entries_by_epoch else 1.0
+        self._firsts = [
+            (epoch_entries.epoch.run, epoch_entries.epoch.first_frame) for epoch_entries in entries_by_epoch
+        ]
+        lengths = [
+            0 if epoch_entries.sparse else epoch_entries.captured for epoch_entries in entries_by_epoch[:-1]
+        ]
         self._starts = [*accumulate(lengths, initial=0), math.inf]
 
     def of(self, run: int, frame: int) -> float:
@@ -395,6 +418,6 @@ class _Positions:
         within = frame - self._firsts[index][1] if run == self._firsts[index][0] else math.inf
         return min(self._starts[index] + within, self._starts[index + 1]) / self._rate_hz
 
-    def span_of(self, book: EpochEntries) -> tuple[float, float]:
-        run, first = book.epoch.run, book.epoch.first_frame
-        return self.of(run, first), self.of(run, first + book.captured)
+    def span_of(self, epoch_entries: EpochEntries) -> tuple[float, float]:
+        run, first = epoch_entries.epoch.run, epoch_entries.epoch.first_frame
+        return self.of(run, first), self.of(run, first + epoch_entries.captured)

@@ -1,6 +1,6 @@
 """The ledger's checkpoint on its disk. Every call blocks.
 
-A checkpoint is a manifest, one file for each book, and packs of pages. Files are written once, under new names, and
+A checkpoint is a manifest, one file for each epoch, and packs of pages. Files are written once, under new names, and
 the manifest last, so a crash leaves the old checkpoint or the new one. All of it can be recomputed from the edge logs:
 anything unreadable raises `Corrupt`, and is never repaired. Since no name is used twice, the files are just as good on
 another ledger's disk.
@@ -19,7 +19,7 @@ import xxhash
 import zstandard
 
 from beamloop.errors import Corrupt
-from beamloop.ledger.counting.epoch_entries import SavedBook
+from beamloop.ledger.counting.epoch_entries import SavedEntries
 from beamloop.ledger.counting.page_cache import Key, by_byte, from_by_byte, type_of
 from beamloop.ledger.publishing.published_high_water import Progress
 from beamloop.model.records import BatchId, Table
@@ -39,8 +39,8 @@ _NO_EXTENTS = np.zeros(0, _EXTENT)
 
 
 class Checkpoint(NamedTuple):
-    progress: Progress  # `counted` holds the batches that are wholly in these books.
-    books: dict[int, tuple[SavedBook, bytes]]  # With what the judge knows of each.
+    progress: Progress  # `counted` holds the batches that are wholly in these epochs.
+    entries_by_epoch: dict[int, tuple[SavedEntries, bytes]]  # With what the judge knows of each.
     frames: int  # Included in all epochs.
 
 
@@ -55,12 +55,12 @@ class Contents(NamedTuple):
 class _Manifest(msgspec.Struct):
     meaning: str
     progress: Progress
-    book_files: list[str]
+    entries_files: list[str] = msgspec.field(name="book_files")
     frames: int
 
 
-class _BookFile(msgspec.Struct):
-    book: SavedBook
+class _EntriesFile(msgspec.Struct):
+    epoch_entries: SavedEntries = msgspec.field(name="book")
     judged: bytes
     extents: bytes
 
@@ -74,7 +74,7 @@ class CheckpointFiles:
         self.readers = 0  # While there are any, no file is removed. Raise it before looking at `contents`.
         self._restorable = restorable
         self._superseded: set[str] = set()
-        self._book_files: dict[int, str] = {}
+        self._entries_files: dict[int, str] = {}
         self._extents: dict[int, Table] = {}
         self._packs = Counter[str]()  # With the number of epochs that have a page in each.
 
@@ -93,16 +93,16 @@ class CheckpointFiles:
         manifest = self._decode(MANIFEST, _Manifest)
         if manifest.meaning != self.meaning:
             raise Corrupt("it was made with another geometry, frame rate or screening")
-        files = [self._decode(name, _BookFile) for name in manifest.book_files]
+        files = [self._decode(name, _EntriesFile) for name in manifest.entries_files]
         extents = {epoch: np.frombuffer(file.extents, _EXTENT) for epoch, file in enumerate(files)}
         for _, pack, offset, size in (extent for table in extents.values() for extent in table.tolist()):
             if sizes.get(_pack_name(pack), 0) < offset + size:
                 raise Corrupt(f"{_pack_name(pack)} is missing or cut short")
-        self._book_files = dict(enumerate(manifest.book_files))
+        self._entries_files = dict(enumerate(manifest.entries_files))
         self._extents, self._packs = extents, _packs_in(extents.values())
         self.contents = Contents(manifest.frames, _seal(msgspec.msgpack.encode(manifest)), self._files())
-        books = {n: (file.book, file.judged) for n, file in enumerate(files)}
-        return Checkpoint(manifest.progress, books, manifest.frames)
+        entries_by_epoch = {n: (file.epoch_entries, file.judged) for n, file in enumerate(files)}
+        return Checkpoint(manifest.progress, entries_by_epoch, manifest.frames)
 
     def load(self, keys: Iterable[Key]) -> list[tuple[Key, Table]]:
         pages = []
@@ -113,24 +113,26 @@ class CheckpointFiles:
         return pages
 
     def save(self, stamp: int, checkpoint: Checkpoint, pages: Mapping[Key, Table]) -> None:
-        """Add these books and pages to the last checkpoint. Each page's book is among them, and `stamp` is new."""
-        added: dict[int, list[tuple[int, int, int, int]]] = {epoch: [] for epoch in checkpoint.books}
+        """Add these epochs and pages to the last checkpoint. Each page's epoch is among them, and `stamp` is new."""
+        added: dict[int, list[tuple[int, int, int, int]]] = {
+            epoch: [] for epoch in checkpoint.entries_by_epoch
+        }
         sealed, offset = [], 0
         for (epoch, number), page in pages.items():
             sealed.append(_seal(by_byte(page)))
             added[epoch].append((number, stamp, offset, len(sealed[-1])))
             offset += len(sealed[-1])
         extents = {epoch: _with(self._extents.get(epoch, _NO_EXTENTS), added[epoch]) for epoch in added}
-        book_files = self._book_files | {epoch: f"book-{epoch}-{stamp:x}{_SUFFIX}" for epoch in extents}
-        names = [book_files[n] for n in sorted(book_files)]
+        entries_files = self._entries_files | {epoch: f"book-{epoch}-{stamp:x}{_SUFFIX}" for epoch in extents}
+        names = [entries_files[n] for n in sorted(entries_files)]
         manifest = _seal(
             msgspec.msgpack.encode(_Manifest(self.meaning, checkpoint.progress, names, checkpoint.frames))
         )
         if sealed:
             self.disk.replace(_pack_name(stamp), *sealed)
-        for epoch, (book, judged) in checkpoint.books.items():
-            content = msgspec.msgpack.encode(_BookFile(book, judged, extents[epoch].tobytes()))
-            self.disk.replace(book_files[epoch], _seal(content))
+        for epoch, (epoch_entries, judged) in checkpoint.entries_by_epoch.items():
+            content = msgspec.msgpack.encode(_EntriesFile(epoch_entries, judged, extents[epoch].tobytes()))
+            self.disk.replace(entries_files[epoch], _seal(content))
         self.disk.replace(MANIFEST, manifest)
         earlier = _packs_in(self._extents.get(epoch, _NO_EXTENTS) for epoch in extents)
         self._packs.update(_packs_in(extents.values()))
@@ -138,8 +140,10 @@ class CheckpointFiles:
         for name in [name for name in earlier if not self._packs[name]]:
             self._superseded.add(name)
             del self._packs[name]
-        self._superseded.update(self._book_files[epoch] for epoch in extents if epoch in self._book_files)
-        self._book_files = book_files
+        self._superseded.update(
+            self._entries_files[epoch] for epoch in extents if epoch in self._entries_files
+        )
+        self._entries_files = entries_files
         self._extents |= extents
         self.contents = Contents(checkpoint.frames, manifest, self._files())
         with suppress(OSError):
@@ -151,14 +155,14 @@ class CheckpointFiles:
         """Remove what checkpoints that did not finish have left behind."""
         with suppress(OSError, Corrupt):
             # A manifest whose sync failed may be on the disk all the same, and then its files are needed.
-            on_disk = self._decode(MANIFEST, _Manifest).book_files if MANIFEST in self.disk.sizes() else []
-            if on_disk == [self._book_files[n] for n in sorted(self._book_files)] and not self.readers:
+            on_disk = self._decode(MANIFEST, _Manifest).entries_files if MANIFEST in self.disk.sizes() else []
+            if on_disk == [self._entries_files[n] for n in sorted(self._entries_files)] and not self.readers:
                 for name in sorted(self.disk.sizes().keys() - {MANIFEST, *self.contents.files}):
                     if name.endswith(_SUFFIX):
                         self.disk.remove(name)
 
     def _files(self) -> list[str]:
-        return [*self._book_files.values(), *self._packs]
+        return [*self._entries_files.values(), *self._packs]
 
     def _decode(self, name: str, kind: type[T]) -> T:
         try:

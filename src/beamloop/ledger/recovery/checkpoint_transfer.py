@@ -51,14 +51,14 @@ class CheckpointTransfer:
         self._addresses = addresses
         self._rate_hz = rate_hz
 
-    def register(self, router: Router, shelf: CheckpointFiles) -> None:
+    def register(self, router: Router, checkpoint_files: CheckpointFiles) -> None:
         async def lend(request: AskCheckpoint, connection: Connection) -> None:
-            shelf.readers += 1
+            checkpoint_files.readers += 1
             try:
-                frames, manifest, files = shelf.contents
-                connection.send(CheckpointOffer(frames if request.meaning == shelf.meaning else 0))
+                frames, manifest, files = checkpoint_files.contents
+                connection.send(CheckpointOffer(frames if request.meaning == checkpoint_files.meaning else 0))
                 have = expect(await receive_within(connection, SILENCE_S), TakeCheckpoint).have
-                packets = _packets(shelf.disk, sorted(set(files).difference(have)))
+                packets = _packets(checkpoint_files.disk, sorted(set(files).difference(have)))
                 while packet := await self._host.offload(next, packets, None):
                     connection.send(CheckpointPieces(packet[0]), *packet[1])
                     async with asyncio.timeout(SYNC_WITHIN_S):
@@ -68,7 +68,7 @@ class CheckpointTransfer:
             except OSError as error:  # Also a time-out.
                 raise Refused(f"The checkpoint cannot be lent: {error!r}") from None
             finally:
-                shelf.readers -= 1
+                checkpoint_files.readers -= 1
 
         router.session(AskCheckpoint, lend)
 
@@ -91,17 +91,17 @@ class CheckpointTransfer:
         )
         return address if most - frames > max(LEAST_LEAD_S * self._rate_hz, LEAST_LEAD_SHARE * most) else None
 
-    async def borrow(self, address: str, shelf: CheckpointFiles) -> None:
+    async def borrow(self, address: str, checkpoint_files: CheckpointFiles) -> None:
         """Afterwards the disk holds that ledger's checkpoint, or still the old one."""
-        host, disk, began = self._host, shelf.disk, self._host.now()
+        host, disk, began = self._host, checkpoint_files.disk, self._host.now()
         self._next_try_at = began + TRY_EVERY_S
         unsynced: set[str] = set()
         try:
-            async with session(host, address, AskCheckpoint(shelf.meaning)) as connection:
+            async with session(host, address, AskCheckpoint(checkpoint_files.meaning)) as connection:
                 offer = expect(await receive_within(connection, SILENCE_S), CheckpointOffer)
-                if offer.frames <= shelf.contents.frames:
+                if offer.frames <= checkpoint_files.contents.frames:
                     raise Refused("it is no longer ahead")
-                connection.send(TakeCheckpoint(shelf.contents.files))
+                connection.send(TakeCheckpoint(checkpoint_files.contents.files))
                 while not isinstance((packet := await receive_within(connection, SILENCE_S)).message, Done):
                     pieces = expect(packet, CheckpointPieces).pieces
                     await host.offload(_write, disk, pieces, packet.payload, unsynced)

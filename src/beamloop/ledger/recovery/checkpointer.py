@@ -41,37 +41,41 @@ class Overtaken(Exception):
 
 class Checkpointer:
     def __init__(
-        self, host: Host, shelf: CheckpointFiles, lending: CheckpointTransfer, accounts: LedgerState
+        self,
+        host: Host,
+        checkpoint_files: CheckpointFiles,
+        lending: CheckpointTransfer,
+        ledger_state: LedgerState,
     ) -> None:
         self.trouble = ""
         self._host = host
         self._copying_s = 0.0
-        self._shelf = shelf
+        self._checkpoint_files = checkpoint_files
         self._lending = lending
         self._squeezable: list[int] = []
-        self._accounts = accounts
-        self._pages = accounts.tally.pages
+        self._ledger_state = ledger_state
+        self._pages = ledger_state.join.pages
 
     def register(self, router: Router) -> None:
-        self._lending.register(router, self._shelf)
+        self._lending.register(router, self._checkpoint_files)
 
     async def restore(self, edge_log: LogClient) -> None:
         try:
-            checkpoint = await self._host.offload(self._shelf.restore)
+            checkpoint = await self._host.offload(self._checkpoint_files.restore)
         except OSError as error:
             log.warning("starting without a checkpoint: %s", error)
             return
-        if leader := await self._leader(self._shelf.contents.frames):
-            await self._lending.borrow(leader, self._shelf)
+        if leader := await self._leader(self._checkpoint_files.contents.frames):
+            await self._lending.borrow(leader, self._checkpoint_files)
             try:
-                checkpoint = await self._host.offload(self._shelf.restore)
+                checkpoint = await self._host.offload(self._checkpoint_files.restore)
             except OSError as error:
                 raise Corrupt(f"the copied checkpoint cannot be read: {error}") from None
         if checkpoint is not None:
             await _require_some_of(checkpoint.progress.counted, edge_log)
-            self._pages.stored = self._shelf.stored()
-            self._accounts.restore(checkpoint.progress, checkpoint.books)
-        await self._host.offload(self._shelf.tidy)
+            self._pages.stored = self._checkpoint_files.stored()
+            self._ledger_state.restore(checkpoint.progress, checkpoint.entries_by_epoch)
+        await self._host.offload(self._checkpoint_files.tidy)
 
     async def run(self, to_beat: Callable[[int], int | None]) -> None:
         """Ends with `Overtaken` if another checkpoint has more frames than `to_beat` gives for this one's.
@@ -86,8 +90,8 @@ class Checkpointer:
         while True:
             await self._pages.asked.wait()
             if keys := self._pages.to_load(PAGES_A_LOAD):
-                self._pages.loaded(await self._host.offload(self._shelf.load, keys))
-                self._accounts.fold()
+                self._pages.loaded(await self._host.offload(self._checkpoint_files.load, keys))
+                self._ledger_state.fold()
             else:
                 await asyncio.sleep(LOOK_EVERY_S / 4)
 
@@ -106,12 +110,12 @@ class Checkpointer:
                 released_at = self._host.now()
 
     def _squeeze_some(self) -> bool:
-        accounts, left = self._accounts, SLICES_A_SQUEEZE
+        ledger_state, left = self._ledger_state, SLICES_A_SQUEEZE
         while self._squeezable and left > 0:
             number = self._squeezable.pop()
-            if number in accounts.judge.retired and number not in accounts.unsaved:
-                book = accounts.tally.books[number]
-                left -= book.squeeze() * book.slice_count
+            if number in ledger_state.judge.retired and number not in ledger_state.unsaved:
+                epoch_entries = ledger_state.join.entries_by_epoch[number]
+                left -= epoch_entries.squeeze() * epoch_entries.slice_count
         return left < SLICES_A_SQUEEZE
 
     async def _keep_saving(self, to_beat: Callable[[int], int | None]) -> NoReturn:
@@ -120,7 +124,7 @@ class Checkpointer:
             while self._host.now() < due_at and (self.trouble or self._pages.unsaved_bytes < SAVE_AT_BYTES):
                 await asyncio.sleep(LOOK_EVERY_S)
             await self._save()
-            frames = self._shelf.contents.frames
+            frames = self._checkpoint_files.contents.frames
             if (
                 (least := to_beat(frames)) is not None
                 and await self._leader(least)
@@ -129,37 +133,43 @@ class Checkpointer:
                 raise Overtaken
 
     async def _leader(self, frames: int) -> str | None:
-        return await self._lending.leader(self._shelf.meaning, frames)
+        return await self._lending.leader(self._checkpoint_files.meaning, frames)
 
     async def _save(self) -> None:
-        accounts = self._accounts
-        accounts.fold()
-        changed, accounts.unsaved, began = accounts.unsaved, set(), self._host.now()
-        counted = accounts.reports.accepted - accounts.tally.unfolded()
+        ledger_state = self._ledger_state
+        ledger_state.fold()
+        changed, ledger_state.unsaved, began = ledger_state.unsaved, set(), self._host.now()
+        counted = ledger_state.reports.accepted - ledger_state.join.unfolded()
         progress = Progress(
             counted,
-            accounts.tally.expired,
-            strays=accounts.tally.aside.copy(),
-            pixels_expired=accounts.tally.pixels_expired,
+            ledger_state.join.expired,
+            strays=ledger_state.join.aside.copy(),
+            pixels_expired=ledger_state.join.pixels_expired,
         )
-        books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
-        frames = int(accounts.tally.columns.of(_INCLUDED).sum())
+        entries_by_epoch = {
+            n: (ledger_state.join.entries_by_epoch[n].saved(), ledger_state.judge.saved(n))
+            for n in sorted(changed)
+        }
+        frames = int(ledger_state.join.columns.of(_INCLUDED).sum())
         self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)
         stamp = self._host.random.getrandbits(64)
         try:
             await self._host.offload(
-                self._shelf.save, stamp, Checkpoint(progress, books, frames), self._pages.begin_saving()
+                self._checkpoint_files.save,
+                stamp,
+                Checkpoint(progress, entries_by_epoch, frames),
+                self._pages.begin_saving(),
             )
         except OSError as error:
             self.trouble = f"disk: checkpoints cannot be written ({error}), so memory grows. Check the disk."
-            accounts.unsaved |= changed
+            ledger_state.unsaved |= changed
             self._pages.end_saving(saved=False)
-            await self._host.offload(self._shelf.tidy)
+            await self._host.offload(self._checkpoint_files.tidy)
         else:
             self._pages.end_saving(saved=True)
             if self.trouble:
                 self.trouble = ""
-                await self._host.offload(self._shelf.tidy)
+                await self._host.offload(self._checkpoint_files.tidy)
 
 
 def _release_free_memory() -> None:

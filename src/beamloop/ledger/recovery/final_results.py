@@ -1,7 +1,7 @@
 """Saves a result in the two-copy log before it is shown as final or under a new indexing version, and finds it after
 the control store is lost. The result that an epoch keeps while it is indexed again is saved too, but does not wait.
 
-Counting again does not give such a result back. A call stands on less evidence than it takes to make it, the books
+Counting again does not give such a result back. A call stands on less evidence than it takes to make it, the entries
 count only the newest indexing version, and a ledger that reads a long history publishes before it has judged all of it.
 """
 
@@ -57,8 +57,8 @@ class _Saved(NamedTuple):
 
 
 class FinalResults:
-    def __init__(self, reports: TwoCopyQuorum, floor: PublishedHighWater, edge_log: LogClient) -> None:
-        self._reports, self._floor, self._edge_log = reports, floor, edge_log
+    def __init__(self, reports: TwoCopyQuorum, high_water: PublishedHighWater, edge_log: LogClient) -> None:
+        self._reports, self._high_water, self._edge_log = reports, high_water, edge_log
         self._saved: dict[int, _Saved] = {}  # By epoch.
         self._due: dict[int, Result] = {}
         self._asked = asyncio.Event()
@@ -81,19 +81,19 @@ class FinalResults:
             )
             is_due = not may or bool(is_superseded)
         if is_due:
-            self._ask(replace(new, version=self._floor.version + 1))
+            self._ask(replace(new, version=self._high_water.version + 1))
         return may
 
     def note_windows(self, number: int) -> None:
-        """The floor has all of this epoch's. Some come after its result, as when they change over with it."""
+        """The high-water mark has all of this epoch's. Some come after its result, as when they change over with it."""
         saved = self._saved.get(number)
         if saved and number not in self._due and saved.windows != self._windows_of(number):
-            result = self._floor.result(number)
+            result = self._high_water.result(number)
             if result and _rank(result) == saved.rank:
                 self._ask(result)
 
     async def run(self, on_saved: Callable[[list[Result]], None]) -> NoReturn:
-        newest_first = map(self._floor.result, range(self._floor.newest_epoch, -1, -1))
+        newest_first = map(self._high_water.result, range(self._high_water.newest_epoch, -1, -1))
         self._saved_from = next((it.epoch + 1 for it in newest_first if it and it.state == "final"), 0)
         while True:
             while not self._due:
@@ -127,7 +127,7 @@ class FinalResults:
             del self._due[number]
 
     def _windows_of(self, number: int) -> Entries:
-        values = self._floor.values
+        values = self._high_water.values
         keys = takewhile(values.__contains__, (windows_key(number, page) for page in count()))
         return {key: values[key] for key in keys}
 
@@ -137,15 +137,16 @@ async def recall(
     nodes: Iterable[Node],
     held: BatchSet,
     known: EpochMap,
-    floor: PublishedHighWater,
+    high_water: PublishedHighWater,
     is_left_behind: Callable[[Result], bool],
-    books: Sequence[EpochEntries] = (),
+    entries_by_epoch: Sequence[EpochEntries] = (),
 ) -> set[int]:
-    """Give the floor the saved results. Returns the epochs of which no other result can have been shown as final.
+    """Give the high-water mark the saved results. Returns the epochs of which no other result can have been shown as
+    final.
 
-    Only those are taken that fit this map, and that rest on these batches or have the counts of these books. Others are
-    of another past, or of lost frames.
-    Windows are counted again, unless they are of a version that their epoch has left behind.
+    Only those are taken that fit this map, and that rest on these batches or have the counts of these entries. Others
+    are of another past, or of lost frames. Windows are counted again, unless they are of a version that their epoch has
+    left behind.
     """
     latest: dict[int, Result] = {}
     windows = defaultdict[int, list[Entries]](list)
@@ -158,7 +159,10 @@ async def recall(
             elif record.saved_from is not None:
                 saved_from = min(saved_from, record.saved_from)
             for result in record.results:
-                if not (_is_of_a_closed_epoch(result, known) and (is_held or has_the_counts(result, books))):
+                if not (
+                    _is_of_a_closed_epoch(result, known)
+                    and (is_held or has_the_counts(result, entries_by_epoch))
+                ):
                     continue
                 if result.indexing.version != known.epochs[number := result.epoch].indexing.version:
                     if not is_left_behind(result):
@@ -168,10 +172,10 @@ async def recall(
                 if _is_later(result, latest.get(result.epoch)):
                     latest[result.epoch] = result
     for number, result in latest.items():
-        if _is_later(result, floor.result(number)):
-            floor.raise_result(replace(result, version=floor.version + 1))
+        if _is_later(result, high_water.result(number)):
+            high_water.raise_result(replace(result, version=high_water.version + 1))
         for pages in windows[number]:
-            floor.restore(pages)
+            high_water.restore(pages)
     return set(range(saved_from, len(known.epochs))) - left_out
 
 
@@ -182,11 +186,11 @@ def _is_of_a_closed_epoch(result: Result, known: EpochMap) -> bool:
     return epoch.open_ended or result.end_frame == epoch.end_frame
 
 
-def has_the_counts(result: Result, books: Sequence[EpochEntries]) -> bool:
-    """Whether its epoch's book holds as many frames, hits and outcomes as it does."""
-    if result.epoch >= len(books):
+def has_the_counts(result: Result, entries_by_epoch: Sequence[EpochEntries]) -> bool:
+    """Whether its epoch's entries hold as many frames, hits and outcomes as it does."""
+    if result.epoch >= len(entries_by_epoch):
         return False
-    totals, edge, remote = books[result.epoch].totals, result.edge, result.remote
+    totals, edge, remote = entries_by_epoch[result.epoch].totals, result.edge, result.remote
     counted = [totals[name] for name in ("included", "disputed", "hits", "refined", "indexed")]
     return counted == [edge.coverage.included, edge.disputed, edge.hits, remote.hits_refined, remote.indexed]
 

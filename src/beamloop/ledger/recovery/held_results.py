@@ -30,9 +30,9 @@ _LOWERED_BY_DISPUTES = np.isin(_COUNTS, ["hits", "refined", "indexed"])
 
 
 class HeldResults:
-    def __init__(self, tally: EpochJoin, floor: PublishedHighWater) -> None:
-        self._tally = tally
-        self._floor = floor
+    def __init__(self, join: EpochJoin, high_water: PublishedHighWater) -> None:
+        self._join = join
+        self._high_water = high_water
         self._at_start: dict[str, bytes] = {}  # What was published when this tenure began.
         self._found_unread: dict[
             int, Result
@@ -41,61 +41,63 @@ class HeldResults:
 
     def begin(self) -> None:
         """Start a tenure. A ledger that has read a final epoch before now may have judged it by newer rules."""
-        self._shortfalls, self._at_start = {}, dict(self._floor.values)
-        for number in self._tally.unread or ():
-            if (old := self._floor.result(number)) and old.end_frame is not None:
+        self._shortfalls, self._at_start = {}, dict(self._high_water.values)
+        for number in self._join.unread or ():
+            if (old := self._high_water.result(number)) and old.end_frame is not None:
                 self._found_unread[number] = old
 
     def note(self, changes: Changes) -> None:
         for number in changes.keys() & self._shortfalls.keys():
-            if self._tally.is_unread(number):
+            if self._join.is_unread(number):
                 self._shortfalls[number].update(changes[number])
             else:
                 del self._shortfalls[number]
 
-    def totals(self, book: EpochEntries, old: Result | None) -> dict[str, int]:
+    def totals(self, epoch_entries: EpochEntries, old: Result | None) -> dict[str, int]:
         """The totals of an unread epoch."""
-        number, totals = book.epoch.number, book.totals
+        number, totals = epoch_entries.epoch.number, epoch_entries.totals
         if old is None:
             return totals
         counts = _rising([totals[name] for name in _COUNTS])
         if totals["included"]:
             if number not in self._shortfalls:
-                self._shortfalls[number] = _Shortfall(book, self._floor)
+                self._shortfalls[number] = _Shortfall(epoch_entries, self._high_water)
             counts += self._shortfalls[number].total
-        if old.indexing.version != book.epoch.indexing.version:
+        if old.indexing.version != epoch_entries.epoch.indexing.version:
             counts[_COUNTS.index("indexed")] = old.remote.indexed + old.edge.disputed
         counts = np.maximum(counts, _rising(_counts_of(old)))
         counts = np.maximum(counts - counts[-1] * _LOWERED_BY_DISPUTES, 0)
         return totals | dict(zip(_COUNTS, counts.tolist(), strict=True))
 
-    def stands(self, book: EpochEntries, old: Result) -> bool:
+    def stands(self, epoch_entries: EpochEntries, old: Result) -> bool:
         """Whether reading a closed epoch again has brought no news, for it or for the one that it is compared with."""
         against = old.verdict.against
-        return self._is_as_found(book) and (against is None or self._is_as_found(self._tally.books[against]))
+        return self._is_as_found(epoch_entries) and (
+            against is None or self._is_as_found(self._join.entries_by_epoch[against])
+        )
 
-    def _is_as_found(self, book: EpochEntries) -> bool:
-        found = self._found_unread.get(number := book.epoch.number)
+    def _is_as_found(self, epoch_entries: EpochEntries) -> bool:
+        found = self._found_unread.get(number := epoch_entries.epoch.number)
         if (value := self._at_start.get(result_key(number))) and (
             old := decode_result(value)
         ).state == "final":
             found = old
         if found is None:
             return False
-        own, counts = book.totals, zip(_COUNTS, _counts_of(found), strict=True)
-        same_version = found.indexing.version == book.epoch.indexing.version
+        own, counts = epoch_entries.totals, zip(_COUNTS, _counts_of(found), strict=True)
+        same_version = found.indexing.version == epoch_entries.epoch.indexing.version
         return same_version and all(own[name] == n for name, n in counts if name != "covered")
 
 
-def shortfall_of(book: EpochEntries, floor: PublishedHighWater) -> dict[str, int]:
-    """What the book lacks of its published windows, by the names of its totals."""
-    return dict(zip(_COUNTS, _Shortfall(book, floor).total.tolist(), strict=True))
+def shortfall_of(epoch_entries: EpochEntries, high_water: PublishedHighWater) -> dict[str, int]:
+    """What the epoch's entries lack of its published windows, by the names of its totals."""
+    return dict(zip(_COUNTS, _Shortfall(epoch_entries, high_water).total.tolist(), strict=True))
 
 
-def as_published(book: EpochEntries, totals: dict[str, int], old: Result | None) -> Shown:
+def as_published(epoch_entries: EpochEntries, totals: dict[str, int], old: Result | None) -> Shown:
     """The old figures with these counts."""
     remote = RemoteResult(
-        coverage(totals["covered"], book.captured, closed=book.fixed),
+        coverage(totals["covered"], epoch_entries.captured, closed=epoch_entries.fixed),
         totals["refined"],
         0,
         totals["hits"] - totals["refined"],
@@ -109,18 +111,18 @@ def as_published(book: EpochEntries, totals: dict[str, int], old: Result | None)
     return Shown(_hit_rate(totals, old), remote, old.hutch, old.verdict, old.jet_steps)
 
 
-def pixels_while_unread(book: EpochEntries, hits: int, old: Result | None) -> PixelCopies:
+def pixels_while_unread(epoch_entries: EpochEntries, hits: int, old: Result | None) -> PixelCopies:
     """The published counts. Further hits are pending, unless every hit that has been read has its pixels."""
     pixels, more = (old.edge.pixels, max(hits - old.edge.hits, 0)) if old else (PixelCopies(), hits)
-    if book.totals["without_pixels"]:
+    if epoch_entries.totals["without_pixels"]:
         return replace(pixels, pending=pixels.pending + more)
     return replace(pixels, two=pixels.two + more)
 
 
-def warnings_while_unread(book: EpochEntries, old: Result | None) -> tuple[str, ...]:
+def warnings_while_unread(epoch_entries: EpochEntries, old: Result | None) -> tuple[str, ...]:
     if old and old.end_frame is not None:
         return old.warnings
-    return tuple(dict.fromkeys([*(old.warnings if old else book.epoch.warnings), WARNING]))
+    return tuple(dict.fromkeys([*(old.warnings if old else epoch_entries.epoch.warnings), WARNING]))
 
 
 def _hit_rate(totals: dict[str, int], old: Result) -> Interval | None:
@@ -154,14 +156,14 @@ def _rising(counts: npt.ArrayLike) -> npt.NDArray[np.int64]:
 
 
 class _Shortfall:
-    """How far a book's counts lie below those of its published windows."""
+    """How far an epoch's counts lie below those of its published windows."""
 
-    def __init__(self, book: EpochEntries, floor: PublishedHighWater) -> None:
-        self._book, version = book, book.epoch.indexing.version
-        self._published = np.zeros((len(book.notes), len(_COUNTS)), np.int64)
-        for page in range(0 if book.sparse else -(-len(book.notes) // WINDOWS_A_KEY)):
-            if value := floor.values.get(windows_key(book.epoch.number, page)):
-                windows = [it for it in decode_windows(value) if it.second < len(book.notes)]
+    def __init__(self, epoch_entries: EpochEntries, high_water: PublishedHighWater) -> None:
+        self._epoch_entries, version = epoch_entries, epoch_entries.epoch.indexing.version
+        self._published = np.zeros((len(epoch_entries.notes), len(_COUNTS)), np.int64)
+        for page in range(0 if epoch_entries.sparse else -(-len(epoch_entries.notes) // WINDOWS_A_KEY)):
+            if value := high_water.values.get(windows_key(epoch_entries.epoch.number, page)):
+                windows = [it for it in decode_windows(value) if it.second < len(epoch_entries.notes)]
                 self._published[page * WINDOWS_A_KEY :][: len(windows)] = np.reshape(
                     [
                         (
@@ -181,11 +183,11 @@ class _Shortfall:
         self._recount(np.arange(len(self._published)))
 
     def update(self, slices: list[int]) -> None:
-        windows = np.unique(np.array(slices, np.int64) // self._book.grid.window_slices)
+        windows = np.unique(np.array(slices, np.int64) // self._epoch_entries.grid.window_slices)
         self._recount(windows[windows < len(self._published)])
 
     def _recount(self, windows: npt.NDArray[np.int64]) -> None:
-        slices, width = self._book.slices, self._book.grid.window_slices
+        slices, width = self._epoch_entries.slices, self._epoch_entries.grid.window_slices
         indices = windows[:, None] * width + np.arange(width)
         begun = indices < len(slices)
         own = np.stack([(slices[name][indices * begun] * begun).sum(axis=1) for name in _COUNTS], axis=1)

@@ -63,7 +63,7 @@ class ResultSaver:
         progress = {PROGRESS_KEY: writes[PROGRESS_KEY] or b""}
         if (stored := progress_in(progress)) and stored.shown:
             self._due_at = self._host.now() + self._every_s
-            counted = stored.counted - of_kind(stored.counted, Kind.WITNESS)
+            counted = stored.counted - of_kind(stored.counted, Kind.CONTROL_LOG)
             if len(stored.counted) >= self._least_batches and counted != self._counted:
                 self._counted = counted
                 self._copies.put_nowait({**values, **progress})

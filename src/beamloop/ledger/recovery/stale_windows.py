@@ -21,12 +21,15 @@ Stretch = tuple[int, int, int]  # A run, and the first and the end of some frame
 
 
 class StaleWindows:
-    def __init__(self, books: Sequence[EpochEntries], stored: BatchSet, last: Result) -> None:
+    def __init__(self, entries_by_epoch: Sequence[EpochEntries], stored: BatchSet, last: Result) -> None:
         """The store's results rest on these batches, and end with this one."""
         self.stored = stored
-        self._books, self._by_place = books, sorted(books, key=lambda it: it.epoch.place)
+        self._entries_by_epoch, self._by_place = (
+            entries_by_epoch,
+            sorted(entries_by_epoch, key=lambda it: it.epoch.place),
+        )
         frames = last.edge.coverage.captured
-        self._end = last.run, last.first_frame + frames - frames % books[0].grid.window_frames
+        self._end = last.run, last.first_frame + frames - frames % entries_by_epoch[0].grid.window_frames
         self._known = set[Stretch]()
         self._unread = [AskRange(*self._end, sys.maxsize, sys.maxsize)]
         self._added: list[Stretch] = []
@@ -51,28 +54,36 @@ class StaleWindows:
         records, are_news = lot.records, [batch not in self.stored for batch in lot.batches]
         if not any(are_news):
             return
-        if records.kind != Kind.WITNESS:
+        if records.kind != Kind.CONTROL_LOG:
             self._note_frames(records.run, np.sort(records.rows["frame"][np.repeat(are_news, lot.n_rows)]))
         elif records.run == Author.LEDGER:
             for number, first, end in ExpiryRecord.read(records).finished:
-                if number < len(self._books):
-                    book = self._books[number]
-                    self._add(book, first * book.grid.slice_frames, end * book.grid.slice_frames)
+                if number < len(self._entries_by_epoch):
+                    epoch_entries = self._entries_by_epoch[number]
+                    self._add(
+                        epoch_entries,
+                        first * epoch_entries.grid.slice_frames,
+                        end * epoch_entries.grid.slice_frames,
+                    )
 
     def _note_frames(self, run: int, frames: np.ndarray) -> None:
-        books, at = self._by_place, 0
+        entries_by_epoch, at = self._by_place, 0
         while at < len(frames) and (run, frame := int(frames[at])) < self._end:
-            later = bisect_right(books, (run, frame), key=lambda it: it.epoch.place)
+            later = bisect_right(entries_by_epoch, (run, frame), key=lambda it: it.epoch.place)
             end = sys.maxsize
-            if later and (book := books[later - 1]).epoch.run == run:
-                end = self._add(book, frame - book.epoch.first_frame, frame + 1 - book.epoch.first_frame)
-            if later < len(books) and books[later].epoch.run == run:
-                end = min(end, books[later].epoch.first_frame)
+            if later and (epoch_entries := entries_by_epoch[later - 1]).epoch.run == run:
+                end = self._add(
+                    epoch_entries,
+                    frame - epoch_entries.epoch.first_frame,
+                    frame + 1 - epoch_entries.epoch.first_frame,
+                )
+            if later < len(entries_by_epoch) and entries_by_epoch[later].epoch.run == run:
+                end = min(end, entries_by_epoch[later].epoch.first_frame)
             at = int(np.searchsorted(frames, end))
 
-    def _add(self, book: EpochEntries, first: int, end: int) -> int:
+    def _add(self, epoch_entries: EpochEntries, first: int, end: int) -> int:
         """The windows with these frames, which are counted from the epoch's start. Returns the frame after them."""
-        epoch, size = book.epoch, book.grid.window_frames
+        epoch, size = epoch_entries.epoch, epoch_entries.grid.window_frames
         stretch = epoch.run, epoch.first_frame + first // size * size, epoch.first_frame - -end // size * size
         if stretch not in self._known and stretch[:2] < self._end:
             self._known.add(stretch)

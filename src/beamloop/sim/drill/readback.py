@@ -56,7 +56,7 @@ class Holding:
         """`sampled` are keys."""
         alike = defaultdict[tuple[Kind, int], list[Stored]](list)
         for stored in batches:
-            if stored.records.kind != Kind.WITNESS:
+            if stored.records.kind != Kind.CONTROL_LOG:
                 alike[stored.records.kind, stored.records.run].append(stored)
         for (kind, run), some in alike.items():
             rows = np.frombuffer(b"".join([it.records.rows.tobytes() for it in some]), ROW_TYPE[kind])

@@ -95,7 +95,7 @@ def volume_holding(number: int, segments: Iterable[Segment]) -> Group:
 
 
 class Catalog:
-    """All the segments that a log vouches for. A volume must be loaded before a segment is added to it."""
+    """All the segments that a log advertises. A volume must be loaded before a segment is added to it."""
 
     def __init__(self) -> None:
         self.root = Group(0)

@@ -134,7 +134,9 @@ class FrameIndex:
         return InRange((found & held) | unknown, len(unknown))
 
     def _unknown(self) -> BatchSet:
-        return of_streams(self._log.batches - self._known, lambda stream: stream_kind(stream) != Kind.WITNESS)
+        return of_streams(
+            self._log.batches - self._known, lambda stream: stream_kind(stream) != Kind.CONTROL_LOG
+        )
 
     def _note(self, batches: Sequence[Batch]) -> None:
         for header, table, *_ in batches:
@@ -142,7 +144,7 @@ class FrameIndex:
                 continue
             self._known.add(batch)
             self._new.add(batch)
-            if header.kind != Kind.WITNESS and header.row_bytes:
+            if header.kind != Kind.CONTROL_LOG and header.row_bytes:
                 row_type = ROW_TYPE[header.kind]
                 frames = np.frombuffer(table, row_type, header.row_bytes // row_type.itemsize)["frame"]
                 number, place = divmod(batch.sequence, BLOCK_BATCHES)

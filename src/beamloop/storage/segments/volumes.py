@@ -36,7 +36,7 @@ class Volumes:
         self.catalog = Catalog()
         self.open_segments: dict[int, Segment] = {}  # By the committer that appends to each.
         self.next_place = 0
-        # Files and folders that nothing is vouched for in, until `retry` succeeds. The dictionaries are ordered sets.
+        # Files and folders that nothing is advertised in, until `retry` succeeds. The dictionaries are ordered sets.
         self.unreadable: dict[str, None] = {}
         self.unsettled: dict[Segment, None] = {}  # All that are open, or that upkeep has work on.
         self._changed_at: dict[int, float] = {}  # Volumes that have no summary yet.

@@ -45,7 +45,7 @@ class Drain:
                 await self._members.changed_from(known)
             await asyncio.sleep(POLL_S)
             await self._peers.asked_again()
-            if self._peers.vouched_for(staying := self._peers.staying()) is not None:
+            if self._peers.advertised_by(staying := self._peers.staying()) is not None:
                 await self._round(staying)
 
     async def _round(self, staying: list[Peer]) -> None:

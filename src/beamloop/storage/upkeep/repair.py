@@ -6,7 +6,7 @@ for good, or whether it knows. A copy in the same rack or machine counts only wh
 What the archive lacks is copied first, newest first, and as fast as it can be: copying never stops for the next
 comparison. What the archive has lately said it holds twice comes after live frames.
 
-While no node has room for pixels, the batches that never have any are still copied: rows, outcomes and the witness.
+While no node has room for pixels, the batches that never have any are still copied: rows, outcomes and the control log.
 
 A pause puts off only the copying. The batches still count as having one copy.
 """
@@ -86,7 +86,7 @@ class Repair:
         held, self._copied = self._log.batches - self._writer.under_way - self._writer.deferred, BatchSet()
         await asyncio.sleep(SETTLE_S)
         await self._peers.asked_again()
-        if (elsewhere := self._peers.vouched_for(self._peers.keepers())) is not None:
+        if (elsewhere := self._peers.advertised_by(self._peers.keepers())) is not None:
             # A second copy may be synced long before the first, which waits for a slow disk.
             coming = BatchSet.union(it.under_way for _, it in self._peers.answering())
             self.alone = (
@@ -102,7 +102,7 @@ class Repair:
     def _count_inherited(self) -> bool:
         """False while a peer may yet answer for the first time."""
         if self._inherited is None or self._inherited:
-            if (held := self._peers.vouched_for(self._peers.by_name.values())) is None:
+            if (held := self._peers.advertised_by(self._peers.by_name.values())) is None:
                 return False
             tier = self._tier.take(held | {"": self._log.batches.copy()})
             self._inherited = (tier.once & (self._inherited or tier.once)) - tier.twice

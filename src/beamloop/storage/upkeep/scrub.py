@@ -1,6 +1,6 @@
 """Reading every batch again and again, so that damage does not pile up beyond what parity can mend.
 
-Reading is all that it takes: the log mends what fails its checksum, or stops vouching for it, and upkeep and repair do
+Reading is all that it takes: the log mends what fails its checksum, or stops advertising it, and upkeep and repair do
 the rest. Nothing waits on the scrub, so it takes a small share of the time. A busy node reads slowly, so rests long.
 """
 

@@ -1,7 +1,7 @@
 """Turns the readings of the frame counter into runs and counts. Pure.
 
 - A new series, late frames and a leap of the counter each end the steady epoch at the watermark.
-- A reading that leaves out the current series vouches for no frame.
+- A reading that leaves out the current series confirms no frame.
 - A leap gets a transition of its own, for which the ledger keeps nothing but the frames that arrive.
 - A new series waits while a rest is being confirmed, since the old run's frames could not be given an epoch afterwards.
 """
@@ -34,7 +34,7 @@ from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setti
 from beamloop.control.series_ids import is_among, twin_of
 from beamloop.model.epochs import Epoch
 
-VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
+CONFIRMED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
 SAVED_WITHIN_S = 1.5  # After the counter's last rise, the watermark waits so long for a saved frame.
@@ -129,17 +129,17 @@ class Counting:
         if (pace := self._even_pace.note_saved(frame, time_s, now)) and self._is_live:
             self._timeline.dating.rate.note_pace(pace)
 
-    def vouched_before(self, time: float) -> int | None:
+    def confirmed_before(self, time: float) -> int | None:
         """A steady epoch may take the frames below the answer, if nothing had moved by this time."""
         count = self._timeline.counts.captured_before(time)
         if not (count and self._is_live):
             return count
-        return self.gains.vouched(count, time, self._timeline.dating.rate.hz)
+        return self.gains.confirmed(count, time, self._timeline.dating.rate.hz)
 
-    def unvouched_s(self, now: float) -> float:
+    def unconfirmed_s(self, now: float) -> float:
         """The counted frames that a steady epoch takes only once a later one is saved, in seconds."""
         count, rate_hz = self._timeline.counts.captured, self._timeline.dating.rate.hz
-        reach = max(self.gains.vouched(count, now, rate_hz), self._timeline.frame)
+        reach = max(self.gains.confirmed(count, now, rate_hz), self._timeline.frame)
         return (count - reach) / rate_hz if self._is_live and self._epochs.steady else 0.0
 
     def on_counter(self, listed: tuple[Series, ...], span: Span, held_s: float = 0.0) -> None:
@@ -261,7 +261,7 @@ class Counting:
     def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
         """Give a transition to counted frames that no saved one will bear out, so that they are listed as missing."""
         gains = self.gains
-        if is_after_gap or self.unvouched_s(now) <= 0:
+        if is_after_gap or self.unconfirmed_s(now) <= 0:
             self._waits_since = now
             return
         quiet_s = now - max(self._waits_since, gains.found_at, gains.counter_rose_at)
@@ -278,7 +278,7 @@ class Counting:
         It is 0 while the pace of earlier saved frames keeps the epoch close behind the counter.
         """
         usual_trail_s = 0.0 if self.gains.newest < 0 else self._config.counter_lag_s + NOTHING_SAVED_S
-        if self.unvouched_s(now) <= usual_trail_s:
+        if self.unconfirmed_s(now) <= usual_trail_s:
             return 0.0
         return now - max(self._waits_since, self.gains.found_at)
 
@@ -388,14 +388,14 @@ class Counting:
         )
 
     def _series_waits(self, end_known: bool, now: float) -> bool:
-        """For a rest to be confirmed, or for a readback that vouches for the last frames of the series before.
+        """For a rest to be confirmed, or for a readback that confirms the last frames of the series before.
 
         If the counter has not said how that one ended, they go to a transition, which later frames can join.
         """
         timeline, resting = self._timeline, self._epochs.resting
-        unvouched = timeline.frame < timeline.counts.captured and (self._epochs.steady or resting)
-        in_time = now < self._counted_at + self._epochs.readback_lag.seconds + VOUCHED_WITHIN_S
-        return (end_known and unvouched and in_time) or (resting and now < self.series_waits_until)
+        unconfirmed = timeline.frame < timeline.counts.captured and (self._epochs.steady or resting)
+        in_time = now < self._counted_at + self._epochs.readback_lag.seconds + CONFIRMED_WITHIN_S
+        return (end_known and unconfirmed and in_time) or (resting and now < self.series_waits_until)
 
     def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
         """`count_final` and `may_grow` are about the series before."""
@@ -404,9 +404,9 @@ class Counting:
         if timeline.epoch is None and self._head.runs:
             self._epochs.begin("transition", "start", {})
         epoch = timeline.epoch
-        unvouched = timeline.open and (not count_final or timeline.frame < timeline.counts.captured)
+        unconfirmed = timeline.open and (not count_final or timeline.frame < timeline.counts.captured)
         # The ledger lets a run's last epoch grow only if it is a transition.
-        if self._epochs.steady and (may_grow or unvouched):
+        if self._epochs.steady and (may_grow or unconfirmed):
             self._epochs.interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self.series_ended)
         may_be_old = series.remembered or series.recorded or series.id.startswith(FORGOTTEN)
@@ -430,7 +430,7 @@ class Counting:
             self._epochs.interrupt("restart")
             self._epochs.write(span.received)
         elif epoch is not None:
-            # The new series began after the last counter reading, so the next readback vouches for all of it.
+            # The new series began after the last counter reading, so the next readback confirms all of it.
             indexing = replace(epoch.indexing, replaced_ev=0.0, energy_from=energy_source(epoch.indexing))
             timeline.begin(replace(continued(epoch), indexing=indexing, tagging=self._head.tagging))
             self._epochs.write(span.received)

@@ -39,7 +39,7 @@ class Gains:
             self._taken_by = now
         self.newest, self._time_s, self.found_at = frame, time_s, now
 
-    def vouched(self, count: int, time: float, rate_hz: float) -> int:
+    def confirmed(self, count: int, time: float, rate_hz: float) -> int:
         """How many of the counted frames are known to have been taken by this time."""
         if self.newest < 0:
             return 0

@@ -112,7 +112,7 @@ class Leaps:
             self._doubted_since = min(self._doubted_since, now)
             lasted = now >= self._doubted_since + DOUBT_S
             saving = now < self._saved_at + DOUBT_S
-            # Time soon vouches for a pulse train, even if its frames are slow to be saved.
+            # Time soon confirms a pulse train, even if its frames are slow to be saved.
             soon = step <= possible + rate_hz * (self._doubted_since + RISING_S - now)
             if saving or soon or not lasted:
                 return "doubted"

@@ -24,21 +24,23 @@ class SeriesNumbering:
     def __init__(self, sequencer: Sequencer, register: RunRegister) -> None:
         self._sequencer, self._register = sequencer, register
         self._head, self._timeline = sequencer.head, sequencer.timeline
-        self._timeline.run_floor = max(self._timeline.run_floor, self._head.counter.run_floor)
+        self._timeline.highest_used_run = max(
+            self._timeline.highest_used_run, self._head.counter.highest_used_run
+        )
         # By series: runs from only some edge nodes. The counter may get another from the rest, so it must decide.
         self.doubtful: dict[str, int] = {}
-        self._has_begun = self._has_told_floor = False
+        self._has_begun = self._has_told_used_runs = False
         self._runs: dict[str, int] = {}  # Of the series of the latest reading that were not counted yet.
 
     @property
-    def floor(self) -> int | None:
+    def used_up_to(self) -> int | None:
         """None until a reading is counted. The first series of a start waits for its geometry and its epoch."""
         return self._timeline.next_run - 1 if self._has_begun else None
 
     @property
     def needs_permits(self) -> bool:
         """While an edge node keeps no register. A predecessor's permit stands until they have been asked."""
-        return self._register.has_older_nodes or (self._is_permitted and not self._has_told_floor)
+        return self._register.has_older_nodes or (self._is_permitted and not self._has_told_used_runs)
 
     @property
     def _is_permitted(self) -> bool:
@@ -47,25 +49,25 @@ class SeriesNumbering:
     def on_counted(self) -> None:
         self._has_begun |= bool(self._timeline.epoch or not self._head.runs)
 
-    async def keep_telling_floor(self) -> NoReturn:
+    async def keep_telling_used_runs(self) -> NoReturn:
         """So that edge nodes which have restarted can give runs in the next outage."""
         while not self._has_begun:
             await asyncio.sleep(TELL_EVERY_S / 20)
         while True:
             with suppress(Unreachable):
-                floor = max(self._highest_permitted(), self._register.highest)
-                await self._register.tell_floor(floor, self._head.runs)
-                self._has_told_floor = True
+                used_up_to = max(self._highest_permitted(), self._register.highest)
+                await self._register.tell_used_runs(used_up_to, self._head.runs)
+                self._has_told_used_runs = True
             await asyncio.sleep(TELL_EVERY_S)
 
     async def with_runs(self, listed: tuple[Series, ...]) -> tuple[Series, ...]:
         """Each series that needs a run has it as its `reserved_run`. Raises `Unreachable` if it cannot be had."""
-        floor = above = self._timeline.next_run - 1
+        used_up_to = above = self._timeline.next_run - 1
         for series in listed:
             has_run = series.run or series.reserved_run or is_among(series, self._head.runs)
             if not (has_run or series.id in self._runs or is_passed_over(series, listed)):
                 try:
-                    self._runs[series.id] = await self._register.run_for(series, above, floor)
+                    self._runs[series.id] = await self._register.run_for(series, above, used_up_to)
                     if self._timeline.epoch and not (self._register.heard_all or self._is_permitted):
                         self.doubtful[series.id] = self._runs[series.id]
                 except NoRegister:
@@ -90,13 +92,15 @@ class SeriesNumbering:
         before, timeline, numbering = self._head.counter, self._timeline, numbering or Numbering(REGISTER)
         if numbering.counter == REGISTER and not self._is_permitted:
             next_run = max(timeline.next_run, self._register.highest + 1)
-            self._head.counter = PermittedCounter(REGISTER, next_run, timeline.unix_time(), before.run_floor)
+            self._head.counter = PermittedCounter(
+                REGISTER, next_run, timeline.unix_time(), before.highest_used_run
+            )
             return
-        floor = before.run_floor
+        used_up_to = before.highest_used_run
         if before.name != numbering.counter:
-            floor = timeline.run_floor = max(self._highest_permitted(), self._register.highest)
+            used_up_to = timeline.highest_used_run = max(self._highest_permitted(), self._register.highest)
         next_run = max(before.next_run, numbering.next_run, timeline.next_run)
-        self._head.counter = PermittedCounter(numbering.counter, next_run, timeline.unix_time(), floor)
+        self._head.counter = PermittedCounter(numbering.counter, next_run, timeline.unix_time(), used_up_to)
         if (before.name, before.next_run) != (numbering.counter, next_run):
             self._sequencer.write(now)
 

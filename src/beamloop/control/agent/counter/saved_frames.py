@@ -64,9 +64,9 @@ async def _keep_asking_node(
 
 
 def _compare_every_s(counting: Counting, now: float) -> float:
-    """Often while the watermark waits for the answer. A rising counter soon passes its few unvouched frames."""
+    """Often while the watermark waits for the answer. A rising counter soon passes its few unconfirmed frames."""
     rests = now > counting.gains.counter_rose_at + AWAITED_EVERY_S
-    if counting.unvouched_s(now) > (0 if rests else TRAILS_S):
+    if counting.unconfirmed_s(now) > (0 if rests else TRAILS_S):
         return AWAITED_EVERY_S
     return ASK_SLOWLY_EVERY_S if counting.gains.newest < 0 else COMPARE_EVERY_S
 

@@ -6,9 +6,9 @@ given up and the table loaded again. If the tip has been deleted, so have the en
 the tip that this node knows, so that none can make a new one and hide the loss.
 
 A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of. If they are
-older than its own, its member still confirms reads, but applies no commit. So it must apply one to be vouched for.
+older than its own, its member still confirms reads, but applies no commit. So it must apply one to be confirmed.
 Those disks may also have used a term and places in the log again. Its member then takes them for its own, and applies
-later commits to another past. So it must also hold the same revision of every key as the node that vouches for it.
+later commits to another past. So it must also hold the same revision of every key as the node that confirms it.
 A seal mends no such member, so a node for which nobody vouches must still match one other, which makes a majority.
 
 The first commit adds the entries' format under a key of its own. Entries without that key are of format 1, which
@@ -59,10 +59,10 @@ class EtcdDatabase:
         host: Host,
         gateway: EtcdHttp,
         prefix: str,
-        vouched_for: Callable[[], Awaitable[Digest | None]],
+        confirmed_current: Callable[[], Awaitable[Digest | None]],
         fellows: Callable[[], Awaitable[list[Digest]]] | None = None,
     ) -> None:
-        """`vouched_for` gives the present digest of another node that has no doubt, if there is one.
+        """`confirmed_current` gives the present digest of another node that has no doubt, if there is one.
 
         Where each node has a member of its own, `fellows` gives those of all others that answer.
         """
@@ -72,7 +72,7 @@ class EtcdDatabase:
         self.usable = True  # Cleared while the member could form a quorum alone.
         self.slow = False  # Set while other nodes would serve clients much faster.
         self.damage = ""  # Set while the member that it talks to has a bad entry, or another history.
-        self._vouched_for, self._fellows = vouched_for, fellows
+        self._confirmed_current, self._fellows = confirmed_current, fellows
         self.trouble = "etcd has not answered yet."
         self._host = host
         self._gateway = gateway
@@ -96,10 +96,10 @@ class EtcdDatabase:
     def doubted(self) -> bool:
         return self._doubted or self._stepped_back or self.without_quorum_s > DOUBT_S
 
-    async def vouched_for(self) -> bool:
+    async def confirmed_current(self) -> bool:
         """A member that applies nothing could not apply a seal either, so that is found out in any case."""
         may_be_current = await self._prove_hearing() and not self._stepped_back
-        if not may_be_current or (theirs := await self._vouched_for()) is None:
+        if not may_be_current or (theirs := await self._confirmed_current()) is None:
             await self._require_a_twin()
             return False
         if await self.digest(theirs.revision) != theirs:

@@ -53,9 +53,9 @@ class OwnMember:
         database: EtcdDatabase,
         peers: Peers,
         *,
-        witnessed: bool,
+        logged: bool,
     ) -> None:
-        self._witnessed = witnessed
+        self._logged = logged
         self._host = host
         self._node = node
         self._process = process
@@ -214,7 +214,7 @@ class OwnMember:
         elif admitted:
             await self._host.offload(process.wipe)
             process.start(admitted.members, "--initial-cluster-state=existing")
-        elif self._witnessed:
+        elif self._logged:
             # Founding from a disk cuts its log short but not its database, so members that join could differ for good.
             await self._host.offload(process.wipe)
             process.start(alone)
@@ -226,4 +226,4 @@ class OwnMember:
             await self._host.offload(process.wipe)
             if not damaged:
                 process.start(alone)
-        self._founded_from_disk = step is Step.FOUND and process.has_disk and not self._witnessed
+        self._founded_from_disk = step is Step.FOUND and process.has_disk and not self._logged

@@ -3,10 +3,10 @@
 - While any other node has a quorum, a member's disk is never trusted. The member is replaced by an empty one, which
   has no vote until it is current.
 - Members start from their disks only when every node will doubt the result: all say so, or there has been no quorum
-  for longer than `DOUBT_S`. So the store is then sealed and compared with the witness. Those disks may be old,
+  for longer than `DOUBT_S`. So the store is then sealed and compared with the control log. Those disks may be old,
   so a member that has no part in their quorum is removed before any client is served. It could wake as a leader.
-- If those disks make no quorum, one node founds an empty cluster, which the others join and the witness fills. Only
-  where there is no witness is the best disk used. It does not wait for a quorum that cannot come: that of one voter
+- If those disks make no quorum, one node founds an empty cluster, which the others join and the control log fills. Only
+  where there is no control log is the best disk used. It does not wait for a quorum that cannot come: that of one voter
   and one member that has yet to get its vote.
 
 A node runs one member, and clients are served only by a cluster with at least two voters. So of three nodes, two

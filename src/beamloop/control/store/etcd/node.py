@@ -24,7 +24,7 @@ from beamloop.net.stamps import is_upgraded
 from beamloop.net.transport.sockets import listening_socket
 
 
-async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) -> None:
+async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool) -> None:
     config, nodes, router = cluster.store, cluster.nodes("store"), Router()
     if not config.endpoints and len(nodes) != MEMBERS:
         raise InputError(f"etcd needs {MEMBERS} store nodes, and the cluster file has {len(nodes)}.")
@@ -42,9 +42,9 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
         stack.push_async_callback(second_gateway.close)
         housekeeper = Housekeeper(second_gateway, config.prefix)
         prefix = prefix_of(config, host.membership.experiment)
-        database = EtcdDatabase(host, gateway, prefix, peers.vouch, peers.digests if process else None)
+        database = EtcdDatabase(host, gateway, prefix, peers.confirm, peers.digests if process else None)
         member = (
-            OwnMember(host, cluster, node, process, gateway, database, peers, witnessed=witnessed)
+            OwnMember(host, cluster, node, process, gateway, database, peers, logged=logged)
             if process
             else None
         )
@@ -55,7 +55,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
         async def digest(_: AskDigest, __: memoryview) -> Digest:
             return await database.digest()
 
-        server = StoreServer(database, router, host.random, witnessed=witnessed)
+        server = StoreServer(database, router, host.random, logged=logged)
         router.call(AskStanding, standing)
         router.call(AskDigest, digest)
         answer_health(router, lambda: _health(database, housekeeper))

@@ -36,7 +36,7 @@ class Peers:
 
         return [it for it in await asyncio.gather(*map(ask, self._callers.values())) if it]
 
-    async def vouch(self) -> Digest | None:
+    async def confirm(self) -> Digest | None:
         trusted = [standing.name for standing in await self.standings() if not standing.doubted]
         return await self.call(trusted[0], AskDigest(), Digest) if trusted else None
 

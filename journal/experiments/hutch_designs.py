@@ -1,6 +1,6 @@
 """Where a ledger should run the built-in indexer: on one of its threads, or in a child process.
 
-    python -m experiments.hutch_designs [--seconds N] [--cold]
+    python -m journal.experiments.hutch_designs [--seconds N] [--cold]
 
 An event loop does some ms of Python and numpy work every 25 ms, as a busy ledger does, while hits are indexed for half
 of the time. With --cold the kernels are not compiled yet, as on the first start after installing.

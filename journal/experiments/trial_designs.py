@@ -1,4 +1,4 @@
-"""Designs for `beamloop try` that lost: python -m experiments.trial_designs. See journal/trials.md."""
+"""Designs for `beamloop try` that lost: python -m journal.experiments.trial_designs. See journal/trials.md."""
 
 import math
 

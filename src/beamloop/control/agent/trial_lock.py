@@ -1,6 +1,6 @@
 """Which trial may move the knobs. Pure.
 
-The permit changes in the same commit as each decision, and is witnessed with it. So no move of a trial is accepted
+The trial lock changes in the same commit as each decision, and is logged with it. So no move of a trial is accepted
 after anybody else's command or after the trial's own end, however late it arrives and whatever the store forgets.
 """
 
@@ -24,7 +24,7 @@ ENDS_A_TRIAL = "This has ended the trial that was running, which leaves the knob
 _CANCEL = "cancel-"
 
 
-class Permit(msgspec.Struct, frozen=True):
+class TrialLock(msgspec.Struct, frozen=True):
     """The newest trial's permission to move the knobs."""
 
     trial_id: str = ""
@@ -48,7 +48,7 @@ class Permit(msgspec.Struct, frozen=True):
         return self.valid and self.trial_id == trial_id
 
     def calls_off(self, move: Decision, *, is_begun: bool) -> bool:
-        """A trial's unsent move ends with its permit. A tune's does so even if it is running.
+        """A trial's unsent move ends with its trial lock. A tune's does so even if it is running.
 
         A turn that `is_begun` on some of its motors is finished, since a trial goes back only from its target.
         """
@@ -67,7 +67,7 @@ class Permit(msgspec.Struct, frozen=True):
             return False
         return self.valid and not command.edits_data_sets and trial_behind(command.id) is None
 
-    def after(self, command: Command, decision: int) -> "Permit":
+    def after(self, command: Command, decision: int) -> "TrialLock":
         """Once this command has been decided, either way, under that number."""
         if self.is_interrupted_by(command):
             words = f"{command.by or 'Somebody'} sent {'Stop' if command.stop else 'a command'}."
@@ -78,7 +78,7 @@ class Permit(msgspec.Struct, frozen=True):
             return self
         if is_beginning(command):
             is_late = self.valid and command.decisions is not None and command.decisions < self.decision
-            return self if is_late else Permit(trial_id, valid=True, decision=decision)
+            return self if is_late else TrialLock(trial_id, valid=True, decision=decision)
         return replace(self, valid=False) if command.id == command_id(self.trial_id, END) else self
 
 

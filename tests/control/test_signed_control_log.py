@@ -1,4 +1,4 @@
-"""The compute centre can give the witness back, but cannot add to it."""
+"""The compute centre can give the control log back, but cannot add to it."""
 
 import asyncio
 from contextlib import closing
@@ -74,8 +74,8 @@ def test_a_lost_store_takes_only_entries_that_the_hutch_signed(signer, sent_as, 
             Entry(99, following, following, writes, int(await bench.store.get("agent/opened")))
         )
         if signer:
-            records = signed(signer, BatchId(Kind.WITNESS, 0), records)
-        parts = Batch.of(BatchId(Kind.WITNESS, sent_as), [records]).parts()
+            records = signed(signer, BatchId(Kind.CONTROL_LOG, 0), records)
+        parts = Batch.of(BatchId(Kind.CONTROL_LOG, sent_as), [records]).parts()
         with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
             await caller.call(CopyFromArchive(), Done, *parts, timeout_s=1)
         await bench.restart(CONTROL, wiped=True)

@@ -37,9 +37,9 @@ class FinishedCounts(VerdictState):
         super().__init__(*arguments)
         self._totals = {}
 
-    def update(self, book, changed):
-        super().update(book, changed)
-        self._totals[book.epoch.number] = book.totals
+    def update(self, epoch_entries, changed):
+        super().update(epoch_entries, changed)
+        self._totals[epoch_entries.epoch.number] = epoch_entries.totals
 
     def verdict(self, number, against):
         hit, index = (

@@ -1,4 +1,7 @@
-"""How long a ledger is busy when a whole shift gets a new indexing version: `python -m experiments.reindex_stall`."""
+"""How long a ledger is busy when a whole shift gets a new indexing version.
+
+python -m journal.experiments.reindex_stall
+"""
 
 import time
 
@@ -34,18 +37,19 @@ def main():
         tally.take(BatchId(1, number), truth.frames(frames))
         tally.take(BatchId(2, number), truth.outcomes(frames[truth.draw(frames) < 1]))
         judge.note(tally.fold())
-        tally.books[number].squeeze()
+        tally.entries_by_epoch[number].squeeze()
         tally.pages.begin_saving()
         tally.pages.end_saving(saved=True)
         tally.pages.evict()
     epochs = [
-        replace(book.epoch, indexing=Indexing(1), superseded=((Indexing(), ""),)) for book in tally.books
+        replace(epoch_entries.epoch, indexing=Indexing(1), superseded=((Indexing(), ""),))
+        for epoch_entries in tally.entries_by_epoch
     ]
     steps = {
         "taking in the map": lambda: tally.apply_map(epochs, None),
         "the next fold": lambda: judge.note(tally.fold()),
         "copying for the next checkpoint": lambda: [
-            (it.saved(), judge.saved(it.epoch.number)) for it in tally.books
+            (it.saved(), judge.saved(it.epoch.number)) for it in tally.entries_by_epoch
         ],
     }
     for name, step in steps.items():

@@ -26,73 +26,75 @@ def mark(frame, run=1):
     return Watermark(run, frame, frame, 0.0, 0)
 
 
-def tally_of(epochs, watermark, *batches):
-    tally = EpochJoin(GRID, READER)
-    tally.apply_map(epochs, watermark)
-    take(tally, *batches)
-    return tally
+def join_of(epochs, watermark, *batches):
+    join = EpochJoin(GRID, READER)
+    join.apply_map(epochs, watermark)
+    take(join, *batches)
+    return join
 
 
-def take(tally, *batches):
+def take(join, *batches):
     for sequence, records in enumerate(batches):
-        tally.take(BatchId(7, sequence), records)
-    return tally.fold()
+        join.take(BatchId(7, sequence), records)
+    return join.fold()
 
 
-def included(tally):
-    return [book.totals["included"] for book in tally.books]
+def included(join):
+    return [epoch_entries.totals["included"] for epoch_entries in join.entries_by_epoch]
 
 
 def test_a_row_waits_for_the_watermark_and_joins_by_frame_number():
-    tally = tally_of([epoch(0, 0)], mark(30), frame_records(np.arange(100)))
-    assert included(tally) == [30]
-    assert BatchId(7, 0) in tally.unfolded()
-    tally.apply_map([epoch(0, 0, 42), epoch(1, 42)], mark(100))
-    tally.fold()
-    assert included(tally) == [42, 58]
-    assert not tally.unfolded()
+    join = join_of([epoch(0, 0)], mark(30), frame_records(np.arange(100)))
+    assert included(join) == [30]
+    assert BatchId(7, 0) in join.unfolded()
+    join.apply_map([epoch(0, 0, 42), epoch(1, 42)], mark(100))
+    join.fold()
+    assert included(join) == [42, 58]
+    assert not join.unfolded()
 
 
 def test_captured_comes_from_the_map_and_missing_only_after_the_resend_window():
-    tally = tally_of([epoch(0, 0)], mark(200), frame_records(np.arange(0, 200, 2)))
-    book = tally.books[0]
-    assert (book.captured, book.missing) == (200, 0)
-    tally.expire(Place(1, 100))
-    assert book.missing == 50
+    join = join_of([epoch(0, 0)], mark(200), frame_records(np.arange(0, 200, 2)))
+    epoch_entries = join.entries_by_epoch[0]
+    assert (epoch_entries.captured, epoch_entries.missing) == (200, 0)
+    join.expire(Place(1, 100))
+    assert epoch_entries.missing == 50
 
 
 def test_runs_that_reuse_frame_numbers_are_kept_apart():
     epochs = [epoch(0, 0, 50), epoch(1, 0, run=2)]
-    tally = tally_of(epochs, mark(20, run=2), frame_records(np.arange(50)), frame_records(np.arange(20), 2))
-    assert included(tally) == [50, 20]
+    join = join_of(epochs, mark(20, run=2), frame_records(np.arange(50)), frame_records(np.arange(20), 2))
+    assert included(join) == [50, 20]
 
 
 def test_frames_beyond_the_last_reading_of_a_run_join_its_last_epoch_if_that_is_open_ended():
     epochs = [epoch(0, 0, 50), epoch(1, 0, run=2)]
-    tally = tally_of(epochs, mark(0, run=2), frame_records(np.arange(260)))
-    assert (included(tally), tally.strays) == ([50, 0], 210)
+    join = join_of(epochs, mark(0, run=2), frame_records(np.arange(260)))
+    assert (included(join), join.strays) == ([50, 0], 210)
     epochs[0] = Epoch(0, "transition", 1, 0, 50, {})
-    tally = tally_of(epochs, mark(0, run=2), frame_records(np.arange(260)))
-    assert (included(tally), tally.strays) == ([50, 0], 210)
+    join = join_of(epochs, mark(0, run=2), frame_records(np.arange(260)))
+    assert (included(join), join.strays) == ([50, 0], 210)
     epochs[0] = Epoch(0, "transition", 1, 0, 50, {}, open_ended=True)
-    tally = tally_of(epochs, mark(0, run=2), frame_records(np.arange(260)), frame_records([10**12, -5]))
-    assert (included(tally), tally.books[0].captured, tally.strays) == ([260, 0], 260, 2)
+    join = join_of(epochs, mark(0, run=2), frame_records(np.arange(260)), frame_records([10**12, -5]))
+    assert (included(join), join.entries_by_epoch[0].captured, join.strays) == ([260, 0], 260, 2)
 
 
 def test_frames_without_beam_or_of_another_reduction_are_counted_but_not_usable():
     records = frame_records(np.arange(50))
     records.rows["reduction"][10:], records.rows["monitor"][40:], records.rows["monitor"][20] = 3, 0, np.nan
-    totals = tally_of([epoch(0, 0, 50, reduction=3)], None, records).books[0].totals
+    totals = join_of([epoch(0, 0, 50, reduction=3)], None, records).entries_by_epoch[0].totals
     assert [totals[name] for name in ("included", "other_reduction", "no_beam", "usable")] == [50, 10, 10, 30]
 
 
 def test_two_different_frames_under_one_number_count_once_and_are_noticed():
     other = frame_records([3])
     other.rows["time_s"] += 61.234567
-    book = tally_of([epoch(0, 0, 5)], None, frame_records([3]), frame_records([3])).books[0]
-    assert (book.totals["included"], book.findings.conflicts) == (1, 0)
-    book = tally_of([epoch(0, 0, 5)], None, frame_records([3]), other).books[0]
-    assert (book.totals["included"], book.findings.conflicts) == (1, 1)
+    epoch_entries = join_of([epoch(0, 0, 5)], None, frame_records([3]), frame_records([3])).entries_by_epoch[
+        0
+    ]
+    assert (epoch_entries.totals["included"], epoch_entries.findings.conflicts) == (1, 0)
+    epoch_entries = join_of([epoch(0, 0, 5)], None, frame_records([3]), other).entries_by_epoch[0]
+    assert (epoch_entries.totals["included"], epoch_entries.findings.conflicts) == (1, 1)
 
 
 FRAMES = st.integers(0, 12).map(lambda n: 19 * n)
@@ -113,18 +115,18 @@ def records_of(kind, frame, good, checksum):
 @settings(deadline=None, max_examples=60)
 @given(st.lists(ROWS | OUTCOMES, max_size=40), st.randoms(use_true_random=False))
 def test_the_winner_is_the_lowest_rank_whatever_the_order_repeats_and_pace_of_the_map(events, random):
-    tally, watermark = tally_of([epoch(0, 0)], mark(0)), 0
+    join, watermark = join_of([epoch(0, 0)], mark(0)), 0
     shuffled = events + events[::3]
     random.shuffle(shuffled)
     for event in shuffled:
         watermark = min(250, watermark + random.randrange(30))
-        tally.apply_map([], mark(watermark))
-        take(tally, records_of(*event))
-    tally.apply_map([], mark(250))
-    tally.fold()
-    book, hits, indexed = tally.books[0], 0, 0
+        join.apply_map([], mark(watermark))
+        take(join, records_of(*event))
+    join.apply_map([], mark(250))
+    join.fold()
+    epoch_entries, hits, indexed = join.entries_by_epoch[0], 0, 0
     for frame in range(0, 250, 19):
-        entry = book.entries(frame // GRID.slice_frames)[frame % GRID.slice_frames]
+        entry = epoch_entries.entries(frame // GRID.slice_frames)[frame % GRID.slice_frames]
         rows = [records_of(*event).rows for event in events if event[:2] == ("row", frame)]
         outcomes = [records_of(*event).rows for event in events if event[:2] == ("outcome", frame)]
         outcome = min(outcomes, key=outcome_rank, default=np.zeros(1, OUTCOME))[0]
@@ -135,26 +137,26 @@ def test_the_winner_is_the_lowest_rank_whatever_the_order_repeats_and_pace_of_th
             assert (bool(entry["marks"] & Mark.HIT), entry["checksum"]) == (row["flags"], row["checksum"])
             hits += int(row["flags"])
             indexed += bool(row["flags"]) and outcome["status"] == Status.INDEXED
-    assert (book.totals["hits"], book.totals["indexed"]) == (hits, indexed)
-    assert book.totals["included"] == len({event[1] for event in events if event[0] == "row"})
+    assert (epoch_entries.totals["hits"], epoch_entries.totals["indexed"]) == (hits, indexed)
+    assert epoch_entries.totals["included"] == len({event[1] for event in events if event[0] == "row"})
 
 
-def test_a_squeezed_book_still_takes_a_late_frame():
-    tally = tally_of([epoch(0, 0, 250)], None, frame_records(np.arange(1, 250), hit=False))
-    book, before = tally.books[0], tally.books[0].slices.copy()
-    assert book.squeeze() and not book.squeeze()
-    take(tally, frame_records([0], hit=False))
-    assert (book.slices[1:] == before[1:]).all() and book.final
+def test_a_squeezed_epoch_entries_still_takes_a_late_frame():
+    join = join_of([epoch(0, 0, 250)], None, frame_records(np.arange(1, 250), hit=False))
+    epoch_entries, before = join.entries_by_epoch[0], join.entries_by_epoch[0].slices.copy()
+    assert epoch_entries.squeeze() and not epoch_entries.squeeze()
+    take(join, frame_records([0], hit=False))
+    assert (epoch_entries.slices[1:] == before[1:]).all() and epoch_entries.final
 
 
 def test_a_checkpoint_of_a_long_epoch_renews_only_the_slices_that_changed():
     end = 3 * CHUNK_SLICES * GRID.slice_frames
-    tally = tally_of([epoch(0, 0)], mark(end - 70), frame_records(np.arange(1, 50)))
-    (book,) = tally.books
-    first = book.saved()
-    tally.apply_map([], mark(end + 130))
-    take(tally, frame_records([0]), frame_records(np.arange(end, end + 100)))
-    second = book.saved()
+    join = join_of([epoch(0, 0)], mark(end - 70), frame_records(np.arange(1, 50)))
+    (epoch_entries,) = join.entries_by_epoch
+    first = epoch_entries.saved()
+    join.apply_map([], mark(end + 130))
+    take(join, frame_records([0]), frame_records(np.arange(end, end + 100)))
+    second = epoch_entries.saved()
     assert [old is new for old, new in zip(first.slices, second.slices, strict=False)] == [False, True, False]
-    restored = EpochEntries.restored(second, GRID, tally.pages)
-    assert (restored.slices == book.slices).all() and restored.totals == book.totals
+    restored = EpochEntries.restored(second, GRID, join.pages)
+    assert (restored.slices == epoch_entries.slices).all() and restored.totals == epoch_entries.totals

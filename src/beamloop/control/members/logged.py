@@ -1,7 +1,7 @@
-"""Keeps the list of members in the witness, from which a hutch that was put back from a backup learns it again.
+"""Keeps the list of members in the control log, from which a hutch that was put back from a backup learns it again.
 
 The archive outlasts such a hutch, with a later list. Its own word for that would let the centre choose the hutch's
-nodes. But it gives the witness back, and only the hutch can sign that.
+nodes. But it gives the control log back, and only the hutch can sign that.
 """
 
 import asyncio
@@ -22,21 +22,21 @@ from beamloop.net.members import Members
 RETRY_S = 1.0
 
 
-async def keep_witnessed(members: Members, witness: ControlLog) -> NoReturn:
+async def keep_logged(members: Members, control_log: ControlLog) -> NoReturn:
     while True:
         known = members.known
-        if witness.members.includes(*known.entries):
+        if control_log.members.includes(*known.entries):
             await members.changed_from(known)
             continue
         with suppress(BeamloopError):
-            await witness.gather()
-            if not witness.members.includes(*known.entries):
-                await witness.save(Entry(0, 0, 0, {MEMBERS_KEY: msgspec.json.encode(known)}))
+            await control_log.gather()
+            if not control_log.members.includes(*known.entries):
+                await control_log.save(Entry(0, 0, 0, {MEMBERS_KEY: msgspec.json.encode(known)}))
                 continue
         await asyncio.sleep(RETRY_S)
 
 
-def reconciled(cluster: Cluster, known: MemberList, witnessed: MemberList, answers: Answers) -> MemberList:
+def reconciled(cluster: Cluster, known: MemberList, logged: MemberList, answers: Answers) -> MemberList:
     """`known`, with what makes it agree with a later list that the hutch has forgotten.
 
     The edge is as the hutch now has it: a node that was retired in the forgotten past may have taken frames since. So
@@ -57,4 +57,4 @@ def reconciled(cluster: Cluster, known: MemberList, witnessed: MemberList, answe
             return replace(later, stage=Stage.RETIRED, undrained=True)
         return later if is_archive else None
 
-    return known.merged(filter(None, (entry_for(it) for it in witnessed.entries if not known.includes(it))))
+    return known.merged(filter(None, (entry_for(it) for it in logged.entries if not known.includes(it))))

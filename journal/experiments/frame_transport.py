@@ -1,6 +1,6 @@
 """Ways to move checksummed frames of 8 MiB over loopback TCP, without the rest of the edge.
 
-    python experiments/frame_transport.py
+    python journal/experiments/frame_transport.py
 
 journal/edge-throughput.md has the results, and why the plain one is used.
 """

@@ -72,7 +72,7 @@ def test_the_store_is_rebuilt_with_every_epoch_and_decision(fault, agents_too):
     bench.run(story)
 
 
-def test_a_witness_that_the_archive_gave_back_rebuilds_the_store():
+def test_a_control_log_that_the_archive_gave_back_rebuilds_the_store():
     bench = Bench(archives=2)
 
     async def story():

@@ -1,6 +1,6 @@
 """The fewest false verdicts that any method can give when a move leaves the jet rough and slow, and changes no mean.
 
-python -m experiments.roughening_observer [--changes N] [--seed N]
+python -m journal.experiments.roughening_observer [--changes N] [--seed N]
 
 The observer knows both jets, and that only two things can have happened: that roughening, or a twofold change on the
 jet as it was. It looks once, at the deadline, and calls by the exact likelihood ratio, at the threshold that finds 99%
@@ -66,7 +66,7 @@ def false_share(times_s, deadline_s, afresh, changes, random):
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m experiments.roughening_observer")
+    parser = argparse.ArgumentParser(prog="python -m journal.experiments.roughening_observer")
     parser.add_argument("--changes", type=int, default=30_000)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()

@@ -1,6 +1,6 @@
 """The design that lost: lanes and edge nodes share a ring of memory (journal/frames-in-place.md).
 
-    python -m experiments.shared_ring --edges 2 --threads 4
+    python -m journal.experiments.shared_ring --edges 2 --threads 4
 
 It runs real edge nodes and lanes as fast as they go, on 2048 x 2048 frames that already lie in memory, in four ways:
 

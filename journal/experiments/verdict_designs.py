@@ -1,6 +1,6 @@
 """Rival designs for the hit-rate verdict, on the same jets. Counts go straight into tallies, with no ledger between.
 
-python -m experiments.verdict_designs [DESIGN ...] [--trace FILE] [--changes N] [--seed N] [--only WORD]
+python -m journal.experiments.verdict_designs [DESIGN ...] [--trace FILE] [--changes N] [--seed N] [--only WORD]
 
 Every slice is looked at for 3 s, and after that each look waits until the epoch has grown by a sixth. The design
 "observer" is a bound: it knows the noise, looks only once, at the deadline, and spends all 5% there.
@@ -37,7 +37,7 @@ from benchmarks.verdicts.cases import (
 )
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
 from benchmarks.verdicts.looking import EDGE_S, PUBLISH_S, SETTLE_S, TICK_S
-from experiments.verdict_contrasts import BatchMeans, Binomial, Contrasts
+from journal.experiments.verdict_contrasts import BatchMeans, Binomial, Contrasts
 
 DELAY_S = SETTLE_S + EDGE_S + PUBLISH_S
 
@@ -172,7 +172,7 @@ def cell(pool, name: str, case: Case, changes: int, seed: int) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m experiments.verdict_designs")
+    parser = argparse.ArgumentParser(prog="python -m journal.experiments.verdict_designs")
     parser.add_argument("--changes", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--only", default="", help="the cases whose name contains this")

@@ -1,6 +1,6 @@
 """Two ways to follow each pixel's pedestal, on real frames whose pedestal is right (journal/pedestal-tracking.md).
 
-    python -m experiments.pedestal_designs FRAMES.npy ADU_A_PHOTON
+    python -m journal.experiments.pedestal_designs FRAMES.npy ADU_A_PHOTON
 
 The file holds a few lit frames of (n, rows, columns), without their pedestal. A long series is made from them by
 shifting a random one around within tiles of 16 x 16 pixels. Any drift that is then found is false.

@@ -1,6 +1,6 @@
 """Three rules for a result's age, and two for a viewer's first answer, under the same seeded faults.
 
-Run from the checkout: python -m experiments.viewer_rules
+Run from the checkout: python -m journal.experiments.viewer_rules
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """The design that lost: new segments are written over the files of trimmed ones (journal/one-node-s-pixel-path.md).
 
-    python -m experiments.reused_files
+    python -m journal.experiments.reused_files
 
 It shows the flaw. A program that copies a node's folder, and has a segment open while it is trimmed, gets other bytes.
 

@@ -1,6 +1,6 @@
 """Blocking pixel processes beside one node, under the load of `benchmarks.storage.pixel_path`.
 
-    python -m experiments.pixel_servers --data /dev/shm --cores 8
+    python -m journal.experiments.pixel_servers --data /dev/shm --cores 8
 
 Each lane has a server process on its machine, with no event loop. The lane reduces with the real reducer, and passes
 real batches through shared slots. The server sends each to its partner on the other machine, and both write it into a

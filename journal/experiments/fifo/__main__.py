@@ -40,7 +40,7 @@ def print_verdicts(scenario: Scenario, out: Path) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m experiments.fifo")
+    parser = argparse.ArgumentParser(prog="python -m journal.experiments.fifo")
     parser.add_argument("scenario", type=Path)
     parser.add_argument("out", type=Path)
     parser.add_argument(
@@ -51,7 +51,7 @@ def main() -> None:
     if not options.ours:
         # The pixels travel with the hits, so they need not cross the link a second time.
         scenario = replace(scenario, nodes=replace(scenario.nodes, archive=0))
-        substitute_in_every_node("experiments.fifo.design:substitutes")
+        substitute_in_every_node("journal.experiments.fifo.design:substitutes")
     uvloop.run(run_drill(scenario, options.out))
     print_verdicts(scenario, options.out)
 

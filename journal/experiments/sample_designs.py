@@ -1,6 +1,6 @@
 """Rival ways to treat hits that are still being indexed, in the real ledger and scheduler under virtual time.
 
-python -m experiments.sample_designs [--changes N] [--shard I/N]
+python -m journal.experiments.sample_designs [--changes N] [--shard I/N]
 """
 
 import argparse
@@ -61,7 +61,7 @@ def play_with(design: str, place: int, run: int):
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m experiments.sample_designs")
+    parser = argparse.ArgumentParser(prog="python -m journal.experiments.sample_designs")
     parser.add_argument("--changes", type=int, default=300)
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth design, from number I")
     options = parser.parse_args()

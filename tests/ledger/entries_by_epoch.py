@@ -1,4 +1,4 @@
-"""A ledger's book that a test fills by hand."""
+"""A ledger's epoch that a test fills by hand."""
 
 import numpy as np
 
@@ -26,8 +26,10 @@ class Hand:
     def __init__(self, review, number=0, first_frame=0, kind="steady", setting=None):
         self.review, self.number = review, number
         self.pages = PageCache(GRID)
-        self.book = EpochEntries(Epoch(number, kind, 1, first_frame, None, setting or {}), GRID, self.pages)
-        review.update(self.book, [])
+        self.epoch_entries = EpochEntries(
+            Epoch(number, kind, 1, first_frame, None, setting or {}), GRID, self.pages
+        )
+        review.update(self.epoch_entries, [])
 
     @property
     def sample(self):
@@ -35,8 +37,8 @@ class Hand:
 
     def capture(self, hits, arrived=True):
         """Add one frame for each flag, and return the frame numbers of the hits."""
-        frames = self.book.epoch.first_frame + self.book.captured + np.arange(len(hits))
-        self.book.capture(self.book.captured + len(hits))
+        frames = self.epoch_entries.epoch.first_frame + self.epoch_entries.captured + np.arange(len(hits))
+        self.epoch_entries.capture(self.epoch_entries.captured + len(hits))
         self.write(frames, marks=np.where(hits, HIT, BLANK) * arrived)
         return frames[hits]
 
@@ -45,14 +47,14 @@ class Hand:
 
     def write(self, frames, **columns):
         pages, places = np.divmod(
-            np.array(frames, np.int64) - self.book.epoch.first_frame, GRID.window_frames
+            np.array(frames, np.int64) - self.epoch_entries.epoch.first_frame, GRID.window_frames
         )
         for page in np.unique(pages).tolist():
             here = pages == page
             for name, values in columns.items():
-                self.book.page(page)[name][places[here]] = np.broadcast_to(values, len(places))[here]
-            self.book.wrote(page, np.sort(places[here]))
-        self.review.update(self.book, self.book.settle())
+                self.epoch_entries.page(page)[name][places[here]] = np.broadcast_to(values, len(places))[here]
+            self.epoch_entries.wrote(page, np.sort(places[here]))
+        self.review.update(self.epoch_entries, self.epoch_entries.settle())
 
     def spill(self):
         """Put the entries out of reach, as if on disk, and return them."""
