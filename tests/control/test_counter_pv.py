@@ -7,7 +7,7 @@ import pytest
 from beamloop.adapters.dectris.clock import ClockReading
 from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.adapters.dectris.series import SeriesRegister
 from beamloop.control.agent.evidence import Span
 from beamloop.control.epics.counter import ImageCount
 from beamloop.control.instrument import Series
@@ -34,7 +34,7 @@ def test_a_pv_that_counts_only_what_its_ioc_receives_is_named(pv_at, warns):
 
 def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
     stream = Lateness(0.1)
-    epoch_entries, count = SeriesBook(stream, Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
+    epoch_entries, count = SeriesRegister(stream, Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
     for tick in range(100):
         now, first = tick / 50, 5000 + 10 * tick
         stream.clock.note(ClockReading(1e9 + now, 0.001), now, now)

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import numpy as np
 
-from beamloop.control.agent.trial_lock import Permit
+from beamloop.control.agent.trial_lock import TrialLock
 from beamloop.control.epoch_map import PREFIX, EpochMap, exclusion_writes
 from beamloop.control.steering import Steering
 from beamloop.ledger.quality.queries import QualityAnswer, QualityQuery
@@ -73,8 +73,8 @@ def test_it_outlasts_a_failover_and_a_lost_store_and_can_be_taken_back():
 
 
 def test_it_does_not_end_a_trial():
-    permit = Permit("t", valid=True)
-    assert permit.after(Command("a", 0, take_back=1), 5) == permit
+    trial_lock = TrialLock("t", valid=True)
+    assert trial_lock.after(Command("a", 0, take_back=1), 5) == trial_lock
 
 
 def test_its_frames_without_pixels_leave_the_counts_of_a_merge():

@@ -7,7 +7,7 @@ from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status
 from beamloop.model.trials import Stay
-from beamloop.verdicts.counts.tally import JOIN
+from beamloop.verdicts.counts.tally import TALLY
 
 
 def test_hits_that_were_sent_count_as_sampled_and_frames_without_a_jet_as_nothing():
@@ -26,7 +26,7 @@ def test_hits_that_were_sent_count_as_sampled_and_frames_without_a_jet_as_nothin
 
 
 def test_the_hutch_s_outcomes_replace_all_of_the_centre_s():
-    tallies = np.zeros(2, JOIN)
+    tallies = np.zeros(2, TALLY)
     tallies["answered"], tallies["indexed"], tallies["measured"] = 20, (10, 0), (10, 0)
     stay = Stay(100, 100, 0.0, 100, hits=60, sampled=50, answered=30, indexed=30, resolution_a=2.5)
     assert with_outcomes(stay, tallies) == Stay(100, 100, 0.0, 100, 60, 40, 40, 10, 1.0)
